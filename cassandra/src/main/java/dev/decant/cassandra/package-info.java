@@ -1,0 +1,2 @@
+/** The ports over CQL, and the schema. */
+package dev.decant.cassandra;

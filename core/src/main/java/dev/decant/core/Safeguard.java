@@ -1,0 +1,43 @@
+package dev.decant.core;
+
+/**
+ * The rules that the promises rest on, by their names in docs/design.md. Search for one to find where it is kept.
+ *
+ * <p>There is no way to turn one off. To show that each is needed, the simulator loads a copy of this package in which
+ * it has rewritten {@link #holds}.
+ */
+public enum Safeguard {
+    VERSION_READ,
+    KEEP_SUPERSEDED_LIVE,
+    WRITE_BOTH,
+    READ_BOTH,
+    READ_REPAIR,
+    SWEEP_EVERY_SITE,
+    EVERY_SITE_CONFIRMS,
+    HANDSHAKE,
+    LOOK_AGAIN,
+    VOID_CHECK,
+    REPLACEMENT_RANK,
+    CHECK_LEASE_AFTER,
+    CHECK_VIEW_AFTER,
+    CHECK_AFTER_VERSION_READ,
+    STALE_LOAD,
+    FLUSH_AFTER_LAPSE,
+    FLUSH_AT_GAP,
+    ERASE_AT_LAST_COUNTER,
+    WALL_CLOCK_LEASE,
+    INDEX_BEFORE_ORDER,
+    CATALOG_SCAN,
+    ANNOUNCE_ANY_CHANGE,
+    CREATION_CONFIRMS_COPIED,
+    DELETION_OUTRANKS,
+    REPEAT_REPAIR,
+    HALVE_PAGES,
+    KEEP_DELETION_MARKERS,
+    SWEEP_DOUBTS,
+    PURGE_AGAIN;
+
+    public boolean holds() {
+        return true;
+    }
+}

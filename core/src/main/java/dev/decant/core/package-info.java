@@ -1,0 +1,2 @@
+/** The whole protocol, on the JDK alone. */
+package dev.decant.core;

@@ -1,0 +1,41 @@
+package dev.decant.core.port;
+
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What this site's storage nodes can do among themselves, far cheaper than through {@link Rows}, and with nothing sent
+ * to another site. A ring may offer none of it.
+ *
+ * <p>{@link #load} and {@link #compare} cover the start of a span that is not empty, about {@code bytes} of it. They
+ * always end beyond its start, and fail with {@link dev.decant.core.row.CorruptRow} at a bad checksum.
+ */
+public interface Bulk {
+    /** How far a call got, exclusive, and how much of the source it saw. Only a comparison has doubts. */
+    record Stretch(long end, long rows, long bytes, List<Span> doubts) {}
+
+    /** A placement's disks in this site, summed over its nodes. */
+    record Disk(long usedBytes, long freeBytes) {}
+
+    /** Whether the placement's ring takes these calls. */
+    boolean serves(String placement);
+
+    /**
+     * Copies rows from some replica of the source to this site's replicas of the target. It promises only that it
+     * invents nothing: it may miss rows and replicas, and the sweep makes up for that.
+     */
+    CompletableFuture<Stretch> load(Storage from, Storage to, Span span, long bytes);
+
+    /**
+     * Outside the doubts that it returns, a quorum of the target's replicas has on disk, intact, every row that a
+     * quorum of the source's had when it was called, or a later version of it. Safety rests on this.
+     */
+    CompletableFuture<Stretch> compare(Storage from, Storage to, Span span, long bytes);
+
+    /** Asks this site's nodes to give back, soon, the disk space of a storage that has been purged. */
+    CompletableFuture<Void> reclaim(Storage storage);
+
+    CompletableFuture<Disk> disk(String placement);
+}

@@ -1,0 +1,24 @@
+package dev.decant.core.port;
+
+import java.util.Arrays;
+
+/** One entry of a {@link Sheet}. Keys are ASCII. Of two lines with one key, the greater stamp wins, then the value. */
+public record Line(String key, long stamp, byte[] value) {
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Line line
+                && key.equals(line.key)
+                && stamp == line.stamp
+                && Arrays.equals(value, line.value);
+    }
+
+    @Override
+    public int hashCode() {
+        return key.hashCode() * 31 + Long.hashCode(stamp);
+    }
+
+    @Override
+    public String toString() {
+        return key + "@" + stamp;
+    }
+}

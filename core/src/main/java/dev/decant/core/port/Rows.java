@@ -1,0 +1,38 @@
+package dev.decant.core.port;
+
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Page;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The documents' store, at this site's quorum. It keeps the greater version of a row, so any write may be repeated,
+ * late or out of order. It does not look at checksums.
+ *
+ * <p>A read or scan returns all that was written or read at this site's quorum before it was called. It may return
+ * more, and then it has put that on a quorum before it answers. Other sites get a write eventually, or only by {@link
+ * #settle}.
+ */
+public interface Rows {
+    CompletableFuture<Optional<Row>> read(Storage storage, Key key);
+
+    /** Done when a quorum of this site has every row on disk. The rows may lie in any shards. Not atomic. */
+    CompletableFuture<Void> write(Storage storage, List<Row> rows);
+
+    /**
+     * The start of a span that is not empty, deletion markers included. The page is no snapshot. It always ends beyond
+     * the span's start, may be short or empty, and exceeds {@code limit} only to keep rows of one hash together. A page
+     * that is too large for the store fails, and the caller asks for less.
+     */
+    CompletableFuture<Page> scan(Storage storage, Span span, int limit);
+
+    /** Like {@link #scan}, at a quorum of every site: what one site's quorum had, all have when it returns. */
+    CompletableFuture<Page> settle(Storage storage, Span span, int limit);
+
+    /** Hides every row whose timestamp is at most {@code micros}, also those written later. Reaches other sites too. */
+    CompletableFuture<Void> purge(Storage storage, long micros);
+}

@@ -1,0 +1,27 @@
+package dev.decant.core.row;
+
+/** One copy of one table. Its id is 32 hex digits, and is never used again. A shard is the top bits of a hash. */
+public record Storage(String id, String placement, int shards) {
+    public Storage {
+        if (shards < 1 || Integer.bitCount(shards) != 1) {
+            throw new IllegalArgumentException("shards must be a power of two: " + shards);
+        }
+    }
+
+    public int shardOf(long hash) {
+        return (int) (hash >>> (Key.HASH_BITS - Integer.numberOfTrailingZeros(shards)));
+    }
+
+    public Span spanOf(int shard) {
+        return Span.slice(shard, shards);
+    }
+
+    public boolean hasShape(String otherPlacement, int otherShards) {
+        return placement.equals(otherPlacement) && shards == otherShards;
+    }
+
+    @Override
+    public String toString() {
+        return placement + "/" + shards + "#" + id.substring(Math.max(0, id.length() - 6));
+    }
+}

@@ -1,0 +1,2 @@
+/** History checker, fault scenarios, load generator and benchmarks. */
+package dev.decant.lab;

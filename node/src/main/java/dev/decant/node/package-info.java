@@ -1,0 +1,2 @@
+/** Runs one Cassandra node and keeps it honest after a restart. */
+package dev.decant.node;

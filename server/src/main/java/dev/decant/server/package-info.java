@@ -1,0 +1,2 @@
+/** The API server and the mover as processes. */
+package dev.decant.server;
