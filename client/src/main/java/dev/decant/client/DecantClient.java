@@ -1,0 +1,118 @@
+package dev.decant.client;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import javax.net.ssl.SSLContext;
+
+/**
+ * A connection to the API servers of one site. It is safe to share among threads, and meant to be.
+ *
+ * <pre>{@code
+ * var decant = DecantClient.builder().servers(urls).token(token).build();
+ * decant.documents("reviews").put("r1", "{\"stars\": 5}").execute();
+ * decant.documents("reviews").get("r1").async().thenAccept(System.out::println);
+ * for (Document review : decant.documents("reviews").scan()) { ... }
+ * }</pre>
+ *
+ * <p>It fails over among servers but never to another site, because only within a site is a read sure to see an
+ * earlier write.
+ */
+public final class DecantClient {
+    private final Transport transport;
+
+    private DecantClient(Transport transport) {
+        this.transport = transport;
+    }
+
+    public static Builder builder() {
+        return new Builder();
+    }
+
+    public Documents documents(String table) {
+        return new Documents(transport, table);
+    }
+
+    /** Up to 1,000 gets, puts and deletes in one request. Not atomic: each has its own result, in the same order. */
+    public Call<List<Op.Result>> batch(List<Op> ops) {
+        record Ops(List<Op> ops) {}
+        record Results(List<Op.Result> results) {}
+        return transport
+                .call(Request.post("batch").body(new Ops(ops)), Results.class)
+                .map(Results::results);
+    }
+
+    public Tables tables() {
+        return new Tables(transport);
+    }
+
+    public Moves moves() {
+        return new Moves(transport);
+    }
+
+    public Repairs repairs() {
+        return new Repairs(transport);
+    }
+
+    /** Needs at least {@link #servers} and {@link #token}. */
+    public static final class Builder {
+        private final HttpClient.Builder http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(2));
+        private List<URI> servers = List.of();
+        private String token;
+        private String site;
+        private int attempts = 8;
+        private Duration timeout = Duration.ofSeconds(15);
+
+        private Builder() {}
+
+        /** The servers to spread calls over, such as {@code https://decant-1.example.com:8420}. */
+        public Builder servers(List<URI> servers) {
+            this.servers = List.copyOf(servers);
+            return this;
+        }
+
+        public Builder token(String token) {
+            this.token = token;
+            return this;
+        }
+
+        /** The site to keep to. By default, that of the first server to answer. */
+        public Builder site(String site) {
+            this.site = site;
+            return this;
+        }
+
+        /**
+         * How often a call may be sent; 8 by default. A write that was sent twice may take effect twice, and the
+         * abandoned try may be the later of the two. With 1, each call is exactly one request.
+         */
+        public Builder attempts(int attempts) {
+            this.attempts = attempts;
+            return this;
+        }
+
+        /** How long to wait for one server before trying the next; 15 s by default. */
+        public Builder timeout(Duration timeout) {
+            this.timeout = timeout;
+            return this;
+        }
+
+        /** Whom to trust over HTTPS, where the JVM's own trust store will not do. */
+        public Builder tls(SSLContext context) {
+            http.sslContext(context);
+            return this;
+        }
+
+        public DecantClient build() {
+            Objects.requireNonNull(token, "a token is required");
+            if (servers.isEmpty() || attempts < 1) {
+                throw new IllegalArgumentException("at least one server and one attempt are required");
+            }
+            return new DecantClient(
+                    new Transport(new Wire(http.build(), token, site, timeout), new Rotation(servers), attempts));
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package dev.decant.client;
+
+/** A call failed, in one of the two ways that a caller must tell apart. */
+public abstract sealed class DecantException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    private DecantException(String message, Throwable cause) {
+        super(message, cause);
+    }
+
+    /** The server said no (a 4xx), and nothing changed. */
+    public static final class Refused extends DecantException {
+        private static final long serialVersionUID = 1L;
+
+        private final int status;
+        private final String code;
+
+        Refused(int status, String code, String detail) {
+            super(detail, null);
+            this.status = status;
+            this.code = code;
+        }
+
+        public int status() {
+            return status;
+        }
+
+        /** The stable name of the reason, such as {@code table-not-found}. */
+        public String code() {
+            return code;
+        }
+    }
+
+    /** No server gave a final answer. It is safe to send the call again. */
+    public static final class Unanswered extends DecantException {
+        private static final long serialVersionUID = 1L;
+
+        private final boolean mayTakeEffect;
+
+        Unanswered(String message, boolean mayTakeEffect, Throwable cause) {
+            super(message, cause);
+            this.mayTakeEffect = mayTakeEffect;
+        }
+
+        /** Whether a change reached a server, so that it may take effect now, later or never. */
+        public boolean mayTakeEffect() {
+            return mayTakeEffect;
+        }
+    }
+}

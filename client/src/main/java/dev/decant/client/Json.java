@@ -1,0 +1,99 @@
+package dev.decant.client;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamWriteConstraints;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+
+/** The client's JSON: tolerant of fields that a newer server adds, and exact with documents. */
+final class Json {
+    /** Whatever fits in a document must be readable, however long its numbers or deep its nesting. */
+    private static final int DOCUMENT_BYTES = 1 << 20;
+
+    static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(DOCUMENT_BYTES)
+                            .maxNumberLength(DOCUMENT_BYTES)
+                            .maxNameLength(DOCUMENT_BYTES)
+                            .build())
+                    .streamWriteConstraints(StreamWriteConstraints.builder()
+                            .maxNestingDepth(DOCUMENT_BYTES)
+                            .build())
+                    .build())
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .defaultPropertyInclusion(JsonInclude.Value.ALL_NON_NULL)
+            .build();
+
+    private Json() {}
+
+    static byte[] write(Object value) {
+        try {
+            return MAPPER.writeValueAsBytes(value);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static <T> T read(byte[] json, Class<T> type) {
+        try {
+            return MAPPER.readValue(json, type);
+        } catch (IOException e) {
+            throw new UncheckedIOException("the answer is not a " + type.getSimpleName(), e);
+        }
+    }
+
+    /** Text that is spliced into a batch must be one whole value, or it could change the ops around it. */
+    static String requireOneValue(String json) {
+        try (JsonParser parser = MAPPER.createParser(Request.wellFormed(json))) {
+            if (parser.nextToken() == null || parser.skipChildren().nextToken() != null) {
+                throw new IllegalArgumentException("a document must be exactly one JSON value");
+            }
+            return json;
+        } catch (IOException e) {
+            throw new IllegalArgumentException("a document must be JSON", e);
+        }
+    }
+
+    /** Reads a value as its JSON text. Numbers keep their digits, where a tree would round them to doubles. */
+    static final class Verbatim extends JsonDeserializer<String> {
+        @Override
+        public String deserialize(JsonParser in, DeserializationContext context) throws IOException {
+            var text = new StringWriter();
+            try (JsonGenerator out = MAPPER.createGenerator(text)) {
+                do {
+                    JsonToken token = in.currentToken();
+                    if (token.isNumeric()) {
+                        out.writeNumber(in.getText());
+                    } else {
+                        out.copyCurrentEvent(in);
+                    }
+                } while (!out.getOutputContext().inRoot() && in.nextToken() != null);
+            }
+            return escapeLoneSurrogates(text.toString());
+        }
+
+        /** JSON may spell half a surrogate pair as an escape, and only as an escape can it be written out again. */
+        private static String escapeLoneSurrogates(String json) {
+            var escaped = new StringBuilder(json.length());
+            json.codePoints().forEach(c -> {
+                if (Character.getType(c) == Character.SURROGATE) {
+                    escaped.append(String.format("\\u%04x", c));
+                } else {
+                    escaped.appendCodePoint(c);
+                }
+            });
+            return escaped.toString();
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package dev.decant.client;
+
+import com.fasterxml.jackson.core.JsonParser;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+
+/** A result of any length, fetched a page at a time: iterate it, stream it, or follow its cursors by hand. */
+public final class Listing<T> implements Iterable<T> {
+    private final Transport transport;
+    private final Request request;
+    private final String field;
+    private final Class<T> type;
+    private final int pageSize;
+
+    /**
+     * A page may be short or empty.
+     *
+     * @param cursor where the next page starts, or null after the last one
+     */
+    public record Page<T>(List<T> items, String cursor) {}
+
+    Listing(Transport transport, Request request, String field, Class<T> type) {
+        this(transport, request, field, type, 1_000);
+    }
+
+    private Listing(Transport transport, Request request, String field, Class<T> type, int pageSize) {
+        this.transport = transport;
+        this.request = request;
+        this.field = field;
+        this.type = type;
+        this.pageSize = pageSize;
+    }
+
+    /** The same listing in pages of at most this many items, up to 1,000. */
+    public Listing<T> pageSize(int pageSize) {
+        return new Listing<>(transport, request, field, type, pageSize);
+    }
+
+    /** The page at a cursor; the first for null. */
+    public Call<Page<T>> page(String cursor) {
+        return transport
+                .call(request.query("limit", pageSize).query("cursor", cursor))
+                .map(response -> parse(response.body()));
+    }
+
+    /** Hands every item to the action, one at a time, without blocking the caller. */
+    public CompletableFuture<Void> forEachAsync(Consumer<? super T> action) {
+        var done = new CompletableFuture<Void>();
+        visit(null, action, done);
+        return done;
+    }
+
+    public Stream<T> stream() {
+        return StreamSupport.stream(spliterator(), false);
+    }
+
+    @Override
+    public Iterator<T> iterator() {
+        return new Iterator<>() {
+            private Page<T> page;
+            private Iterator<T> items = Collections.emptyIterator();
+
+            @Override
+            public boolean hasNext() {
+                while (!items.hasNext() && (page == null || page.cursor() != null)) {
+                    page = page(page == null ? null : page.cursor()).execute();
+                    items = page.items().iterator();
+                }
+                return items.hasNext();
+            }
+
+            @Override
+            public T next() {
+                if (!hasNext()) {
+                    throw new NoSuchElementException();
+                }
+                return items.next();
+            }
+        };
+    }
+
+    /** Composing each page onto the last would keep a future for every page until the end. */
+    private void visit(String cursor, Consumer<? super T> action, CompletableFuture<Void> done) {
+        page(cursor)
+                .async()
+                .thenAccept(page -> {
+                    page.items().forEach(action);
+                    if (page.cursor() == null || done.isDone()) {
+                        done.complete(null);
+                    } else {
+                        visit(page.cursor(), action, done);
+                    }
+                })
+                .exceptionally(failure -> {
+                    done.completeExceptionally(failure);
+                    return null;
+                });
+    }
+
+    /** Streams rather than builds a tree, so that documents reach {@link Json.Verbatim} untouched. */
+    private Page<T> parse(byte[] json) {
+        List<T> items = List.of();
+        String cursor = null;
+        try (JsonParser parser = Json.MAPPER.createParser(json)) {
+            parser.nextToken();
+            for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+                parser.nextToken();
+                if (name.equals(field)) {
+                    items = Json.MAPPER.readerForListOf(type).readValue(parser);
+                } else if (name.equals("cursor")) {
+                    cursor = parser.getValueAsString();
+                } else {
+                    parser.skipChildren();
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("the answer is not a page of " + field, e);
+        }
+        return new Page<>(items, cursor);
+    }
+}

@@ -1,0 +1,57 @@
+package dev.decant.client;
+
+/** Ordering and steering moves. Each call returns once its order is stored, and the move goes on by itself. */
+public final class Moves {
+    private final Transport transport;
+
+    Moves(Transport transport) {
+        this.transport = transport;
+    }
+
+    /** However often this call is sent, it starts one move. */
+    public Call<Move> start(String table, MoveRequest move) {
+        return transport.call(order(table, move), Move.class);
+    }
+
+    /** Starts one move for all calls that share the key, even from other processes. */
+    public Call<Move> start(String table, MoveRequest move, String idempotencyKey) {
+        return transport.call(order(table, move).idempotencyKey(idempotencyKey), Move.class);
+    }
+
+    public Call<Move> get(String table, String id) {
+        return transport.call(Request.get("tables", table, "moves", id), Move.class);
+    }
+
+    /** The moves of all tables in a state; in any, for null. */
+    public Listing<Move> list(Move.State state) {
+        return new Listing<>(transport, Request.get("moves").query("state", state), "moves", Move.class);
+    }
+
+    /** Gives a new move, back to where the table was: a cancel before promotion, a rollback after it. */
+    public Call<Move> cancel(String table, String id) {
+        return steer(table, id, "cancel");
+    }
+
+    /** Lets a held move go on. */
+    public Call<Move> promote(String table, String id) {
+        return steer(table, id, "promote");
+    }
+
+    public Call<Move> pause(String table, String id) {
+        return steer(table, id, "pause");
+    }
+
+    public Call<Move> resume(String table, String id) {
+        return steer(table, id, "resume");
+    }
+
+    private Call<Move> steer(String table, String id, String verb) {
+        return transport.call(Request.post("tables", table, "moves", id, verb), Move.class);
+    }
+
+    private static Request order(String table, MoveRequest move) {
+        record Order(String placement, Integer shards, String retain, boolean hold) {}
+        return Request.post("tables", table, "moves")
+                .body(new Order(move.placement(), move.shards(), Request.spell(move.retain()), move.hold()));
+    }
+}

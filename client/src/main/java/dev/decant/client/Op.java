@@ -1,0 +1,49 @@
+package dev.decant.client;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonRawValue;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+
+/** One step of {@link DecantClient#batch}. */
+public record Op(
+        String op,
+        String table,
+        String key,
+        @JsonProperty("doc") @JsonRawValue String json) {
+    public Op {
+        if (json != null) {
+            Json.requireOneValue(json);
+        }
+    }
+
+    public static Op get(String table, String key) {
+        return new Op("get", table, key, null);
+    }
+
+    public static Op put(String table, String key, String json) {
+        return new Op("put", table, key, json);
+    }
+
+    public static Op delete(String table, String key) {
+        return new Op("delete", table, key, null);
+    }
+
+    /**
+     * What the single call would have answered. An op that failed is not sent again: that is the caller's choice.
+     *
+     * @param code the reason for a failure, otherwise null
+     * @param json the document that a get found, otherwise null
+     */
+    public record Result(
+            int status,
+            String code,
+            String detail,
+            String version,
+
+            @JsonProperty("doc") @JsonRawValue @JsonDeserialize(using = Json.Verbatim.class)
+            String json) {
+        public boolean succeeded() {
+            return status < 300;
+        }
+    }
+}

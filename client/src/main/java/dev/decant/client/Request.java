@@ -1,0 +1,80 @@
+package dev.decant.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.UUID;
+
+/**
+ * What to send, to whichever server.
+ *
+ * @param idempotencyKey lets a server know a POST that is sent again; otherwise null
+ */
+record Request(String method, String target, byte[] content, String idempotencyKey) {
+    static Request get(String... path) {
+        return of("GET", path);
+    }
+
+    static Request put(String... path) {
+        return of("PUT", path);
+    }
+
+    static Request delete(String... path) {
+        return of("DELETE", path);
+    }
+
+    static Request post(String... path) {
+        return of("POST", path).idempotencyKey(UUID.randomUUID().toString());
+    }
+
+    /** Adds a query parameter, unless its value is null. */
+    Request query(String name, Object value) {
+        if (value == null) {
+            return this;
+        }
+        String pair = (target.contains("?") ? "&" : "?") + name + "=" + encode(value.toString());
+        return new Request(method, target + pair, content, idempotencyKey);
+    }
+
+    Request body(Object value) {
+        return content(Json.write(value));
+    }
+
+    Request content(byte[] json) {
+        return new Request(method, target, json, idempotencyKey);
+    }
+
+    Request idempotencyKey(String key) {
+        return new Request(method, target, content, key);
+    }
+
+    boolean changesSomething() {
+        return !method.equals("GET");
+    }
+
+    /** A duration as the API spells it, or null for null. */
+    static String spell(Duration duration) {
+        return duration == null ? null : duration.toMillis() + "ms";
+    }
+
+    /** Java would send half a surrogate pair as '?', and so silently name another key or change a document. */
+    static String wellFormed(String text) {
+        if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
+            throw new IllegalArgumentException("the text has an unpaired surrogate, which UTF-8 cannot carry");
+        }
+        return text;
+    }
+
+    private static Request of(String method, String... path) {
+        return new Request(
+                method, Arrays.stream(path).map(Request::encode).collect(joining("/", "/v1/", "")), null, null);
+    }
+
+    /** Dots are escaped too, or the keys "." and ".." would read as steps in a path. */
+    private static String encode(String text) {
+        return URLEncoder.encode(wellFormed(text), UTF_8).replace("+", "%20").replace(".", "%2E");
+    }
+}

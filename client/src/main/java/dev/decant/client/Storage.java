@@ -1,0 +1,4 @@
+package dev.decant.client;
+
+/** One copy of one table. */
+public record Storage(String id, String placement, int shards) {}

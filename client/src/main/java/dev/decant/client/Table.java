@@ -1,0 +1,12 @@
+package dev.decant.client;
+
+import java.util.List;
+
+/**
+ * A table, as the answering server sees it.
+ *
+ * @param primary null until the table is usable on that server
+ * @param storages those not yet purged
+ * @param move the latest one, or null
+ */
+public record Table(String name, Storage primary, List<Storage> storages, Move move) {}

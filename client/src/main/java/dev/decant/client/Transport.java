@@ -1,0 +1,143 @@
+package dev.decant.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.decant.client.DecantException.Refused;
+import dev.decant.client.DecantException.Unanswered;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import javax.net.ssl.SSLHandshakeException;
+
+/** Sends a request until some server gives a final answer, or the attempts are used up. */
+final class Transport {
+    static final int MISDIRECTED = 421;
+    private static final int OVERLOADED = 429;
+    private static final long FIRST_BACKOFF_MILLIS = 25;
+    private static final long LONGEST_BACKOFF_MILLIS = 2_000;
+    private static final long LONGEST_RETRY_AFTER_SECONDS = 30;
+
+    private final Wire wire;
+    private final Rotation rotation;
+    private final int attempts;
+
+    Transport(Wire wire, Rotation rotation, int attempts) {
+        this.wire = wire;
+        this.rotation = rotation;
+        this.attempts = attempts;
+    }
+
+    Call<HttpResponse<byte[]>> call(Request request) {
+        return () -> new Delivery(request).attempt();
+    }
+
+    <T> Call<T> call(Request request, Class<T> answer) {
+        return call(request).map(response -> Json.read(response.body(), answer));
+    }
+
+    /** The attempts of one call, which follow one another and never overlap. */
+    private final class Delivery {
+        private final Request request;
+        private int made;
+        private boolean mayTakeEffect;
+
+        Delivery(Request request) {
+            this.request = request;
+        }
+
+        CompletableFuture<HttpResponse<byte[]>> attempt() {
+            made++;
+            URI server = rotation.next();
+            return wire.send(server, request)
+                    .handle((response, failure) ->
+                            failure == null ? onAnswer(server, response) : onSilence(server, unwrap(failure)))
+                    .thenCompose(Function.identity());
+        }
+
+        private CompletableFuture<HttpResponse<byte[]>> onAnswer(URI server, HttpResponse<byte[]> response) {
+            int status = response.statusCode();
+            if (status < 300) {
+                rotation.answered(server);
+                return completedFuture(response);
+            }
+            Refused problem = problemIn(response);
+            if (status >= 500) {
+                return failOver(server, problem.getMessage(), true, null);
+            }
+            if (status == MISDIRECTED) {
+                return failOver(server, problem.getMessage(), false, null);
+            }
+            rotation.answered(server);
+            if (status == OVERLOADED && made < attempts) {
+                return retryAfter(retryAfterMillis(response));
+            }
+            // A refusal promises that nothing changed, which an earlier attempt may have made untrue.
+            return failedFuture(
+                    mayTakeEffect
+                            ? new Unanswered(
+                                    "one try went unanswered, and then: " + problem.getMessage(), true, problem)
+                            : problem);
+        }
+
+        private CompletableFuture<HttpResponse<byte[]>> onSilence(URI server, Throwable failure) {
+            if (failure instanceof ConnectException || failure instanceof HttpConnectTimeoutException) {
+                return failOver(server, "cannot connect", false, failure);
+            }
+            String why = failure instanceof TimeoutException ? "no answer in time" : failure.getMessage();
+            return failOver(server, why, !(failure instanceof SSLHandshakeException), failure);
+        }
+
+        private CompletableFuture<HttpResponse<byte[]>> failOver(
+                URI server, String why, boolean delivered, Throwable cause) {
+            rotation.failed(server);
+            mayTakeEffect |= delivered && request.changesSomething();
+            return made < attempts
+                    ? retryAfter(0)
+                    : failedFuture(new Unanswered(server + ": " + why, mayTakeEffect, cause));
+        }
+
+        /** The random part keeps clients that failed together from coming back together. */
+        private CompletableFuture<HttpResponse<byte[]>> retryAfter(long leastMillis) {
+            long ceiling = Math.min(LONGEST_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(made - 1, 16));
+            long millis = leastMillis + ThreadLocalRandom.current().nextLong(ceiling / 2, ceiling);
+            return completedFuture(this).thenComposeAsync(Delivery::attempt, delayedExecutor(millis, MILLISECONDS));
+        }
+    }
+
+    private static long retryAfterMillis(HttpResponse<?> response) {
+        return response.headers()
+                .firstValue("Retry-After")
+                .filter(seconds -> seconds.matches("\\d{1,9}"))
+                .map(seconds -> Math.min(Long.parseLong(seconds), LONGEST_RETRY_AFTER_SECONDS) * 1_000)
+                .orElse(0L);
+    }
+
+    private static Refused problemIn(HttpResponse<byte[]> response) {
+        String plain = "HTTP " + response.statusCode();
+        try {
+            JsonNode problem = Json.read(response.body(), JsonNode.class);
+            return new Refused(
+                    response.statusCode(),
+                    problem.path("code").asText("unknown"),
+                    problem.path("detail").asText(plain));
+        } catch (UncheckedIOException notJson) {
+            // Something in front of the server answered, such as a load balancer.
+            return new Refused(response.statusCode(), "unknown", plain);
+        }
+    }
+
+    private static Throwable unwrap(Throwable failure) {
+        return failure instanceof CompletionException ? failure.getCause() : failure;
+    }
+}

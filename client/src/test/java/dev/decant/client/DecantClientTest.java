@@ -1,0 +1,183 @@
+package dev.decant.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.decant.client.DecantException.Refused;
+import dev.decant.client.DecantException.Unanswered;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class DecantClientTest {
+    private static final String WRITTEN = "{\"version\": \"v1\"}";
+    private static final URI NOBODY = URI.create("http://127.0.0.1:1");
+
+    @AutoClose
+    private final ScriptedServer server = new ScriptedServer();
+
+    @AutoClose
+    private final ScriptedServer other = new ScriptedServer();
+
+    DecantClientTest() throws IOException {}
+
+    @Test
+    void readsADocumentByteForByte() {
+        server.answers(200, "{ \"é\": 1.10 }", "ETag", "\"v7\"");
+
+        assertThat(reviews().get("../a b+é").execute()).contains(new Document("../a b+é", "v7", "{ \"é\": 1.10 }"));
+        assertThat(server.heard.get(0).line()).isEqualTo("GET /v1/tables/reviews/docs/%2E%2E%2Fa%20b%2B%C3%A9");
+        assertThat(server.heard.get(0).headers().getFirst("Authorization")).isEqualTo("Bearer secret");
+    }
+
+    @Test
+    void aMissingDocumentIsEmptyButAMissingTableIsRefused() {
+        server.answers(404, problem("document-not-found")).answers(404, problem("table-not-found"));
+
+        assertThat(reviews().get("k").execute()).isEmpty();
+        assertThatExceptionOfType(Refused.class)
+                .isThrownBy(reviews().get("k")::execute)
+                .matches(refused -> refused.code().equals("table-not-found"));
+        assertThat(server.heard).hasSize(2);
+    }
+
+    @Test
+    void failsOverFromADeadAndAFailingServer() {
+        server.answers(200, WRITTEN);
+        other.answers(503, "<html>");
+        Documents reviews = to(NOBODY, other.url(), server.url()).build().documents("reviews");
+
+        for (int i = 0; i < 6; i++) {
+            assertThat(reviews.put("k", "{}").execute()).isEqualTo("v1");
+        }
+        assertThat(other.heard).isNotEmpty();
+    }
+
+    @Test
+    void aServerThatFailedRestsUnlessAllHave() {
+        var rotation = new Rotation(List.of(NOBODY, server.url()));
+
+        rotation.failed(NOBODY);
+        assertThat(List.of(rotation.next(), rotation.next())).containsOnly(server.url());
+        rotation.failed(server.url());
+        assertThat(List.of(rotation.next(), rotation.next())).containsExactlyInAnyOrder(NOBODY, server.url());
+    }
+
+    @Test
+    void givesUpOnAServerThatStallsInMidAnswer() {
+        server.stallsInMidBody();
+        DecantClient client =
+                to(server.url()).attempts(1).timeout(Duration.ofMillis(500)).build();
+
+        assertThatExceptionOfType(Unanswered.class)
+                .isThrownBy(client.documents("reviews").put("k", "{}")::execute)
+                .matches(Unanswered::mayTakeEffect);
+    }
+
+    @Test
+    void waitsAsLongAsAnOverloadedServerAsks() {
+        server.answers(429, problem("overloaded"), "Retry-After", "1").answers(200, WRITTEN);
+
+        reviews().put("k", "{}").execute();
+
+        assertThat(server.heard.get(1).nanos() - server.heard.get(0).nanos()).isGreaterThan(1_000_000_000L);
+    }
+
+    @Test
+    void aWriteThatReachedNoServerCannotTakeEffect() {
+        assertThatExceptionOfType(Unanswered.class)
+                .isThrownBy(to(NOBODY).attempts(2).build().documents("reviews").put("k", "{}")::execute)
+                .matches(unanswered -> !unanswered.mayTakeEffect());
+    }
+
+    @Test
+    void aRefusalAfterAnUnansweredWriteDoesNotClaimThatNothingChanged() {
+        server.answers(503, problem("unavailable")).answers(404, problem("table-not-found"));
+
+        assertThatExceptionOfType(Unanswered.class)
+                .isThrownBy(reviews().put("k", "{}")::execute)
+                .matches(Unanswered::mayTakeEffect);
+    }
+
+    @Test
+    void keepsToTheSiteThatAnsweredFirst() {
+        server.answers(200, WRITTEN, "Decant-Site", "us-east").answers(200, WRITTEN, "Decant-Site", "eu-west");
+        Documents reviews = to(server.url()).attempts(1).build().documents("reviews");
+
+        reviews.put("k", "{}").execute();
+
+        assertThatExceptionOfType(Unanswered.class).isThrownBy(reviews.put("k", "{}")::execute);
+        assertThat(server.heard.get(1).headers().getFirst("Decant-Site")).isEqualTo("us-east");
+    }
+
+    @Test
+    void aMoveThatIsSentAgainKeepsItsIdempotencyKey() {
+        server.answers(503, problem("unavailable")).answers(202, "{\"id\": \"m\", \"state\": \"queued\", \"new\": 1}");
+        MoveRequest request = MoveRequest.to("cold", null).retaining(Duration.ofSeconds(2));
+
+        Move move = to(server.url()).build().moves().start("reviews", request).execute();
+
+        assertThat(move.state()).isEqualTo(Move.State.QUEUED);
+        assertThat(server.heard.get(1).body())
+                .isEqualTo("{\"placement\":\"cold\",\"retain\":\"2000ms\",\"hold\":false}");
+        assertThat(server.heard.get(1).headers().getFirst("Idempotency-Key"))
+                .isNotNull()
+                .isEqualTo(server.heard.get(0).headers().getFirst("Idempotency-Key"));
+    }
+
+    @Test
+    void aScanGoesOnPastAnEmptyPageAndKeepsEveryDigit() {
+        String exact = "{\"n\":[0.10000000000000000001,1e999,{}],\"s\":\"\\ud800\"}";
+        for (int scans = 0; scans < 2; scans++) {
+            server.answers(200, "{\"docs\": [], \"cursor\": \"c1\"}")
+                    .answers(
+                            200,
+                            "{\"docs\": [{\"key\": \"k\", \"doc\": " + exact
+                                    + ", \"version\": \"v\"}], \"cursor\": null}");
+        }
+        var visited = new ArrayList<Document>();
+
+        reviews().scan().forEachAsync(visited::add).join();
+
+        assertThat(reviews().scan().stream().toList())
+                .isEqualTo(visited)
+                .containsExactly(new Document("k", "v", exact));
+        assertThat(server.heard.get(1).line()).endsWith("cursor=c1");
+    }
+
+    @Test
+    void aBatchCarriesDocumentsAsJson() {
+        server.answers(200, "{\"results\": [{\"status\": 200, \"doc\": {\"a\": 1}}, {\"status\": 404}]}");
+
+        List<Op.Result> results = to(server.url())
+                .build()
+                .batch(List.of(Op.put("t", "k", "{\"a\": 1}"), Op.get("t", "j")))
+                .execute();
+
+        assertThat(server.heard.get(0).body()).contains("\"doc\":{\"a\": 1}");
+        assertThat(results).extracting(Op.Result::json).containsExactly("{\"a\":1}", null);
+    }
+
+    @Test
+    void textThatWouldChangeOnTheWayIsNeverSent() {
+        assertThatIllegalArgumentException().isThrownBy(() -> Op.put("t", "k", "{}}, {\"op\": \"delete\""));
+        assertThatIllegalArgumentException().isThrownBy(() -> reviews().get("\ud800"));
+    }
+
+    private Documents reviews() {
+        return to(server.url()).build().documents("reviews");
+    }
+
+    private static DecantClient.Builder to(URI... servers) {
+        return DecantClient.builder().servers(List.of(servers)).token("secret");
+    }
+
+    private static String problem(String code) {
+        return "{\"code\": \"" + code + "\", \"detail\": \"because\"}";
+    }
+}
