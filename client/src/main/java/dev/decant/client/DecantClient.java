@@ -56,6 +56,22 @@ public final class DecantClient {
         return new Repairs(transport);
     }
 
+    public Batches batches() {
+        return new Batches(transport);
+    }
+
+    public Placements placements() {
+        return new Placements(transport);
+    }
+
+    public Tokens tokens() {
+        return new Tokens(transport);
+    }
+
+    public Call<Status> status() {
+        return transport.call(Request.get("status"), Status.class);
+    }
+
     /** Needs at least {@link #servers} and {@link #token}. */
     public static final class Builder {
         private final HttpClient.Builder http =

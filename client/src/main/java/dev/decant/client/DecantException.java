@@ -1,5 +1,7 @@
 package dev.decant.client;
 
+import java.util.List;
+
 /** A call failed, in one of the two ways that a caller must tell apart. */
 public abstract sealed class DecantException extends RuntimeException {
     private static final long serialVersionUID = 1L;
@@ -14,11 +16,13 @@ public abstract sealed class DecantException extends RuntimeException {
 
         private final int status;
         private final String code;
+        private final transient List<LineProblem> problems;
 
-        Refused(int status, String code, String detail) {
+        Refused(int status, String code, String detail, List<LineProblem> problems) {
             super(detail, null);
             this.status = status;
             this.code = code;
+            this.problems = problems;
         }
 
         public int status() {
@@ -28,6 +32,11 @@ public abstract sealed class DecantException extends RuntimeException {
         /** The stable name of the reason, such as {@code table-not-found}. */
         public String code() {
             return code;
+        }
+
+        /** For a refused plan, what is wrong with which lines. */
+        public List<LineProblem> problems() {
+            return problems;
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.decant.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
@@ -15,4 +17,15 @@ public record Document(
         String version,
 
         @JsonProperty("doc") @JsonRawValue @JsonDeserialize(using = Json.Verbatim.class)
-        String json) {}
+        String json) {
+
+    /** Reads {@code {"key", "version", "doc"}}, the form in a scan and in an export. What is left out is null. */
+    public static Document parse(String entry) {
+        return Json.read(Json.requireOneValue(entry).getBytes(UTF_8), Document.class);
+    }
+
+    /** The form that {@link #parse} reads. */
+    public String toEntry() {
+        return new String(Json.write(this), UTF_8);
+    }
+}

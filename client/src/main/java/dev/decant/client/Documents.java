@@ -45,8 +45,16 @@ public final class Documents {
 
     /** One of several equal parts of a scan, counted from 0, to be read side by side. */
     public Listing<Document> scan(int segment, int segments) {
-        return listing(
-                Request.get("tables", table, "docs").query("segment", segment).query("segments", segments));
+        return listing(segment(segment, segments));
+    }
+
+    /** A segment of the table of this name that was deleted last, for as long as it is retained. */
+    public Listing<Document> scanDeleted(int segment, int segments) {
+        return listing(segment(segment, segments).query("deleted", true));
+    }
+
+    private Request segment(int segment, int segments) {
+        return Request.get("tables", table, "docs").query("segment", segment).query("segments", segments);
     }
 
     private Listing<Document> listing(Request request) {

@@ -12,7 +12,6 @@ public final class Tables {
 
     /** Harmless to repeat with the same shape. The table is usable on a server once it shows a primary there. */
     public Call<Table> create(String name, String placement, int shards) {
-        record Shape(String placement, int shards) {}
         return transport.call(Request.put("tables", name).body(new Shape(placement, shards)), Table.class);
     }
 

@@ -1,11 +1,11 @@
 package dev.decant.client;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.decant.client.DecantException.Refused;
 import dev.decant.client.DecantException.Unanswered;
 import java.io.UncheckedIOException;
@@ -13,6 +13,7 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -124,16 +125,22 @@ final class Transport {
     }
 
     private static Refused problemIn(HttpResponse<byte[]> response) {
-        String plain = "HTTP " + response.statusCode();
-        try {
-            JsonNode problem = Json.read(response.body(), JsonNode.class);
-            return new Refused(
-                    response.statusCode(),
-                    problem.path("code").asText("unknown"),
-                    problem.path("detail").asText(plain));
-        } catch (UncheckedIOException notJson) {
-            // Something in front of the server answered, such as a load balancer.
-            return new Refused(response.statusCode(), "unknown", plain);
+        Problem problem = Problem.in(response.body());
+        return new Refused(
+                response.statusCode(),
+                requireNonNullElse(problem.code(), "unknown"),
+                requireNonNullElse(problem.detail(), "HTTP " + response.statusCode()),
+                requireNonNullElse(problem.problems(), List.of()));
+    }
+
+    private record Problem(String code, String detail, List<LineProblem> problems) {
+        static Problem in(byte[] body) {
+            try {
+                return Json.read(body, Problem.class);
+            } catch (UncheckedIOException notJson) {
+                // Something in front of the server answered, such as a load balancer.
+                return new Problem(null, null, null);
+            }
         }
     }
 

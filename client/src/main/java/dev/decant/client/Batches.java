@@ -1,0 +1,90 @@
+package dev.decant.client;
+
+import java.time.Duration;
+import java.util.List;
+
+/** Many moves at once: a plan is a text that lists them, and applying it makes a batch. */
+public final class Batches {
+    private final Transport transport;
+
+    /** A proposed plan, with the size and time that it should take. */
+    public record Proposal(String plan, int moves, long bytes, double seconds) {}
+
+    /** What applying a plan would do; nothing, if it was {@code applied} before. */
+    public record Preview(String name, boolean applied, long bytes, double seconds, List<PlannedMove> moves) {}
+
+    public record PlannedMove(int line, String table, Shape from, Shape to, long bytes) {}
+
+    /** The operator's cap on all copying in each site; null for none. */
+    public record Pace(Long maxBytesPerSecond) {}
+
+    private record Goal(String kind, String placement, String to, String idle) {}
+
+    private record Submission(String plan, boolean dryRun) {}
+
+    Batches(Transport transport) {
+        this.transport = transport;
+    }
+
+    public Call<Proposal> planRebalance() {
+        return propose(new Goal("rebalance", null, null, null));
+    }
+
+    public Call<Proposal> planSplitHot() {
+        return propose(new Goal("split-hot", null, null, null));
+    }
+
+    /** Plans to move the tables that were idle so long to a placement; the server picks one for null. */
+    public Call<Proposal> planArchive(Duration idle, String to) {
+        return propose(new Goal("archive", null, to, Request.spell(idle)));
+    }
+
+    /** Plans to empty a placement into another; the server picks for null. */
+    public Call<Proposal> planDrain(String placement, String to) {
+        return propose(new Goal("drain", placement, to, null));
+    }
+
+    public Call<Preview> preview(String plan) {
+        return transport.call(Request.post("batches").body(new Submission(plan, true)), Preview.class);
+    }
+
+    /** Harmless to repeat: the same plan gives the same batch. */
+    public Call<Batch> apply(String plan) {
+        return transport.call(Request.post("batches").body(new Submission(plan, false)), Batch.class);
+    }
+
+    public Call<Batch> get(String name) {
+        return transport.call(Request.get("batches", name), Batch.class);
+    }
+
+    /** Newest first. */
+    public Call<List<Batch>> list() {
+        record All(List<Batch> batches) {}
+        return transport.call(Request.get("batches"), All.class).map(All::batches);
+    }
+
+    public Call<Batch> pause(String name) {
+        return transport.call(Request.post("batches", name, "pause"), Batch.class);
+    }
+
+    public Call<Batch> resume(String name) {
+        return transport.call(Request.post("batches", name, "resume"), Batch.class);
+    }
+
+    /** Stops the moves that are not promoted yet. The others stay. */
+    public Call<Batch> cancel(String name) {
+        return transport.call(Request.post("batches", name, "cancel"), Batch.class);
+    }
+
+    public Call<Pace> pace() {
+        return transport.call(Request.get("pace"), Pace.class);
+    }
+
+    public Call<Pace> setPace(Pace pace) {
+        return transport.call(Request.put("pace").body(pace), Pace.class);
+    }
+
+    private Call<Proposal> propose(Goal goal) {
+        return transport.call(Request.post("plans").body(goal), Proposal.class);
+    }
+}

@@ -1,0 +1,45 @@
+package dev.decant.client;
+
+import java.util.List;
+import java.util.Map;
+
+/** The places where tables can live. */
+public final class Placements {
+    private final Transport transport;
+
+    /**
+     * A keyspace on a ring.
+     *
+     * @param state {@code ready}, or {@code closed} to new tables
+     * @param bytes the logical size of its tables
+     * @param usedBytes on this site's disks, or null if unknown; {@code freeBytes} likewise
+     */
+    public record Placement(
+            String name, String ring, String state, long tables, long bytes, Long usedBytes, Long freeBytes) {}
+
+    Placements(Transport transport) {
+        this.transport = transport;
+    }
+
+    public Call<List<Placement>> list() {
+        record All(List<Placement> placements) {}
+        return transport.call(Request.get("placements"), All.class).map(All::placements);
+    }
+
+    /**
+     * Adds a placement while the cluster runs.
+     *
+     * @param profile {@code hot} or {@code cold}
+     * @param contactPoints {@code HOST:PORT} by site, for a ring that Decant does not know yet; otherwise null
+     */
+    public Call<Placement> add(String name, String ring, String profile, Map<String, List<String>> contactPoints) {
+        record Spec(String ring, String profile, Map<String, List<String>> contactPoints) {}
+        return transport.call(
+                Request.put("placements", name).body(new Spec(ring, profile, contactPoints)), Placement.class);
+    }
+
+    /** Refused until the placement is drained and purged. */
+    public Call<Placement> remove(String name) {
+        return transport.call(Request.delete("placements", name), Placement.class);
+    }
+}

@@ -1,0 +1,33 @@
+package dev.decant.client;
+
+import java.util.List;
+
+/** The whole cluster over the last few seconds, as one server sees it. A figure that it does not know is null. */
+public record Status(String server, String site, List<Site> sites, List<Placement> placements, Traffic traffic) {
+    /** @param newsAgeSeconds how long ago the answering server last heard from this site */
+    public record Site(String name, Double newsAgeSeconds, List<Member> processes, List<Disk> disks) {}
+
+    /**
+     * An API server or a mover.
+     *
+     * @param ready for a server, whether it holds its lease
+     */
+    public record Member(
+            String name,
+            String role,
+            String url,
+            boolean ready,
+            Double ageSeconds,
+            Double requestsPerSecond,
+            Double readP99Millis,
+            Double writeP99Millis,
+            Double moveMbPerSecond) {}
+
+    public record Disk(String placement, Long usedBytes, Long freeBytes) {}
+
+    /** @param agreedUpTo the time before which repair has made all sites agree */
+    public record Placement(String name, Long usedBytes, Long freeBytes, String agreedUpTo) {}
+
+    public record Traffic(
+            Double requestsPerSecond, Double readP99Millis, Double writeP99Millis, Double moveMbPerSecond) {}
+}

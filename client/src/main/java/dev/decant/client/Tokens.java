@@ -1,0 +1,59 @@
+package dev.decant.client;
+
+import java.util.List;
+
+/** Who may call, and the record of what operators did. */
+public final class Tokens {
+    private final Transport transport;
+
+    /**
+     * A token's rights.
+     *
+     * @param role {@code reader}, {@code writer} or {@code operator}
+     * @param prefix it reaches only tables whose names start so
+     * @param token the secret, in the answer to {@link #create} and never again
+     */
+    public record Token(
+            String id,
+            String name,
+            String role,
+            String prefix,
+            String createdAt,
+            String createdBy,
+            boolean revoked,
+            String token) {}
+
+    /** One call by an operator; its {@code status} is null if the outcome was never recorded. */
+    public record Action(
+            String at,
+            String actor,
+            String action,
+            String table,
+            String request,
+            Integer status,
+            String requestId,
+            String server) {}
+
+    Tokens(Transport transport) {
+        this.transport = transport;
+    }
+
+    public Call<Token> create(String name, String role, String prefix) {
+        record Rights(String name, String role, String prefix) {}
+        return transport.call(Request.post("tokens").body(new Rights(name, role, prefix)), Token.class);
+    }
+
+    public Call<List<Token>> list() {
+        record All(List<Token> tokens) {}
+        return transport.call(Request.get("tokens"), All.class).map(All::tokens);
+    }
+
+    public Call<Token> revoke(String id) {
+        return transport.call(Request.delete("tokens", id), Token.class);
+    }
+
+    /** What operators did to a table, or to anything for null, newest first. */
+    public Listing<Action> audit(String table) {
+        return new Listing<>(transport, Request.get("audit").query("table", table), "entries", Action.class);
+    }
+}
