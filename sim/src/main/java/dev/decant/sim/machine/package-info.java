@@ -1,0 +1,2 @@
+/** Simulated time, chance and processes. Everything here runs on one thread. */
+package dev.decant.sim.machine;

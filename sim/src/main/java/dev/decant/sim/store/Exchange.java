@@ -1,0 +1,72 @@
+package dev.decant.sim.store;
+
+import dev.decant.core.port.Unavailable;
+import java.util.concurrent.CompletableFuture;
+
+/** A call in flight. Its future completes on the caller's loop, so never while the caller is paused. */
+final class Exchange<T> {
+    private static final long TIMEOUT_NANOS = 2_000_000_000L;
+    private static final long ROUND_TRIP_NANOS = 100_000_000;
+
+    private final Store store;
+    private final Call call;
+    private final Ring ring;
+    private final Fate fate;
+    private final CompletableFuture<T> future = new CompletableFuture<>();
+
+    Exchange(Store store, Call call, Ring ring, Fate fate) {
+        this.store = store;
+        this.call = call;
+        this.ring = ring;
+        this.fate = fate;
+    }
+
+    Fate fate() {
+        return fate;
+    }
+
+    CompletableFuture<T> future() {
+        return future;
+    }
+
+    /** The time between two steps of the call. Most calls take all their steps in one event, which is cheap. */
+    long gap() {
+        long crossing = call.verb() == Call.Verb.SETTLE && store.sites > 1 ? ROUND_TRIP_NANOS / 2 : 0;
+        return crossing
+                + (fate == Fate.RAGGED
+                        ? 1 + store.dice.nextLong(store.weather().stall().toNanos())
+                        : 0);
+    }
+
+    void next(Runnable step) {
+        long gap = gap();
+        if (gap == 0) {
+            step.run();
+        } else {
+            store.timeline.after(gap, step);
+        }
+    }
+
+    void answer(T result) {
+        if (fate == Fate.UNANSWERED) {
+            fail("timed out");
+            return;
+        }
+        if (store.trace.wantsEveryCall()) {
+            store.trace.note(call.caller(), () -> "  " + call + (result == null ? "" : " -> " + result));
+        }
+        next(() -> call.caller().accept(() -> future.complete(result)));
+    }
+
+    void fail(String how) {
+        fail(new Unavailable("ring " + ring + " " + how));
+    }
+
+    void fail(RuntimeException failure) {
+        if (store.trace.wantsEveryCall() || fate == Fate.GHOST || fate == Fate.SCATTERED) {
+            store.trace.note(call.caller(), () -> "  " + call + " FAILS (" + fate + "): " + failure.getMessage());
+        }
+        long wait = store.dice.chance(0.3) ? TIMEOUT_NANOS : store.dice.nextLong(TIMEOUT_NANOS / 100);
+        store.timeline.after(wait, () -> call.caller().accept(() -> future.completeExceptionally(failure)));
+    }
+}

@@ -1,0 +1,18 @@
+package dev.decant.sim.store;
+
+/** What becomes of one call. */
+public enum Fate {
+    SMOOTH,
+    /** Succeeds, in steps that are spread out in time. */
+    RAGGED,
+    /** The caller paused just before the call left, and it leaves when the caller wakes. */
+    HELD,
+    /** Fails, and has no effect. */
+    REFUSED,
+    /** Takes full effect, but the answer is lost. */
+    UNANSWERED,
+    /** Fails. A write lands on one replica, the one that reads avoid, and nothing sends it on. */
+    GHOST,
+    /** Fails. Each part of a write lands on any replicas, at any later time, or never. */
+    SCATTERED
+}

@@ -1,0 +1,215 @@
+package dev.decant.sim.store;
+
+import dev.decant.sim.machine.Timeline;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+
+/** A sheet or a storage on all its replicas: sorted keys, and for each what every replica holds. */
+final class Partition<K extends Comparable<K>, V> {
+    static final long NEVER = Long.MAX_VALUE;
+
+    record Cell<K, V>(K key, V value, long stamp, long expiresAt) {}
+
+    /** What some replicas hold together, and the writes that would make each of them hold all of it. */
+    record Found<K, V>(List<Cell<K, V>> cells, List<IntConsumer> repairs) {}
+
+    private final class Erasure {
+        final K first;
+        final K last;
+        final long stamp;
+        final long forgetAt;
+        int holders;
+
+        Erasure(K first, K last, long stamp, long forgetAt) {
+            this.first = first;
+            this.last = last;
+            this.stamp = stamp;
+            this.forgetAt = forgetAt;
+        }
+
+        boolean hides(Cell<K, V> cell) {
+            return cell.stamp <= stamp && first.compareTo(cell.key) <= 0 && last.compareTo(cell.key) >= 0;
+        }
+    }
+
+    private final Timeline timeline;
+    private final int home;
+    private final Comparator<V> tieBreak;
+    private final NavigableMap<K, Cell<K, V>[]> copies = new TreeMap<>();
+    private final List<Erasure> erasures = new ArrayList<>();
+    private long nextForgetting = NEVER;
+
+    Partition(Timeline timeline, int home, Comparator<V> tieBreak) {
+        this.timeline = timeline;
+        this.home = home;
+        this.tieBreak = tieBreak;
+    }
+
+    /** The replicas that are meant to hold it. */
+    int home() {
+        return home;
+    }
+
+    /** A write that has yet to land. It takes the replicas that it lands on. */
+    IntConsumer writing(Cell<K, V> cell) {
+        return replicas -> put(replicas, cell);
+    }
+
+    IntConsumer erasing(K first, K last, long stamp, long forgetAt) {
+        Erasure erasure = new Erasure(first, last, stamp, forgetAt);
+        return replicas -> erase(replicas, erasure);
+    }
+
+    @SuppressWarnings("unchecked")
+    void put(int replicas, Cell<K, V> cell) {
+        forgetOldErasures();
+        int open = replicas;
+        for (Erasure erasure : erasures) {
+            if (erasure.hides(cell)) {
+                open &= ~erasure.holders;
+            }
+        }
+        if (open == 0) {
+            return;
+        }
+        Cell<K, V>[] held = copies.computeIfAbsent(cell.key, key -> (Cell<K, V>[]) new Cell<?, ?>[Replicas.MOST]);
+        for (; open != 0; open &= open - 1) {
+            int replica = Integer.numberOfTrailingZeros(open);
+            held[replica] = newer(live(held[replica]), cell);
+        }
+    }
+
+    private void erase(int replicas, Erasure erasure) {
+        if (erasure.holders == 0) {
+            erasures.add(erasure);
+        }
+        erasure.holders |= replicas;
+        nextForgetting = Math.min(nextForgetting, erasure.forgetAt);
+        if (erasure.first.compareTo(erasure.last) > 0) {
+            return;
+        }
+        copies.subMap(erasure.first, true, erasure.last, true).values().removeIf(held -> {
+            boolean isGone = true;
+            for (int replica = 0; replica < held.length; replica++) {
+                if (held[replica] != null && (replicas >> replica & 1) == 1 && erasure.hides(held[replica])) {
+                    held[replica] = null;
+                }
+                isGone &= held[replica] == null;
+            }
+            return isGone;
+        });
+    }
+
+    private void forgetOldErasures() {
+        if (timeline.now() >= nextForgetting) {
+            erasures.removeIf(erasure -> erasure.forgetAt <= timeline.now());
+            nextForgetting = NEVER;
+            erasures.forEach(erasure -> nextForgetting = Math.min(nextForgetting, erasure.forgetAt));
+        }
+    }
+
+    /** The first cells from {@code from} (or from just after it) and below {@code to}. Null is no bound. */
+    Found<K, V> read(int replicas, K from, boolean inclusive, K to, int limit) {
+        forgetOldErasures();
+        List<Cell<K, V>> cells = new ArrayList<>();
+        List<IntConsumer> repairs = new ArrayList<>();
+        List<Erasure> disputed = new ArrayList<>();
+        for (Erasure erasure : erasures) {
+            if ((erasure.holders & replicas) != 0 && (erasure.holders & replicas) != replicas) {
+                disputed.add(erasure);
+                repairs.add(lacking -> erase(lacking, erasure));
+            }
+        }
+        for (Map.Entry<K, Cell<K, V>[]> entry : (from == null ? copies : copies.tailMap(from, inclusive)).entrySet()) {
+            if (cells.size() >= limit || (to != null && entry.getKey().compareTo(to) >= 0)) {
+                break;
+            }
+            Cell<K, V> newest = newest(entry.getValue(), replicas);
+            if (newest != null && (disputed.isEmpty() || disputed.stream().noneMatch(e -> e.hides(newest)))) {
+                cells.add(newest);
+                if (!allHold(entry.getValue(), replicas, newest)) {
+                    repairs.add(writing(newest));
+                }
+            }
+        }
+        return new Found<>(cells, repairs);
+    }
+
+    List<Cell<K, V>> cells(int replicas) {
+        return read(replicas, null, true, null, Integer.MAX_VALUE).cells;
+    }
+
+    /** Gives each of the targets all that any of the sources has. */
+    void repair(int sources, int targets) {
+        for (Erasure erasure : List.copyOf(erasures)) {
+            if ((erasure.holders & sources) != 0 && (erasure.holders & targets) != targets) {
+                erase(targets, erasure);
+            }
+        }
+        cells(sources).forEach(cell -> put(targets, cell));
+    }
+
+    void wipe(int replica) {
+        erasures.forEach(erasure -> erasure.holders &= ~replica);
+        erasures.removeIf(erasure -> erasure.holders == 0);
+        copies.values().forEach(held -> held[Integer.numberOfTrailingZeros(replica)] = null);
+    }
+
+    /** What the least informed quorum of the site holds, or null. Every read there returns at least this. */
+    Cell<K, V> assured(int site, K key) {
+        Cell<K, V>[] held = copies.get(key);
+        if (held == null) {
+            return null;
+        }
+        Cell<K, V> least = newest(held, Replicas.allBut(site, 0));
+        for (int left = 1; left < Replicas.PER_SITE; left++) {
+            Cell<K, V> other = newest(held, Replicas.allBut(site, left));
+            least = newer(least, other) == least ? other : least;
+        }
+        return least;
+    }
+
+    private Cell<K, V> newest(Cell<K, V>[] held, int replicas) {
+        Cell<K, V> newest = null;
+        for (int rest = replicas; rest != 0; rest &= rest - 1) {
+            newest = newer(newest, live(held[Integer.numberOfTrailingZeros(rest)]));
+        }
+        return newest;
+    }
+
+    private boolean allHold(Cell<K, V>[] held, int replicas, Cell<K, V> cell) {
+        for (int rest = replicas; rest != 0; rest &= rest - 1) {
+            Cell<K, V> own = held[Integer.numberOfTrailingZeros(rest)];
+            if (newer(own, cell) != own) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private Cell<K, V> live(Cell<K, V> cell) {
+        return cell == null || cell.expiresAt <= timeline.now() ? null : cell;
+    }
+
+    /** Of equal cells, the first. */
+    Cell<K, V> newer(Cell<K, V> first, Cell<K, V> second) {
+        if (first == second || first == null || second == null) {
+            return first == null ? second : first;
+        }
+        int order = Long.compare(first.stamp, second.stamp);
+        order = order != 0 ? order : tieBreak.compare(first.value, second.value);
+        order = order != 0 ? order : Long.compare(first.expiresAt, second.expiresAt);
+        return order >= 0 ? first : second;
+    }
+
+    static <V> Comparator<V> byBytes(Function<V, byte[]> bytes) {
+        return (first, second) -> Arrays.compareUnsigned(bytes.apply(first), bytes.apply(second));
+    }
+}

@@ -1,0 +1,95 @@
+package dev.decant.sim.store;
+
+import dev.decant.sim.machine.Dice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The storage nodes of the catalog or of one placement, in all sites, and the faults that they take. */
+public final class Ring {
+    public enum Health {
+        UP,
+        /** Answers reads, and refuses writes. */
+        FULL,
+        DEAD
+    }
+
+    private final String name;
+    private final boolean offersBulk;
+    private final Health[] health;
+    private final int[] avoided;
+    private final long[] lagNanos;
+    private final List<Partition<?, ?>> partitions = new ArrayList<>();
+
+    Ring(String name, boolean offersBulk, int sites) {
+        this.name = name;
+        this.offersBulk = offersBulk;
+        health = new Health[sites];
+        avoided = new int[sites];
+        lagNanos = new long[sites];
+        recover();
+    }
+
+    public void setHealth(int site, Health newHealth) {
+        health[site] = newHealth;
+    }
+
+    /** What other sites write from now on takes this much longer to reach the site. */
+    public void setLag(int site, long nanos) {
+        lagNanos[site] = nanos;
+    }
+
+    /** Reads turn to the replica that they have avoided, and meet whatever only it holds. */
+    public void turnReads(int site) {
+        avoided[site] = (avoided[site] + 1) % Replicas.PER_SITE;
+    }
+
+    /** A node loses its disk, and catches up from its site's other two before it answers again. */
+    public void replaceNode(int site, int index) {
+        for (Partition<?, ?> partition : partitions) {
+            partition.wipe(Replicas.one(site, index));
+            partition.repair(Replicas.allBut(site, index), Replicas.one(site, index));
+        }
+    }
+
+    /** The store's own repair, which Decant may not count on: afterwards every replica has all that any had. */
+    public void repair() {
+        partitions.forEach(partition -> partition.repair(partition.home(), partition.home()));
+    }
+
+    void recover() {
+        Arrays.fill(health, Health.UP);
+        Arrays.fill(lagNanos, 0);
+    }
+
+    boolean offersBulk() {
+        return offersBulk;
+    }
+
+    Health health(int site) {
+        return health[site];
+    }
+
+    long lagNanos(int site) {
+        return lagNanos[site];
+    }
+
+    int avoidedReplica(int site) {
+        return Replicas.one(site, avoided[site]);
+    }
+
+    /** Like the real one, the store keeps asking the same two replicas, so that a write on the third can hide for long. */
+    int quorum(int site, Dice dice, double wander) {
+        return Replicas.allBut(site, dice.chance(wander) ? dice.nextInt(Replicas.PER_SITE) : avoided[site]);
+    }
+
+    <P extends Partition<?, ?>> P hold(P partition) {
+        partitions.add(partition);
+        return partition;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

@@ -1,0 +1,177 @@
+package dev.decant.sim.store;
+
+import dev.decant.core.port.Bulk;
+import dev.decant.core.port.Ledger;
+import dev.decant.core.port.Rows;
+import dev.decant.sim.machine.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+
+/** One process's connection to its site's storage nodes. It deals each call its {@link Fate}, and plays it out. */
+public final class Session {
+    private static final long FASTEST_NANOS = 200_000;
+    private static final long JITTER_NANOS = 2_000_000;
+    private static final Duration SHORTEST_PAUSE = Duration.ofMillis(2);
+
+    final Store store;
+    final Machine machine;
+    final int site;
+
+    public Session(Store store, Machine machine) {
+        this.store = store;
+        this.machine = machine;
+        site = machine.site();
+    }
+
+    public Ledger ledger() {
+        return new SimulatedLedger(this);
+    }
+
+    public Rows rows() {
+        return new SimulatedRows(this);
+    }
+
+    public Bulk bulk() {
+        return new SimulatedBulk(this);
+    }
+
+    /** Carries a call to the ring, where the work must end it. */
+    <T> CompletableFuture<T> send(Call call, Ring ring, Consumer<Exchange<T>> work) {
+        Exchange<T> exchange = new Exchange<>(store, call, ring, fateOf(call));
+        Runnable arrive = () -> {
+            if (exchange.fate() == Fate.REFUSED || ring.health(site) == Ring.Health.DEAD) {
+                exchange.fail("did not answer");
+            } else {
+                work.accept(exchange);
+            }
+        };
+        long travel = FASTEST_NANOS + store.dice.nextLong(JITTER_NANOS) + exchange.gap();
+        store.timeline.after(travel, exchange.fate() == Fate.HELD ? () -> machine.accept(arrive) : arrive);
+        return exchange.future();
+    }
+
+    private Fate fateOf(Call call) {
+        if (machine.link() != Machine.Link.UP) {
+            return machine.link() == Machine.Link.MUTE ? Fate.REFUSED : Fate.UNANSWERED;
+        }
+        return store.saboteur().fateOf(call).orElseGet(this::fateByWeather);
+    }
+
+    private Fate fateByWeather() {
+        Weather weather = store.weather();
+        if (store.dice.chance(weather.pauses())) {
+            machine.pause(store.dice.between(SHORTEST_PAUSE, weather.longestPause()));
+            return store.dice.oneOf(Fate.HELD, Fate.SMOOTH);
+        }
+        if (store.dice.chance(weather.failures())) {
+            return store.dice.oneOf(Fate.REFUSED, Fate.UNANSWERED, Fate.GHOST, Fate.SCATTERED);
+        }
+        return store.dice.chance(weather.ragged()) ? Fate.RAGGED : Fate.SMOOTH;
+    }
+
+    /** A write of several parts, each of which lands by itself. */
+    CompletableFuture<Void> write(Call call, Ring ring, int home, List<IntConsumer> parts) {
+        return send(call, ring, exchange -> {
+            if (ring.health(site) == Ring.Health.FULL) {
+                exchange.fail("is full");
+            } else if (exchange.fate() == Fate.GHOST) {
+                parts.forEach(part -> part.accept(ring.avoidedReplica(site)));
+                exchange.fail("timed out");
+            } else if (exchange.fate() == Fate.SCATTERED) {
+                parts.forEach(part -> store.replication().scatter(ring, site, home, part));
+                exchange.fail("timed out");
+            } else {
+                land(exchange, ring, home, parts);
+            }
+        });
+    }
+
+    /** In a ragged write, some parts are on one replica for a while before all are on a quorum. */
+    private void land(Exchange<Void> exchange, Ring ring, int home, List<IntConsumer> parts) {
+        int replicas = store.dice.chance(store.weather().misses())
+                ? Replicas.allBut(site, store.dice.nextInt(Replicas.PER_SITE))
+                : Replicas.ofSite(site);
+        IntConsumer whole = targets -> parts.forEach(part -> part.accept(targets));
+        if (exchange.fate() == Fate.RAGGED) {
+            parts.forEach(part -> part.accept(replicas & store.dice.nextInt(1 << Replicas.MOST)));
+        }
+        if (home != replicas) {
+            store.replication().follow(ring, site, home & ~replicas, whole);
+        }
+        exchange.next(() -> {
+            whole.accept(replicas);
+            exchange.answer(null);
+        });
+    }
+
+    /** The keys that a read asks for: from {@code from}, below {@code to} unless that is null. */
+    record Range<K>(K from, K to, int limit) {}
+
+    /** Reads, then repairs the replicas that it asked, then answers. A ragged read takes its page in two halves. */
+    <K extends Comparable<K>, V, T> CompletableFuture<T> read(
+            Call call, Ring ring, Partition<K, V> partition, Range<K> range, Function<List<V>, T> shape) {
+        return send(call, ring, exchange -> {
+            int replicas = quorums(call, ring, partition.home());
+            if (replicas == 0 || exchange.fate() == Fate.GHOST || exchange.fate() == Fate.SCATTERED) {
+                exchange.fail("timed out");
+                return;
+            }
+            int early = exchange.fate() == Fate.RAGGED ? Math.min(range.limit, 1 + store.dice.nextInt(4)) : range.limit;
+            Partition.Found<K, V> head = partition.read(replicas, range.from, true, range.to, early);
+            if (early == range.limit || head.cells().size() < early) {
+                finishRead(exchange, replicas, head, shape);
+                return;
+            }
+            exchange.next(() -> {
+                K last = head.cells().get(early - 1).key();
+                Partition.Found<K, V> tail = partition.read(replicas, last, false, range.to, range.limit - early);
+                finishRead(
+                        exchange,
+                        replicas,
+                        new Partition.Found<>(join(head.cells(), tail.cells()), join(head.repairs(), tail.repairs())),
+                        shape);
+            });
+        });
+    }
+
+    private <K, V, T> void finishRead(
+            Exchange<T> exchange, int replicas, Partition.Found<K, V> found, Function<List<V>, T> shape) {
+        T result = shape.apply(Store.values(found.cells()));
+        if (result == null) {
+            exchange.fail("cannot send so large a page");
+        } else if (found.repairs().isEmpty()) {
+            exchange.answer(result);
+        } else {
+            exchange.next(() -> {
+                found.repairs().forEach(repair -> repair.accept(replicas));
+                exchange.answer(result);
+            });
+        }
+    }
+
+    /** The replicas that a read asks, or none if a site that it needs is out of reach. */
+    private int quorums(Call call, Ring ring, int home) {
+        double wander = store.weather().wander();
+        int replicas = ring.quorum(site, store.dice, wander);
+        for (int other = 0; call.verb() == Call.Verb.SETTLE && other < store.sites; other++) {
+            if (other != site && (home & Replicas.ofSite(other)) != 0) {
+                if (!store.replication().connects(site, other) || ring.health(other) != Ring.Health.UP) {
+                    return 0;
+                }
+                replicas |= ring.quorum(other, store.dice, wander);
+            }
+        }
+        return replicas;
+    }
+
+    private static <T> List<T> join(List<T> head, List<T> tail) {
+        List<T> all = new ArrayList<>(head);
+        all.addAll(tail);
+        return all;
+    }
+}

@@ -1,0 +1,117 @@
+package dev.decant.sim.store;
+
+import dev.decant.core.port.Bulk;
+import dev.decant.core.row.CorruptRow;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import dev.decant.sim.store.Call.Verb;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+record SimulatedBulk(Session session) implements Bulk {
+    private static final long DISK_BYTES = 1L << 40;
+
+    @Override
+    public boolean serves(String placement) {
+        return session.store.ring(placement).offersBulk();
+    }
+
+    @Override
+    public CompletableFuture<Stretch> load(Storage from, Storage to, Span span, long bytes) {
+        int source = Replicas.one(session.site, session.store.dice.nextInt(Replicas.PER_SITE));
+        return cover(Verb.LOAD, from, to, source, span, bytes, (row, doubts) -> {
+            boolean isMissed = session.store.dice.chance(session.store.weather().misses());
+            int reached = isMissed ? session.store.dice.nextInt(1 << Replicas.MOST) : -1;
+            session.store.rows(to).put(Replicas.ofSite(session.site) & reached, Store.cell(row));
+        });
+    }
+
+    /** It looks no further than it must: a row that only one replica of the source has raises no doubt. */
+    @Override
+    public CompletableFuture<Stretch> compare(Storage from, Storage to, Span span, long bytes) {
+        Partition<Key, Row> source = session.store.rows(from);
+        Partition<Key, Row> target = session.store.rows(to);
+        return cover(Verb.COMPARE, from, to, Replicas.ofSite(session.site), span, bytes, (row, doubts) -> {
+            Partition.Cell<Key, Row> has = target.assured(session.site, row.key());
+            boolean isBehind = target.newer(has, source.assured(session.site, row.key())) != has;
+            Span doubt = new Span(row.key().hash(), row.key().hash() + 1);
+            if ((isBehind || (has != null && !has.value().isIntact())) && !doubts.contains(doubt)) {
+                doubts.add(doubt);
+            }
+        });
+    }
+
+    private CompletableFuture<Stretch> cover(
+            Verb verb,
+            Storage from,
+            Storage to,
+            int replicas,
+            Span span,
+            long budget,
+            BiConsumer<Row, List<Span>> visit) {
+        if (span.isEmpty() || !serves(from.placement()) || !serves(to.placement())) {
+            throw new IllegalArgumentException("cannot " + verb + " " + span + " of " + from + " and " + to);
+        }
+        Ring destination = session.store.ring(to.placement());
+        Call call = new Call(session.machine, verb, to, List.of(from));
+        return session.send(call, session.store.ring(from.placement()), exchange -> {
+            Ring.Health health = destination.health(session.site);
+            if (health == Ring.Health.DEAD || (health == Ring.Health.FULL && verb == Verb.LOAD)) {
+                exchange.fail("cannot use ring " + destination + ", which is " + health);
+                return;
+            }
+            List<Row> rows = Store.values(session.store
+                    .rows(from)
+                    .read(
+                            replicas,
+                            SimulatedRows.edge(span.from()),
+                            true,
+                            SimulatedRows.edge(span.to()),
+                            Integer.MAX_VALUE)
+                    .cells());
+            exchange.next(() -> {
+                try {
+                    exchange.answer(visit(from, rows, span, budget, visit));
+                } catch (CorruptRow corrupt) {
+                    exchange.fail(corrupt);
+                }
+            });
+        });
+    }
+
+    private static Stretch visit(
+            Storage from, List<Row> rows, Span span, long budget, BiConsumer<Row, List<Span>> visit) {
+        List<Span> doubts = new ArrayList<>();
+        long bytes = 0;
+        for (int seen = 0; seen < rows.size(); seen++) {
+            Row row = rows.get(seen);
+            if (seen > 0
+                    && bytes >= budget
+                    && row.key().hash() > rows.get(seen - 1).key().hash()) {
+                return new Stretch(row.key().hash(), seen, bytes, doubts);
+            }
+            visit.accept(CorruptRow.check(from, row), doubts);
+            bytes += row.bytes();
+        }
+        return new Stretch(span.to(), rows.size(), bytes, doubts);
+    }
+
+    @Override
+    public CompletableFuture<Void> reclaim(Storage storage) {
+        Call call = new Call(session.machine, Verb.RECLAIM, storage);
+        return session.send(call, session.store.ring(storage.placement()), exchange -> exchange.answer(null));
+    }
+
+    @Override
+    public CompletableFuture<Disk> disk(String placement) {
+        Ring ring = session.store.ring(placement);
+        return session.send(new Call(session.machine, Verb.MEASURE, placement), ring, exchange -> {
+            boolean isFull = ring.health(session.site) == Ring.Health.FULL;
+            exchange.answer(isFull ? new Disk(DISK_BYTES, 0) : new Disk(0, DISK_BYTES));
+        });
+    }
+}

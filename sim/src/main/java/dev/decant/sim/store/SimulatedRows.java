@@ -1,0 +1,102 @@
+package dev.decant.sim.store;
+
+import dev.decant.core.port.Rows;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Page;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import dev.decant.sim.store.Call.Verb;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+
+record SimulatedRows(Session session) implements Rows {
+    /** How many rows of one hash a page can keep together. Tests make such keys; SHA-256 does not. */
+    private static final int MOST_COLLISIONS = 8;
+
+    @Override
+    public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
+        return session.read(
+                new Call(session.machine, Verb.READ, storage, List.of(key.text())),
+                ring(storage),
+                session.store.rows(storage),
+                new Session.Range<>(key, new Key(key.hash(), key.text() + '\0'), 1),
+                rows -> rows.isEmpty() ? Optional.empty() : Optional.of(rows.get(0)));
+    }
+
+    @Override
+    public CompletableFuture<Void> write(Storage storage, List<Row> rows) {
+        Partition<Key, Row> partition = session.store.rows(storage);
+        List<IntConsumer> parts = new ArrayList<>(rows.size());
+        for (Row row : rows) {
+            parts.add(partition.writing(Store.cell(row)));
+        }
+        Call call = new Call(session.machine, Verb.WRITE, storage, rows);
+        return session.write(call, ring(storage), partition.home(), parts);
+    }
+
+    @Override
+    public CompletableFuture<Page> scan(Storage storage, Span span, int limit) {
+        return scan(Verb.SCAN, storage, span, limit);
+    }
+
+    @Override
+    public CompletableFuture<Page> settle(Storage storage, Span span, int limit) {
+        return scan(Verb.SETTLE, storage, span, limit);
+    }
+
+    /** Like the real store, it often stops at the end of a shard. */
+    private CompletableFuture<Page> scan(Verb verb, Storage storage, Span span, int limit) {
+        if (span.isEmpty() || limit < 1) {
+            throw new IllegalArgumentException("nothing to scan: " + span + ", limit " + limit);
+        }
+        long shardEnd = storage.spanOf(storage.shardOf(span.from())).to();
+        long end = session.store.dice.chance(0.5) ? Math.min(span.to(), shardEnd) : span.to();
+        int asked = (int) Math.min(Integer.MAX_VALUE, (long) limit + MOST_COLLISIONS);
+        return session.read(
+                new Call(session.machine, verb, storage),
+                ring(storage),
+                session.store.rows(storage),
+                new Session.Range<>(edge(span.from()), edge(end), asked),
+                rows -> page(rows, limit, end));
+    }
+
+    /** Null if the page is too large. */
+    private Page page(List<Row> rows, int limit, long end) {
+        Page page = new Page(rows, end);
+        if (rows.size() >= limit) {
+            long lastHash = rows.get(limit - 1).key().hash();
+            page = new Page(
+                    rows.stream().filter(row -> row.key().hash() <= lastHash).toList(), lastHash + 1);
+        }
+        return page.rows().size() > 1 && page.bytes() > session.store.weather().pageBytes() ? null : page;
+    }
+
+    /** A tombstone for each half of the hashes stands for the real store's one for each shard: either can land alone. */
+    @Override
+    public CompletableFuture<Void> purge(Storage storage, long micros) {
+        Partition<Key, Row> partition = session.store.rows(storage);
+        int pieces = Math.min(2, storage.shards());
+        List<IntConsumer> parts = new ArrayList<>();
+        for (int piece = 0; piece < pieces; piece++) {
+            Span span = Span.slice(piece, pieces);
+            parts.add(partition
+                    .erasing(edge(span.from()), edge(span.to()), micros, Partition.NEVER)
+                    .andThen(replicas -> session.store.purged(storage)));
+        }
+        Call call = new Call(session.machine, Verb.PURGE, storage, List.of(micros));
+        return session.write(call, ring(storage), partition.home(), parts);
+    }
+
+    private Ring ring(Storage storage) {
+        return session.store.ring(storage.placement());
+    }
+
+    /** Sorts before every key of this hash. */
+    static Key edge(long hash) {
+        return new Key(hash, "");
+    }
+}

@@ -1,0 +1,162 @@
+package dev.decant.sim.store;
+
+import dev.decant.core.port.Line;
+import dev.decant.core.port.Sheet;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Storage;
+import dev.decant.sim.machine.Dice;
+import dev.decant.sim.machine.Timeline;
+import dev.decant.sim.machine.Trace;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** All storage nodes of all sites. Processes reach them through a {@link Session}; checkers look inside. */
+public final class Store {
+    public static final String CATALOG = "catalog";
+
+    final Timeline timeline;
+    final Dice dice;
+    final Trace trace;
+    final int sites;
+
+    private final Replication replication;
+    private final Ring catalog;
+    private final Map<String, Ring> rings = new TreeMap<>();
+    private final Map<String, Partition<String, Line>> sharedSheets = new HashMap<>();
+    private final List<Map<String, Partition<String, Line>>> siteSheets = new ArrayList<>();
+    private final Map<Storage, Partition<Key, Row>> storages = new LinkedHashMap<>();
+    private Weather weather = Weather.CALM;
+    private Saboteur saboteur = call -> Optional.empty();
+    private Consumer<Storage> onPurge = storage -> {};
+
+    /** @param placements each one's name, and whether its ring offers the bulk calls */
+    public Store(Timeline timeline, Dice dice, Trace trace, int sites, Map<String, Boolean> placements) {
+        if (sites > Replicas.MOST_SITES) {
+            throw new IllegalArgumentException("at most " + Replicas.MOST_SITES + " sites");
+        }
+        this.timeline = timeline;
+        this.dice = dice;
+        this.trace = trace;
+        this.sites = sites;
+        replication = new Replication(timeline, dice, this::weather, sites);
+        catalog = new Ring(CATALOG, false, sites);
+        rings.put(CATALOG, catalog);
+        placements.forEach((name, offersBulk) -> rings.put(name, new Ring(name, offersBulk, sites)));
+        for (int site = 0; site < sites; site++) {
+            siteSheets.add(new HashMap<>());
+        }
+    }
+
+    public Weather weather() {
+        return weather;
+    }
+
+    public void setWeather(Weather newWeather) {
+        weather = newWeather;
+    }
+
+    public void setSaboteur(Saboteur newSaboteur) {
+        saboteur = newSaboteur;
+    }
+
+    /** Told whenever a purge lands on any replica, which is the only way for a site to lose a row. */
+    public void onPurge(Consumer<Storage> listener) {
+        onPurge = listener;
+    }
+
+    public Replication replication() {
+        return replication;
+    }
+
+    /** A placement's ring, or the {@link #CATALOG}'s. */
+    public Ring ring(String name) {
+        Ring ring = rings.get(name);
+        if (ring == null) {
+            throw new IllegalArgumentException("no such placement: " + name);
+        }
+        return ring;
+    }
+
+    public List<Ring> rings() {
+        return List.copyOf(rings.values());
+    }
+
+    /** Ends every cut, lag and outage. What was lost stays lost. */
+    public void heal() {
+        rings.values().forEach(Ring::recover);
+        replication.mendCuts();
+        replication.replayHints();
+    }
+
+    /** Every storage that a call has ever named. */
+    public Set<Storage> storages() {
+        return storages.keySet();
+    }
+
+    /** The least that a read of the key in the site can return. */
+    public Optional<Row> assured(int site, Storage storage, Key key) {
+        return Optional.ofNullable(rows(storage).assured(site, key)).map(Partition.Cell::value);
+    }
+
+    /** The most that a scan in the site can return. */
+    public List<Row> visible(int site, Storage storage) {
+        return values(rows(storage).cells(Replicas.ofSite(site)));
+    }
+
+    public List<Line> visible(int site, Sheet sheet) {
+        return values(lines(sheet, site).cells(Replicas.ofSite(site)));
+    }
+
+    /** Puts a row on every replica at once: to fill a table for a test, or to spoil one. */
+    public void plant(Storage storage, Row row) {
+        rows(storage).put(Replicas.ofSites(sites), cell(row));
+    }
+
+    Saboteur saboteur() {
+        return saboteur;
+    }
+
+    void purged(Storage storage) {
+        onPurge.accept(storage);
+    }
+
+    Ring catalog() {
+        return catalog;
+    }
+
+    Partition<String, Line> lines(Sheet sheet, int site) {
+        boolean isShared = sheet.scope() == Sheet.Scope.EVERYWHERE;
+        int home = isShared ? Replicas.ofSites(sites) : Replicas.ofSite(site);
+        return (isShared ? sharedSheets : siteSheets.get(site))
+                .computeIfAbsent(
+                        sheet.name(),
+                        name -> catalog.hold(new Partition<>(timeline, home, Partition.byBytes(Line::value))));
+    }
+
+    Partition<Key, Row> rows(Storage storage) {
+        return storages.computeIfAbsent(
+                storage,
+                unused -> ring(storage.placement())
+                        .hold(new Partition<>(timeline, Replicas.ofSites(sites), Partition.byBytes(Row::cell))));
+    }
+
+    static Partition.Cell<Key, Row> cell(Row row) {
+        return new Partition.Cell<>(row.key(), row, row.micros(), Partition.NEVER);
+    }
+
+    static <K, V> List<V> values(List<Partition.Cell<K, V>> cells) {
+        List<V> values = new ArrayList<>(cells.size());
+        for (Partition.Cell<K, V> cell : cells) {
+            values.add(cell.value());
+        }
+        return values;
+    }
+}

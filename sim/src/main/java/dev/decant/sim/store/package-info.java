@@ -1,0 +1,5 @@
+/**
+ * A quorum store with three replicas in each site, behind the ports of the real one. It does the worst that their
+ * contracts allow, as often as the {@link dev.decant.sim.store.Weather} says.
+ */
+package dev.decant.sim.store;
