@@ -1,0 +1,18 @@
+package dev.decant.lab.history;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** All that one recorder saw, on one clock. */
+public record History(Cast cast, List<Entry> entries) {
+
+    public <T extends Entry> List<T> all(Class<T> kind) {
+        return entries.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+
+    public History with(Entry entry) {
+        List<Entry> longer = new ArrayList<>(entries);
+        longer.add(entry);
+        return new History(cast, longer);
+    }
+}

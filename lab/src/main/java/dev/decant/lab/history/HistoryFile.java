@@ -1,0 +1,120 @@
+package dev.decant.lab.history;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.decant.lab.history.Entry.Access;
+import dev.decant.lab.history.Entry.Order;
+import dev.decant.lab.history.Entry.Settled;
+import dev.decant.lab.history.Entry.Sighting;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The form of a history on disk: the cast as JSON, then tagged binary entries of about 80 bytes. */
+public final class HistoryFile {
+
+    private static final int MAGIC = 0xDECA0001;
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final Verb[] VERBS = Verb.values();
+    private static final Outcome[] OUTCOMES = Outcome.values();
+
+    private final DataInputStream in;
+
+    /** Most reads repeat a version, so sharing the strings halves a history's memory. */
+    private final Map<String, String> versions = new HashMap<>();
+
+    private HistoryFile(DataInputStream in) {
+        this.in = in;
+    }
+
+    public static History read(Path file) throws IOException {
+        try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 16))) {
+            if (in.readInt() != MAGIC) {
+                throw new IOException(file + " is not a history");
+            }
+            Cast cast = JSON.readValue(in.readNBytes(in.readInt()), Cast.class);
+            HistoryFile reader = new HistoryFile(in);
+            List<Entry> entries = new ArrayList<>();
+            for (int tag = in.read(); tag >= 0; tag = in.read()) {
+                entries.add(reader.entry(tag));
+            }
+            return new History(cast, entries);
+        }
+    }
+
+    private Entry entry(int tag) throws IOException {
+        return switch (tag) {
+            case 'A' ->
+                new Access(
+                        VERBS[in.readByte()],
+                        in.readByte(),
+                        in.readInt(),
+                        in.readInt(),
+                        in.readLong(),
+                        in.readLong(),
+                        in.readLong(),
+                        OUTCOMES[in.readByte()],
+                        in.readLong(),
+                        versions.computeIfAbsent(in.readUTF(), version -> version));
+            case 'S' -> new Settled(in.readLong(), in.readLong());
+            case 'O' -> new Order(in.readInt(), in.readLong(), OUTCOMES[in.readByte()]);
+            case 'T' ->
+                new Sighting(
+                        in.readInt(),
+                        in.readUTF(),
+                        in.readLong(),
+                        in.readUTF(),
+                        in.readUTF(),
+                        in.readUTF(),
+                        in.readInt());
+            default -> throw new IOException("the history is damaged: no entry has the tag " + tag);
+        };
+    }
+
+    static void writeCast(DataOutputStream out, Cast cast) throws IOException {
+        byte[] json = JSON.writeValueAsBytes(cast);
+        out.writeInt(MAGIC);
+        out.writeInt(json.length);
+        out.write(json);
+    }
+
+    static void write(DataOutputStream out, Entry entry) throws IOException {
+        if (entry instanceof Access access) {
+            out.writeByte('A');
+            out.writeByte(access.verb().ordinal());
+            out.writeByte(access.site());
+            out.writeInt(access.table());
+            out.writeInt(access.key());
+            out.writeLong(access.request());
+            out.writeLong(access.start());
+            out.writeLong(access.end());
+            out.writeByte(access.outcome().ordinal());
+            out.writeLong(access.write());
+            out.writeUTF(access.version());
+        } else if (entry instanceof Settled settled) {
+            out.writeByte('S');
+            out.writeLong(settled.start());
+            out.writeLong(settled.end());
+        } else if (entry instanceof Order order) {
+            out.writeByte('O');
+            out.writeInt(order.table());
+            out.writeLong(order.start());
+            out.writeByte(order.outcome().ordinal());
+        } else if (entry instanceof Sighting sighting) {
+            out.writeByte('T');
+            out.writeInt(sighting.table());
+            out.writeUTF(sighting.server());
+            out.writeLong(sighting.start());
+            out.writeUTF(sighting.primary());
+            out.writeUTF(sighting.state());
+            out.writeUTF(sighting.target());
+            out.writeInt(sighting.storages());
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** What clients sent and got back, and the file that holds it. */
+package dev.decant.lab.history;

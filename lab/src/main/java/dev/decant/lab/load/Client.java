@@ -1,0 +1,143 @@
+package dev.decant.lab.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.decant.lab.history.Entry.Access;
+import dev.decant.lab.history.Outcome;
+import dev.decant.lab.history.Recorder;
+import dev.decant.lab.history.Table;
+import dev.decant.lab.history.Verb;
+import io.vertx.core.http.HttpMethod;
+import java.io.ByteArrayOutputStream;
+import java.net.URLEncoder;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Sends document requests to one site, and records each with its answer. Its futures give why it failed, if it did. */
+public final class Client {
+
+    static final byte[] NO_BODY = {};
+
+    /** Numbers requests and writes. A random start keeps runs and machines apart, and makes each run's data new. */
+    private static final AtomicLong IDS = new AtomicLong(new SecureRandom().nextLong(1L << 32, 1L << 61));
+
+    private final Site site;
+    private final List<Table> tables;
+    private final Recorder recorder;
+
+    Client(Site site, List<Table> tables, Recorder recorder) {
+        this.site = site;
+        this.tables = tables;
+        this.recorder = recorder;
+    }
+
+    public Site site() {
+        return site;
+    }
+
+    public CompletableFuture<Optional<String>> send(Op op) {
+        long request = nextId();
+        long write = carriesDocument(op) ? request * 2 + 1 : 0;
+        byte[] body = carriesDocument(op) ? Reviews.document(name(op), op.key(), write) : NO_BODY;
+        HttpMethod method =
+                op.verb() == Verb.GET ? HttpMethod.GET : op.verb() == Verb.DELETE ? HttpMethod.DELETE : HttpMethod.PUT;
+        String path = "/v1/tables/" + name(op) + "/docs/" + escape(Reviews.key(op.key()));
+        long start = recorder.now();
+        return site.call(method, path, op.verb() == Verb.BAD_PUT ? Arrays.copyOf(body, body.length - 1) : body)
+                .thenApply(answer -> {
+                    long end = recorder.now();
+                    boolean found = op.verb() == Verb.GET && answer.ok();
+                    long seen = found ? Reviews.identify(name(op), op.key(), answer.body()) : write;
+                    String version = found
+                            ? answer.etag().replace("\"", "")
+                            : answer.ok() ? answer.json().path("version").asText() : "";
+                    Outcome outcome = record(op, request, start, end, answer.outcome(), seen, version);
+                    boolean expected = op.verb() == Verb.BAD_PUT ? outcome == Outcome.REFUSED : outcome.succeeded();
+                    return expected ? Optional.empty() : Optional.of(answer.reason());
+                });
+    }
+
+    public CompletableFuture<Optional<String>> send(List<Op> ops) {
+        long request = nextId();
+        long[] writes = ops.stream()
+                .mapToLong(op -> carriesDocument(op) ? nextId() * 2 : 0)
+                .toArray();
+        byte[] body = batchBody(ops, writes);
+        long start = recorder.now();
+        return site.call(HttpMethod.POST, "/v1/batch", body).thenApply(answer -> {
+            long end = recorder.now();
+            List<Listing.Item> results =
+                    Listing.parse(answer.body()).map(Listing::items).orElse(List.of());
+            if (!answer.ok() || results.size() != ops.size()) {
+                Outcome outcome = answer.ok() ? Outcome.GARBLED : answer.outcome();
+                for (int i = 0; i < ops.size(); i++) {
+                    record(ops.get(i), request, start, end, outcome, writes[i], "");
+                }
+                return Optional.of(answer.reason());
+            }
+            Optional<String> failure = Optional.empty();
+            for (int i = 0; i < ops.size(); i++) {
+                Op op = ops.get(i);
+                Listing.Item result = results.get(i);
+                Outcome outcome = Outcome.of(result.status(), result.code());
+                boolean found = op.verb() == Verb.GET && outcome == Outcome.DONE;
+                long seen = found ? Reviews.identifyJson(name(op), op.key(), result.doc()) : writes[i];
+                if (!record(op, request, start, end, outcome, seen, result.version())
+                        .succeeded()) {
+                    failure = Optional.of(result.status() + " " + result.code());
+                }
+            }
+            return failure;
+        });
+    }
+
+    /** A scan of a whole table, which has not yet asked for its first page. */
+    public Scan scan(int table, int segments, int limit) {
+        return new Scan(this, recorder, table, tables.get(table), segments, limit);
+    }
+
+    Outcome record(Op op, long request, long start, long end, Outcome answered, long write, String version) {
+        boolean malformed = answered == Outcome.DONE
+                ? version.isEmpty() || (write == 0 && op.verb() != Verb.DELETE)
+                : answered == Outcome.ABSENT && op.verb().writes();
+        Outcome outcome = malformed ? Outcome.GARBLED : answered;
+        recorder.add(new Access(
+                op.verb(), site.index(), op.table(), op.key(), request, start, end, outcome, write, version));
+        return outcome;
+    }
+
+    private byte[] batchBody(List<Op> ops, long[] writes) {
+        ByteArrayOutputStream body = new ByteArrayOutputStream(ops.size() * 1200);
+        for (int i = 0; i < ops.size(); i++) {
+            Op op = ops.get(i);
+            String verb = op.verb() == Verb.GET ? "get" : op.verb() == Verb.DELETE ? "delete" : "put";
+            body.writeBytes(((i == 0 ? "{\"ops\":[" : ",") + "{\"op\":\"" + verb + "\",\"table\":\"" + name(op)
+                            + "\",\"key\":\"" + Reviews.key(op.key()) + (carriesDocument(op) ? "\",\"doc\":" : "\""))
+                    .getBytes(UTF_8));
+            body.writeBytes(carriesDocument(op) ? Reviews.document(name(op), op.key(), writes[i]) : NO_BODY);
+            body.write('}');
+        }
+        body.writeBytes("]}".getBytes(UTF_8));
+        return body.toByteArray();
+    }
+
+    private String name(Op op) {
+        return tables.get(op.table()).name();
+    }
+
+    private static boolean carriesDocument(Op op) {
+        return op.verb() == Verb.PUT || op.verb() == Verb.BAD_PUT;
+    }
+
+    static long nextId() {
+        return IDS.incrementAndGet();
+    }
+
+    static String escape(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    }
+}

@@ -1,0 +1,241 @@
+package dev.decant.lab.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.decant.lab.check.Checker;
+import dev.decant.lab.check.Rule;
+import dev.decant.lab.check.Verdict;
+import dev.decant.lab.history.Cast;
+import dev.decant.lab.history.Entry.Settled;
+import dev.decant.lab.history.Entry.Sighting;
+import dev.decant.lab.history.Recorder;
+import dev.decant.lab.history.Table;
+import dev.decant.lab.history.Verb;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Clients of some tables, and the record of all that they saw. A whole run:
+ *
+ * <pre>{@code
+ * try (Load load = new Load(target, tables, file)) {
+ *     load.createTables();
+ *     load.preload();
+ *     try (Traffic traffic = load.start(Mix.PLAIN, 5_000)) { ... traffic.lap() ... }
+ *     load.settle(Duration.ofMinutes(2));
+ *     Verdict verdict = load.check();
+ * }
+ * }</pre>
+ */
+public final class Load implements AutoCloseable {
+
+    private static final int PRELOAD_BATCH = 200;
+    private static final int AUDIT_PAGE = 500;
+
+    private final List<Table> tables;
+    private final Recorder recorder;
+    private final List<Client> clients;
+    private final boolean preloaded;
+    private IntPredicate share = table -> true;
+
+    public Load(Target target, List<Table> tables, Path history) {
+        this(target, tables, history, false);
+    }
+
+    /** @param preloaded whether an earlier run filled the tables, and every site has their documents */
+    public Load(Target target, List<Table> tables, Path history, boolean preloaded) {
+        this.tables = List.copyOf(tables);
+        this.preloaded = preloaded;
+        this.recorder = new Recorder(history, new Cast(target.sites(), this.tables, preloaded));
+        this.clients = target.sites().stream()
+                .map(site -> new Client(new Site(target, site), this.tables, recorder))
+                .toList();
+    }
+
+    public List<Table> tables() {
+        return tables;
+    }
+
+    /** One for each site. Through {@link Client#site()} goes any other call of the API. */
+    public List<Client> clients() {
+        return clients;
+    }
+
+    public Recorder recorder() {
+        return recorder;
+    }
+
+    /** From now on creates, preloads, audits and looks at only the tables with these indexes. Traffic goes to all. */
+    public void share(IntPredicate tables) {
+        share = tables;
+    }
+
+    /** Returns when every site can use every table. */
+    public void createTables() {
+        Persist.forEach(shared(), 64, index -> {
+            Table table = tables.get(index);
+            String shape = "{\"placement\":\"%s\",\"shards\":%d}".formatted(table.placement(), table.shards());
+            return Persist.until(() -> inTurn(index)
+                    .site()
+                    .call("PUT", path(index), shape)
+                    .thenApply(answer -> unless(answer.ok(), answer)));
+        });
+        for (Client client : clients) {
+            Persist.forEach(
+                    shared(),
+                    64,
+                    index -> Persist.until(() -> client.site()
+                            .call("GET", path(index), "")
+                            .thenApply(answer -> unless(answer.json().hasNonNull("primary"), answer))));
+        }
+    }
+
+    /** Writes each table's documents, in batches, each through one site. */
+    public void preload() {
+        preload(4 * clients.size());
+    }
+
+    public void preload(int batchesAtOnce) {
+        Stream<List<Op>> batches = shared().flatMap(table -> IntStream.iterate(
+                        0, from -> from < tables.get(table).docs(), from -> from + PRELOAD_BATCH)
+                .mapToObj(from -> IntStream.range(
+                                from,
+                                Math.min(from + PRELOAD_BATCH, tables.get(table).docs()))
+                        .mapToObj(key -> new Op(Verb.PUT, table, key))
+                        .toList()));
+        Persist.forEach(
+                batches,
+                batchesAtOnce,
+                ops -> Persist.until(
+                        () -> inTurn(ops.get(0).table() + ops.get(0).key() / PRELOAD_BATCH)
+                                .send(ops)));
+    }
+
+    /** Starts clients in every site, with this many requests a second in all. */
+    public Traffic start(Mix mix, double perSecond) {
+        return start(clients, mix, perSecond);
+    }
+
+    public Traffic start(List<Client> where, Mix mix, double perSecond) {
+        return new Traffic(where, tables, mix, perSecond);
+    }
+
+    /** Scans every table in every site. */
+    public void audit() {
+        forEachTable(clients, 4 * clients.size(), (client, table) -> finish(client.scan(table, 1, AUDIT_PAGE)));
+    }
+
+    /**
+     * Audits until every site shows every acknowledged write, without asking for a repair. What is still missing
+     * after {@code patience} goes on record as lost.
+     */
+    public void settle(Duration patience) {
+        long began = recorder.now();
+        Settled claim;
+        do {
+            claim = new Settled(began, recorder.now());
+            audit();
+        } while (claim.end() - began < patience.toNanos() && refutes(claim));
+        recorder.add(claim);
+    }
+
+    private boolean refutes(Settled claim) {
+        return new Checker(!preloaded, 0)
+                .check(recorder.history().with(claim))
+                .broken()
+                .containsKey(Rule.LOST_WRITE);
+    }
+
+    /** Asks for a repair of these tables and waits for it. Later reads are held to its promise. */
+    public void repair() {
+        long began = recorder.now();
+        Site site = clients.get(0).site();
+        List<String> names = tables.stream().map(Table::name).toList();
+        String body = Answer.JSON.createObjectNode().putPOJO("tables", names).toString();
+        Answer started = site.call("POST", "/v1/repairs", body).join();
+        if (!started.ok()) {
+            throw new IllegalStateException("the repair was not accepted: " + started);
+        }
+        Persist.until(() -> site.call(
+                                "GET",
+                                "/v1/repairs/" + started.json().path("id").asText(),
+                                "")
+                        .thenApply(answer ->
+                                unless(answer.json().path("state").asText().equals("done"), answer)))
+                .join();
+        recorder.add(new Settled(began, recorder.now()));
+    }
+
+    /** Records how every server describes every table. They must agree, and every move must be purged by now. */
+    public void sightTables() {
+        for (Client client : clients) {
+            forEachTable(
+                    client.site().servers(),
+                    32,
+                    (server, table) -> Persist.until(() -> sight(client.site(), server, table)));
+        }
+    }
+
+    private CompletableFuture<Optional<String>> sight(Site site, URI server, int table) {
+        long start = recorder.now();
+        return site.call(server, "GET", path(table), "").thenApply(answer -> {
+            JsonNode seen = answer.json();
+            if (answer.ok()) {
+                recorder.add(new Sighting(
+                        table,
+                        server.toString(),
+                        start,
+                        seen.at("/primary/id").asText(),
+                        seen.at("/move/state").asText(),
+                        seen.at("/move/to/id").asText(),
+                        seen.path("storages").size()));
+            }
+            return unless(answer.ok(), answer);
+        });
+    }
+
+    /** Judges all that was recorded. Unless an earlier run filled the tables, nobody else may have written to them. */
+    public Verdict check() {
+        return new Checker(!preloaded, 10).check(recorder.history());
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(client -> client.site().close());
+        recorder.close();
+    }
+
+    private static CompletableFuture<Void> finish(Scan scan) {
+        return Persist.until(scan::nextPage)
+                .thenCompose(ignored -> scan.isDone() ? CompletableFuture.completedFuture(null) : finish(scan));
+    }
+
+    private <T> void forEachTable(List<T> places, int width, BiFunction<T, Integer, CompletableFuture<Void>> job) {
+        record Visit<P>(P place, int table) {}
+        Stream<Visit<T>> visits = shared().flatMap(table -> places.stream().map(place -> new Visit<>(place, table)));
+        Persist.forEach(visits, width, visit -> job.apply(visit.place(), visit.table()));
+    }
+
+    private Stream<Integer> shared() {
+        return IntStream.range(0, tables.size()).filter(share).boxed();
+    }
+
+    private Client inTurn(int turn) {
+        return clients.get(turn % clients.size());
+    }
+
+    private String path(int table) {
+        return "/v1/tables/" + tables.get(table).name();
+    }
+
+    private static Optional<String> unless(boolean good, Answer answer) {
+        return good ? Optional.empty() : Optional.of(answer.toString());
+    }
+}

@@ -1,0 +1,163 @@
+package dev.decant.lab.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import java.net.URI;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The way to one site's API servers, on an event loop of its own. It spreads requests as a load balancer would, and
+ * tries another server only if it could not connect: what was sent is never sent again, so no failure is hidden.
+ */
+public final class Site implements AutoCloseable {
+
+    /** Long, so that what a server says on waking from a pause is heard and checked. */
+    private static final long PATIENCE_MILLIS = 120_000;
+
+    private static final int CONNECTIONS_PER_SERVER = 512;
+    private static final int WAITING_PER_SERVER = 4096;
+
+    /** With this many requests unanswered, a server is passed over for a less busy one. */
+    private static final int BUSY = 16;
+
+    private static final long SHUN_NANOS = 500_000_000;
+
+    private static final class Server {
+        final URI url;
+        int unanswered;
+        long shunnedUntil = System.nanoTime();
+
+        Server(URI url) {
+            this.url = url;
+        }
+
+        int burden() {
+            return shunnedUntil - System.nanoTime() > 0 ? Integer.MAX_VALUE : unanswered;
+        }
+    }
+
+    private record Call(HttpMethod method, String path, byte[] body, CompletableFuture<Answer> answer) {}
+
+    private final int index;
+    private final String name;
+    private final List<Server> servers;
+    private final CharSequence authorization;
+    private final Vertx vertx =
+            Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true));
+    private final Context loop = vertx.getOrCreateContext();
+    private final HttpClient http = vertx.createHttpClient(
+            new HttpClientOptions()
+                    .setConnectTimeout(2_000)
+                    .setKeepAliveTimeout(20)
+                    .setMaxChunkSize(1 << 16),
+            new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_SERVER).setMaxWaitQueueSize(WAITING_PER_SERVER));
+
+    Site(Target target, String name) {
+        this.index = target.sites().indexOf(name);
+        this.name = name;
+        this.servers = target.servers().get(name).stream().map(Server::new).toList();
+        this.authorization = HttpHeaders.createOptimized("Bearer " + target.token());
+    }
+
+    public int index() {
+        return index;
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public List<URI> servers() {
+        return servers.stream().map(server -> server.url).toList();
+    }
+
+    /** Asks any server. The future never fails, and completes on this site's loop. */
+    public CompletableFuture<Answer> call(String method, String path, String body) {
+        return call(HttpMethod.valueOf(method), path, body.getBytes(UTF_8));
+    }
+
+    /** Asks this server and no other. */
+    public CompletableFuture<Answer> call(URI url, String method, String path, String body) {
+        Call call = new Call(HttpMethod.valueOf(method), path, body.getBytes(UTF_8), new CompletableFuture<>());
+        Server server = servers.stream()
+                .filter(each -> each.url.equals(url))
+                .findFirst()
+                .orElseThrow();
+        loop.runOnContext(ignored -> connect(call, server, 0));
+        return call.answer();
+    }
+
+    CompletableFuture<Answer> call(HttpMethod method, String path, byte[] body) {
+        Call call = new Call(method, path, body, new CompletableFuture<>());
+        loop.runOnContext(ignored -> connect(call, choose(), Math.min(3, servers.size() - 1)));
+        return call.answer();
+    }
+
+    private Server choose() {
+        int first = ThreadLocalRandom.current().nextInt(servers.size());
+        Server best = servers.get(first);
+        for (int i = 1; i < servers.size() && best.burden() >= BUSY; i++) {
+            Server other = servers.get((first + i) % servers.size());
+            best = other.burden() < best.burden() ? other : best;
+        }
+        return best;
+    }
+
+    private void connect(Call call, Server server, int othersToTry) {
+        RequestOptions options = new RequestOptions()
+                .setMethod(call.method())
+                .setHost(server.url.getHost())
+                .setPort(server.url.getPort())
+                .setSsl(server.url.getScheme().equals("https"))
+                .setURI(call.path());
+        server.unanswered++;
+        http.request(options)
+                .onComplete(
+                        request -> send(call, request).otherwise(Answer::none).onSuccess(answer -> {
+                            server.unanswered--;
+                            call.answer().complete(answer);
+                        }),
+                        failure -> {
+                            server.unanswered--;
+                            server.shunnedUntil = System.nanoTime() + SHUN_NANOS;
+                            if (othersToTry > 0) {
+                                connect(call, choose(), othersToTry - 1);
+                            } else {
+                                call.answer().complete(Answer.none(failure));
+                            }
+                        });
+    }
+
+    private Future<Answer> send(Call call, HttpClientRequest request) {
+        request.idleTimeout(PATIENCE_MILLIS).putHeader(HttpHeaders.AUTHORIZATION, authorization);
+        var response = call.body().length == 0
+                ? request.send()
+                : request.putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
+                        .send(Buffer.buffer(call.body()));
+        return response.compose(head -> head.body()
+                .map(body -> new Answer(
+                        head.statusCode(),
+                        Objects.requireNonNullElse(head.getHeader(HttpHeaders.ETAG), ""),
+                        body.getBytes())));
+    }
+
+    @Override
+    public void close() {
+        vertx.close().toCompletionStage().toCompletableFuture().join();
+    }
+}

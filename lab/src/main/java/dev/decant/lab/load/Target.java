@@ -1,0 +1,41 @@
+package dev.decant.lab.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The API servers of each site, and a token that they accept. */
+public record Target(String token, Map<String, List<URI>> servers) {
+
+    /** From a local cluster's {@code cluster.json}, or any file with its {@code token} and {@code processes}. */
+    public static Target read(Path clusterJson) {
+        try {
+            JsonNode cluster = Answer.JSON.readTree(clusterJson.toFile());
+            Map<String, List<URI>> servers = new LinkedHashMap<>();
+            for (JsonNode process : cluster.path("processes")) {
+                if (process.path("role").asText().equals("server")) {
+                    servers.computeIfAbsent(process.path("site").asText(), site -> new ArrayList<>())
+                            .add(URI.create(process.path("url").asText()));
+                }
+            }
+            return new Target(cluster.path("token").asText(), servers);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public List<String> sites() {
+        return List.copyOf(servers.keySet());
+    }
+
+    @Override
+    public String toString() {
+        return servers.toString();
+    }
+}

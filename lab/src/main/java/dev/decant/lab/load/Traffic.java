@@ -1,0 +1,157 @@
+package dev.decant.lab.load;
+
+import dev.decant.lab.history.Table;
+import dev.decant.lab.history.Verb;
+import dev.decant.lab.load.Stats.Group;
+import dev.decant.lab.load.Stats.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Open-loop clients: in each site, requests fall due at random at a set rate, whether or not earlier ones were
+ * answered. Tables are zipfian in the order of their list, and so are each table's keys.
+ */
+public final class Traffic implements AutoCloseable {
+
+    private static final int MOST_UNANSWERED = 50_000;
+    private static final int OPEN_SCANS = 4;
+    private static final int LARGEST_BATCH = 12;
+
+    private final List<Table> tables;
+    private final Mix mix;
+    private final List<Thread> pacers;
+    private final Semaphore room = new Semaphore(MOST_UNANSWERED);
+    private volatile double perSecond;
+    private volatile Predicate<String> moving = table -> false;
+    private volatile boolean stopped;
+    private Stats lap = new Stats();
+
+    Traffic(List<Client> clients, List<Table> tables, Mix mix, double perSecond) {
+        this.tables = tables;
+        this.mix = mix;
+        this.perSecond = perSecond;
+        pacers = clients.stream()
+                .map(client ->
+                        new Thread(new Pacer(client), "load-" + client.site().name()))
+                .toList();
+        for (Thread pacer : pacers) {
+            pacer.setDaemon(true);
+            pacer.start();
+        }
+    }
+
+    /** Sets the requests a second, over all sites. */
+    public void rate(double perSecond) {
+        this.perSecond = perSecond;
+    }
+
+    /** Says which tables, by name, count as moving. It is asked for each request, from several threads. */
+    public void moving(Predicate<String> moving) {
+        this.moving = moving;
+    }
+
+    /** What has ended since the last lap. */
+    public synchronized Stats lap() {
+        Stats ended = lap;
+        lap = new Stats();
+        return ended;
+    }
+
+    /** Stops sending, and waits for every answer. */
+    @Override
+    public void close() {
+        stopped = true;
+        while (pacers.stream().anyMatch(Thread::isAlive) || room.availablePermits() < MOST_UNANSWERED) {
+            LockSupport.parkNanos(1_000_000);
+        }
+    }
+
+    private synchronized void count(Group group, long due, Optional<String> failure) {
+        lap.add(group, System.nanoTime() - due, failure);
+    }
+
+    /** One site's clients. A thread of its own keeps time to tens of microseconds, where a loop's timers round to 1 ms. */
+    private final class Pacer implements Runnable {
+        private final Client client;
+
+        /** Scans between two pages. They take turns, so a cursor lives long enough for its table to move. */
+        private final Queue<Scan> resting = new ConcurrentLinkedQueue<>();
+
+        Pacer(Client client) {
+            this.client = client;
+        }
+
+        @Override
+        public void run() {
+            RandomGenerator random = ThreadLocalRandom.current();
+            long due = System.nanoTime();
+            while (!stopped) {
+                due += (long) (random.nextExponential() * 1e9 * pacers.size() / perSecond);
+                while (due - System.nanoTime() > 0) {
+                    LockSupport.parkNanos(due - System.nanoTime());
+                }
+                issue(random, due);
+            }
+        }
+
+        private void issue(RandomGenerator random, long due) {
+            int table = Zipf.next(random, tables.size());
+            double draw = random.nextDouble();
+            Op op = draw < mix.batches() + mix.scanPages() ? null : op(random, table, mix.badPuts());
+            Kind kind = op == null ? Kind.BULK : op.verb().writes() ? Kind.WRITE : Kind.READ;
+            Group group = new Group(
+                    client.site().name(), kind, moving.test(tables.get(table).name()));
+            if (!room.tryAcquire()) {
+                count(group, due, Optional.of("too many unanswered"));
+                return;
+            }
+            var sent = op != null
+                    ? client.send(op)
+                    : draw < mix.batches() ? client.send(batch(random, table)) : page(random, table);
+            sent.whenComplete((failure, bug) -> {
+                count(group, due, bug == null ? failure : Optional.of(bug.toString()));
+                room.release();
+            });
+        }
+
+        private Op op(RandomGenerator random, int table, double badPuts) {
+            int keys = tables.get(table).keys();
+            int key = Zipf.next(random, keys);
+            double draw = random.nextDouble();
+            if (draw < mix.deletes() && Table.deletableNear(key) < keys) {
+                return new Op(Verb.DELETE, table, Table.deletableNear(key));
+            }
+            double writes = mix.deletes() + mix.puts();
+            return new Op(draw < writes ? Verb.PUT : draw < writes + badPuts ? Verb.BAD_PUT : Verb.GET, table, key);
+        }
+
+        /** Mostly of one table, so that some keys come twice. */
+        private List<Op> batch(RandomGenerator random, int table) {
+            List<Op> ops = new ArrayList<>();
+            for (int left = random.nextInt(2, LARGEST_BATCH + 1); left > 0; left--) {
+                ops.add(op(random, random.nextInt(4) == 0 ? Zipf.next(random, tables.size()) : table, 0));
+            }
+            return ops;
+        }
+
+        private CompletableFuture<Optional<String>> page(RandomGenerator random, int table) {
+            Scan scan = resting.size() < OPEN_SCANS
+                    ? client.scan(table, random.nextInt(1, 4), random.nextInt(10, 100))
+                    : resting.remove();
+            return scan.nextPage().whenComplete((failure, bug) -> {
+                if (!scan.isDone() && resting.size() < 2 * OPEN_SCANS) {
+                    resting.add(scan);
+                }
+            });
+        }
+    }
+}
