@@ -1,0 +1,91 @@
+package dev.decant.cluster;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/**
+ * {@code cluster.json}, on which outside checkers rely: see docs/api.md.
+ *
+ * @param rings the ring of each placement
+ * @param linkPid the process that stands for the network between sites, or zero
+ */
+public record ClusterFile(
+        String token,
+        List<String> placements,
+        List<String> sites,
+        String delay,
+        String lease,
+        String catalogRing,
+        Map<String, String> rings,
+        long linkPid,
+        List<Member> processes) {
+
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    static ClusterFile read(Path file) {
+        try {
+            return JSON.readValue(Files.readAllBytes(file), ClusterFile.class);
+        } catch (NoSuchFileException e) {
+            throw new ClusterException("there is no cluster in " + file.getParent() + "; `cluster up` starts one");
+        } catch (IOException e) {
+            throw new ClusterException("cannot read " + file, e);
+        }
+    }
+
+    /** Commands may run side by side. A file lock keeps out other processes, but not this one's other threads. */
+    static synchronized void update(Path file, UnaryOperator<ClusterFile> change) {
+        Path lock = file.resolveSibling(".lock");
+        try (FileChannel channel = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            channel.lock();
+            change.apply(read(file)).write(file);
+        } catch (IOException e) {
+            throw new ClusterException("cannot update " + file, e);
+        }
+    }
+
+    /** A reader sees the old file or the new one, never half of one. Like any temporary file, it is its owner's only. */
+    void write(Path file) throws IOException {
+        Path next = Files.createTempFile(file.getParent(), ".cluster", ".json");
+        Files.writeString(next, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+        Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    Member process(String name) {
+        return processes.stream()
+                .filter(member -> member.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new ClusterException("no process is named " + name + "; there are "
+                        + String.join(", ", processes.stream().map(Member::name).toList())));
+    }
+
+    int siteNumber(String site) {
+        if (!sites.contains(site)) {
+            throw new ClusterException("no site is named " + site + "; there are " + String.join(", ", sites));
+        }
+        return sites.indexOf(site);
+    }
+
+    ClusterFile withPid(String name, long pid) {
+        List<Member> changed = processes.stream()
+                .map(member -> member.name().equals(name) ? member.withPid(pid) : member)
+                .toList();
+        return new ClusterFile(token, placements, sites, delay, lease, catalogRing, rings, linkPid, changed);
+    }
+
+    ClusterFile withLinkPid(long pid) {
+        return new ClusterFile(token, placements, sites, delay, lease, catalogRing, rings, pid, processes);
+    }
+
+    ClusterFile withDelay(String roundTrip) {
+        return new ClusterFile(token, placements, sites, roundTrip, lease, catalogRing, rings, linkPid, processes);
+    }
+}

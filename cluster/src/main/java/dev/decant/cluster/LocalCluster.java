@@ -1,0 +1,260 @@
+package dev.decant.cluster;
+
+import dev.decant.cluster.Member.Role;
+import dev.decant.cluster.rig.Addresses;
+import dev.decant.cluster.rig.Switchboard;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A whole cluster of real processes on this machine, and the faults that can befall it. All of its state is in its
+ * folder, so any number of threads and commands may handle it at once. What fails throws {@link ClusterException}.
+ */
+public final class LocalCluster implements AutoCloseable {
+    private static final Duration MAX_DELAY = Duration.ofMinutes(20);
+
+    private final Folder folder;
+    private final Startup startup;
+    private final Switchboard switchboard;
+    private final Thread downOnExit = new Thread(this::down);
+
+    private LocalCluster(Folder folder) {
+        this.folder = folder;
+        this.startup = new Startup(folder);
+        this.switchboard = new Switchboard(folder.switchboard());
+    }
+
+    public static LocalCluster up(Path dir, Shape shape) {
+        return up(dir, shape, step -> {});
+    }
+
+    /** Returns when everything is ready. The cluster ends with this JVM, unless {@link #leaveRunning} is called. */
+    public static LocalCluster up(Path dir, Shape shape, Consumer<String> progress) {
+        shape.check();
+        Folder folder = new Folder(dir);
+        try {
+            makeRoom(folder);
+            new Blueprint(folder, shape).write();
+        } catch (IOException e) {
+            throw new ClusterException("cannot write the cluster's files", e);
+        }
+        LocalCluster cluster = new LocalCluster(folder);
+        Runtime.getRuntime().addShutdownHook(cluster.downOnExit);
+        try {
+            cluster.startup.found(progress);
+            cluster.delay(shape.delay());
+            return cluster;
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    /** A cluster that is down gives way to the new one; one that still runs does not. */
+    private static void makeRoom(Folder folder) throws IOException {
+        if (Files.exists(folder.clusterFile())) {
+            if (attach(folder.root()).children().stream().anyMatch(Child::isRunning)) {
+                throw new ClusterException("a cluster is running in " + folder.root() + "; `cluster down` ends it");
+            }
+            folder.clear();
+        }
+        folder.create();
+    }
+
+    public static LocalCluster attach(Path dir) {
+        Folder folder = new Folder(dir);
+        ClusterFile.read(folder.clusterFile());
+        return new LocalCluster(folder);
+    }
+
+    public void leaveRunning() {
+        Runtime.getRuntime().removeShutdownHook(downOnExit);
+    }
+
+    /** Kills every process, paused ones too. The logs and data stay. */
+    public void down() {
+        if (Files.exists(folder.clusterFile())) {
+            List<Child> children = children();
+            children.forEach(Child::kill);
+            children.forEach(startup::awaitGone);
+        }
+    }
+
+    @Override
+    public void close() {
+        down();
+        leaveRunning();
+    }
+
+    /** What {@code cluster.json} says now. */
+    public ClusterFile file() {
+        return ClusterFile.read(folder.clusterFile());
+    }
+
+    public Path dir() {
+        return folder.root();
+    }
+
+    public String token() {
+        return file().token();
+    }
+
+    public List<String> sites() {
+        return file().sites();
+    }
+
+    public List<Member> processes() {
+        return file().processes();
+    }
+
+    public List<Member> processes(Role role) {
+        return processes().stream().filter(member -> member.role() == role).toList();
+    }
+
+    public List<Member> processes(Role role, String site) {
+        file().siteNumber(site);
+        return processes(role).stream()
+                .filter(member -> member.site().equals(site))
+                .toList();
+    }
+
+    public Member process(String name) {
+        return file().process(name);
+    }
+
+    public Path log(String name) {
+        return folder.log(name);
+    }
+
+    public boolean isRunning(String name) {
+        return child(name).isRunning();
+    }
+
+    /** Starts a process that has died, on whatever its data folder holds, and does not wait for it. */
+    public void start(String name) {
+        startup.launch(name, List.of());
+    }
+
+    /** Until a storage node has caught up and takes CQL, or a server or mover says that it is ready. */
+    public void awaitReady(String name) {
+        startup.awaitReady(process(name));
+    }
+
+    /** SIGKILL. Returns when the process has gone. */
+    public void kill(String name) {
+        Child child = child(name);
+        child.kill();
+        startup.awaitGone(child);
+    }
+
+    /** SIGTERM. Returns when the process has gone. */
+    public void terminate(String name) {
+        Child child = child(name);
+        child.signal("TERM");
+        startup.awaitGone(child);
+    }
+
+    public void pause(String name) {
+        child(name).signal("STOP");
+    }
+
+    public void resume(String name) {
+        child(name).signal("CONT");
+    }
+
+    /** Deletes all that a dead storage node has on its disk. */
+    public void emptyDisk(String name) {
+        if (isRunning(name)) {
+            throw new ClusterException(name + " is still running");
+        }
+        Folder.delete(folder.data(name));
+    }
+
+    /** Sets how far a server's or mover's wall clock is from the true time. It lasts through restarts and heals. */
+    public void skew(String name, Duration offset) {
+        switchboard.skew(serverOrMover(name), offset);
+    }
+
+    /** That server or mover and the storage nodes no longer hear each other. Clients still reach it. */
+    public void isolate(String name) {
+        switchboard.isolate(serverOrMover(name));
+    }
+
+    /** That site and the others no longer hear each other. */
+    public void cut(String site) {
+        file().siteNumber(site);
+        for (String other : sites()) {
+            cutOneWay(site, other);
+            cutOneWay(other, site);
+        }
+    }
+
+    /** What {@code from} sends no longer reaches {@code to}. */
+    public void cutOneWay(String from, String to) {
+        ClusterFile file = file();
+        switchboard.cut(file.siteNumber(from), file.siteNumber(to));
+    }
+
+    /** Ends every cut and isolation. */
+    public void heal() {
+        switchboard.heal();
+    }
+
+    /** Sets the round trip between sites, also for the bytes that are under way. */
+    public void delay(Duration roundTrip) {
+        if (roundTrip.isNegative() || roundTrip.compareTo(MAX_DELAY) > 0) {
+            throw new ClusterException("the delay must be from 0ms to " + MAX_DELAY.toMinutes() + "m");
+        }
+        switchboard.delay(roundTrip);
+        ClusterFile.update(folder.clusterFile(), file -> file.withDelay(roundTrip.toMillis() + "ms"));
+    }
+
+    /** All that has crossed between sites since the cluster started, in either direction. */
+    public long crossSiteBytes() {
+        int sites = sites().size();
+        long bytes = 0;
+        for (int from = 0; from < sites; from++) {
+            for (int to = 0; to < sites; to++) {
+                bytes += switchboard.bytes(from, to);
+            }
+        }
+        return bytes;
+    }
+
+    /** User and system time of the process's current run; zero if it is dead. */
+    public Duration cpuTime(String name) {
+        return child(name).cpuTime();
+    }
+
+    /** What it has cost to stand in for the network between sites. */
+    public Duration linkCpuTime() {
+        return link().cpuTime();
+    }
+
+    private int serverOrMover(String name) {
+        Member member = process(name);
+        if (member.role() == Role.STORAGE) {
+            throw new ClusterException(name + " is a storage node; name an API server or a mover");
+        }
+        return Addresses.process(member.address());
+    }
+
+    private Child child(String name) {
+        return new Child(folder, name, process(name).pid());
+    }
+
+    private Child link() {
+        return new Child(folder, Blueprint.LINK, file().linkPid());
+    }
+
+    private List<Child> children() {
+        List<Child> children = new ArrayList<>(List.of(link()));
+        processes().forEach(member -> children.add(new Child(folder, member.name(), member.pid())));
+        return children;
+    }
+}

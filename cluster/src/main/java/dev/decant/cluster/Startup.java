@@ -1,0 +1,104 @@
+package dev.decant.cluster;
+
+import dev.decant.cluster.layout.NodeFiles;
+import dev.decant.cluster.layout.Ring;
+import dev.decant.cluster.rig.Link;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Starts the processes of a cluster whose files are written, and tells when one is ready. */
+final class Startup {
+    /** Generous, as the default cluster is 41 JVMs and may have two cores. A process that dies is noticed at once. */
+    private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+    private static final long POLL_MILLIS = 50;
+
+    private final Folder folder;
+
+    Startup(Folder folder) {
+        this.folder = folder;
+    }
+
+    void found(Consumer<String> progress) {
+        List<Member> nodes = ClusterFile.read(folder.clusterFile()).processes();
+        progress.accept("starting " + nodes.size() + " storage nodes");
+        launchLink(nodes.get(nodes.size() - 1));
+        nodes.forEach(node -> launch(node.name(), List.of(NodeFiles.FOUNDING)));
+        nodes.forEach(node -> await(node.name(), () -> isReady(node), this::checkNoneDied));
+    }
+
+    private void launchLink(Member lastNode) {
+        Child link = Child.launch(folder, Blueprint.LINK, List.of());
+        ClusterFile.update(folder.clusterFile(), file -> file.withLinkPid(link.pid()));
+        await(link.name(), () -> listens(lastNode.address(), Link.PORT), () -> checkAlive(link));
+    }
+
+    /** Checks and records under the file's lock, so that two commands cannot both start one process. */
+    void launch(String name, List<String> arguments) {
+        ClusterFile.update(folder.clusterFile(), file -> {
+            Child last = new Child(folder, name, file.process(name).pid());
+            if (last.isRunning()) {
+                throw new ClusterException(name + " is still running, as pid " + last.pid());
+            }
+            awaitGone(last);
+            return file.withPid(name, Child.launch(folder, name, arguments).pid());
+        });
+    }
+
+    void awaitReady(Member member) {
+        await(member.name(), () -> isReady(member), () -> checkAlive(new Child(folder, member.name(), member.pid())));
+    }
+
+    void awaitGone(Child child) {
+        await("the end of " + child.name(), child::isGone, () -> {});
+    }
+
+    private void checkNoneDied() {
+        ClusterFile.read(folder.clusterFile()).processes().stream()
+                .filter(member -> member.pid() != 0)
+                .forEach(member -> checkAlive(new Child(folder, member.name(), member.pid())));
+    }
+
+    private static void checkAlive(Child child) {
+        if (child.isGone()) {
+            throw new ClusterException(child.name() + " died while starting; " + child.lastWords());
+        }
+    }
+
+    boolean isReady(Member member) {
+        return listens(member.address(), Ring.CQL_PORT);
+    }
+
+    private static boolean listens(String address, int port) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(address, port), 1000);
+            return true;
+        } catch (IOException notYet) {
+            return false;
+        }
+    }
+
+    private void await(String what, BooleanSupplier done, Runnable check) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        for (int polls = 0; !done.getAsBoolean(); polls++) {
+            if (polls % 10 == 9) {
+                check.run();
+            }
+            if (System.nanoTime() - deadline > 0) {
+                throw new ClusterException("gave up waiting for %s after %d minutes; the logs are in %s"
+                        .formatted(what, PATIENCE.toMinutes(), folder.root()));
+            }
+            try {
+                Thread.sleep(POLL_MILLIS);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new ClusterException("interrupted while waiting for " + what);
+            }
+        }
+    }
+}

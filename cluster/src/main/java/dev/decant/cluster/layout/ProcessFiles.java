@@ -1,0 +1,43 @@
+package dev.decant.cluster.layout;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The configuration folder of one process, which is then started by {@code java @FOLDER/java.args}. */
+public final class ProcessFiles {
+    public static final String ARGUMENTS = "java.args";
+
+    private final Map<String, String> files = new LinkedHashMap<>();
+
+    public ProcessFiles add(String name, String text) {
+        files.put(name, text);
+        return this;
+    }
+
+    /** Everything that follows {@code java} on the command line. */
+    public ProcessFiles command(List<String> options, List<Path> classPath, String main, List<String> arguments) {
+        String path = classPath.stream().map(Path::toString).collect(Collectors.joining(":"));
+        return add(ARGUMENTS, lines(options) + lines(List.of("-cp", path, main)) + lines(arguments));
+    }
+
+    private static String lines(List<String> words) {
+        return words.stream()
+                .map(word -> word.matches("[^\\s#'\"]*") ? word : '"' + word.replace("\"", "\\\"") + '"')
+                .collect(Collectors.joining("\n", "", "\n"));
+    }
+
+    /** Only the owner may look inside, as the files can hold secrets. */
+    public void writeTo(Path folder) throws IOException {
+        Files.createDirectories(folder);
+        Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+        for (Map.Entry<String, String> file : files.entrySet()) {
+            Files.writeString(folder.resolve(file.getKey()), file.getValue());
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package dev.decant.cluster.rig;
+
+import dev.decant.cluster.layout.Ring;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.nio.NioEventLoopGroup;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The network between sites, as a process: {@code Link SWITCHBOARD NODE_ADDRESS...}. It listens beside each storage
+ * node and relays to it what nodes of other sites send. Traffic inside a site never comes here.
+ */
+public final class Link implements AutoCloseable {
+    public static final int PORT = 7001;
+
+    private final EventLoopGroup loops =
+            new NioEventLoopGroup(Runtime.getRuntime().availableProcessors());
+    private final AtomicLong bytesInFlight = new AtomicLong();
+    private final Switchboard switchboard;
+
+    Link(Switchboard switchboard) {
+        this.switchboard = switchboard;
+    }
+
+    public static void main(String[] args) throws InterruptedException {
+        Path file = Path.of(args[0]);
+        try (Link link = new Link(new Switchboard(file))) {
+            List.of(args).subList(1, args.length).forEach(link::listenBeside);
+            // Whoever ends the listed processes and deletes the cluster's folder need not know of this one.
+            while (Files.exists(file)) {
+                Thread.sleep(1000);
+            }
+        }
+    }
+
+    void listenBeside(String node) {
+        new ServerBootstrap()
+                .group(loops)
+                .channel(NioServerSocketChannel.class)
+                .childOption(ChannelOption.AUTO_READ, false)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel caller) {
+                        relay(caller);
+                    }
+                })
+                .bind(node, PORT)
+                .syncUninterruptibly();
+    }
+
+    /** Both sockets share one event loop, so their two lanes need no locks. */
+    private void relay(SocketChannel caller) {
+        InetAddress from = caller.remoteAddress().getAddress();
+        InetAddress to = caller.localAddress().getAddress();
+        Lane there = new Lane(switchboard, bytesInFlight, Addresses.site(from), Addresses.site(to));
+        Lane back = new Lane(switchboard, bytesInFlight, Addresses.site(to), Addresses.site(from));
+        var connecting = new Bootstrap()
+                .group(caller.eventLoop())
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.AUTO_READ, false)
+                .handler(back)
+                .connect(new InetSocketAddress(to, Ring.INTERNODE_PORT), new InetSocketAddress(from, 0));
+        caller.pipeline().addLast(there);
+        connecting.addListener(connected -> {
+            Channel callee = connecting.channel();
+            there.open(caller, callee);
+            back.open(callee, caller);
+        });
+    }
+
+    @Override
+    public void close() {
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+}

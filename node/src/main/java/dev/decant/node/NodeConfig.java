@@ -1,0 +1,29 @@
+package dev.decant.node;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Properties;
+
+/**
+ * What a node needs beside {@code cassandra.yaml}: the {@code node.properties} of the same folder.
+ *
+ * @param ring the internode address of every node of the ring, in all sites, this one included
+ * @param bulkPort where the node takes bulk calls from its own site
+ * @param founding whether this is the ring's very first start, the only one at which an empty disk lacks nothing
+ */
+public record NodeConfig(Path folder, List<String> ring, int bulkPort, boolean founding) {
+    static NodeConfig read(Path folder, boolean founding) throws IOException {
+        Properties file = new Properties();
+        try (Reader reader = Files.newBufferedReader(folder.resolve("node.properties"))) {
+            file.load(reader);
+        }
+        return new NodeConfig(
+                folder,
+                List.of(file.getProperty("ring").split(",")),
+                Integer.parseInt(file.getProperty("bulk.port")),
+                founding);
+    }
+}
