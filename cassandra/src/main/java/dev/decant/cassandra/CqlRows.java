@@ -1,0 +1,130 @@
+package dev.decant.cassandra;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.protocol.internal.util.Bytes;
+import dev.decant.core.port.Loop;
+import dev.decant.core.port.Rows;
+import dev.decant.core.port.Unavailable;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Page;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** {@link Rows} over one {@code rows} table a placement. */
+final class CqlRows implements Rows {
+    static final String COLUMNS = "hash, key, writetime(cell), cell";
+
+    /** Not an UPDATE: only a row with a marker lets a point read stop at the memtable or the newest file. */
+    private static final String INSERT =
+            "INSERT INTO %s.rows (storage, shard, hash, key, cell) VALUES (?, ?, ?, ?, ?) USING TIMESTAMP ?";
+
+    private static final String PURGE = "DELETE FROM %s.rows USING TIMESTAMP ? WHERE storage = ? AND shard IN ?";
+    private static final int SHARDS_PER_PURGE = 128;
+
+    private record Table(Keyspace keyspace, SharedReads reads, SharedWrites writes, Scans scans) {}
+
+    private final Loop loop;
+    private final Function<String, Placement> placements;
+    private final Function<Placement, Keyspace> keyspaces;
+    private final Map<Placement, Table> tables = new HashMap<>();
+
+    CqlRows(Loop loop, Function<String, Placement> placements, Function<Placement, Keyspace> keyspaces) {
+        this.loop = loop;
+        this.placements = placements;
+        this.keyspaces = keyspaces;
+    }
+
+    @Override
+    public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
+        return in(storage, table -> table.reads().read(storage, key));
+    }
+
+    @Override
+    public CompletableFuture<Void> write(Storage storage, List<Row> rows) {
+        return in(
+                storage,
+                table -> table.keyspace()
+                        .prepare(INSERT)
+                        .thenCompose(insert -> table.writes().send(inserts(insert, storage, rows))));
+    }
+
+    private static List<SharedWrites.Write> inserts(PreparedStatement insert, Storage storage, List<Row> rows) {
+        ByteBuffer id = Shard.idBytes(storage.id());
+        List<SharedWrites.Write> writes = new ArrayList<>(rows.size());
+        for (Row row : rows) {
+            Key key = row.key();
+            Shard shard = Shard.of(storage, key);
+            ByteBuffer cell = ByteBuffer.wrap(row.cell());
+            writes.add(new SharedWrites.Write(
+                    shard, insert.bind(id, shard.index(), key.hash(), key.text(), cell, row.micros()), row.bytes()));
+        }
+        return writes;
+    }
+
+    @Override
+    public CompletableFuture<Page> scan(Storage storage, Span span, int limit) {
+        return in(storage, table -> table.scans().page(storage, span, limit, ConsistencyLevel.LOCAL_QUORUM));
+    }
+
+    /** Rests on the table's {@code additional_write_policy}: see {@link Schema}. */
+    @Override
+    public CompletableFuture<Page> settle(Storage storage, Span span, int limit) {
+        return in(storage, table -> table.scans().page(storage, span, limit, ConsistencyLevel.EACH_QUORUM));
+    }
+
+    @Override
+    public CompletableFuture<Void> purge(Storage storage, long micros) {
+        return in(storage, table -> purgeFrom(0, table.keyspace(), storage, micros));
+    }
+
+    private CompletableFuture<Void> purgeFrom(int first, Keyspace keyspace, Storage storage, long micros) {
+        if (first == storage.shards()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        int end = Math.min(storage.shards(), first + SHARDS_PER_PURGE);
+        List<Integer> shards = IntStream.range(first, end).boxed().toList();
+        return keyspace.prepare(PURGE)
+                .thenApply(purge -> purge.bind(micros, Shard.idBytes(storage.id()), shards)
+                        .setRoutingKey(Shard.routingKey(storage.id(), first)))
+                .thenCompose(bound -> keyspace.execute(bound, Pace.HEAVY))
+                .thenCompose(done -> purgeFrom(end, keyspace, storage, micros));
+    }
+
+    private <T> CompletableFuture<T> in(Storage storage, Function<Table, CompletableFuture<T>> call) {
+        Placement placement = placements.apply(storage.placement());
+        if (placement == null) {
+            return CompletableFuture.failedFuture(
+                    new Unavailable("this process knows no placement named " + storage.placement()));
+        }
+        return call.apply(tables.computeIfAbsent(placement, this::open));
+    }
+
+    private Table open(Placement placement) {
+        Keyspace keyspace = keyspaces.apply(placement);
+        return new Table(
+                keyspace, new SharedReads(keyspace, loop), new SharedWrites(keyspace, loop), new Scans(keyspace));
+    }
+
+    /** Of a statement that selects {@link #COLUMNS}. A row that has lost its cell shows as a corrupt one. */
+    static List<Row> rowsOf(AsyncResultSet answer) {
+        List<Row> rows = new ArrayList<>(answer.remaining());
+        for (var found : answer.currentPage()) {
+            ByteBuffer cell = found.getBytesUnsafe(3);
+            Key key = new Key(found.getLong(0), found.getString(1));
+            rows.add(new Row(key, found.getLong(2), cell == null ? new byte[0] : Bytes.getArray(cell)));
+        }
+        return rows;
+    }
+}

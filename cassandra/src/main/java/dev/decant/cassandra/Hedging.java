@@ -1,0 +1,175 @@
+package dev.decant.cassandra;
+
+import dev.decant.core.port.Loop;
+import dev.decant.core.port.Unavailable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+
+/**
+ * Picks the node for each call, and asks another if it fails or falls silent. Every call must be safe to repeat.
+ *
+ * <p>A call goes to the node that owes the fewest answers, so a paused node stops getting calls at once. What it has
+ * swallowed is sent again only because it answers <em>nothing</em>: a busy node still answers something, so overload
+ * does not double the load. A call that is merely slow is sent again only within a small allowance.
+ */
+final class Hedging<N, R> {
+    private static final Duration GLANCE = Duration.ofMillis(5);
+    private static final long SHUN_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final int MAX_ATTEMPTS = 3;
+    private static final int SLOW_PATIENCES = 20;
+    private static final int CALLS_PER_SLOW_HEDGE = 50;
+    private static final int MAX_ALLOWANCE = 20 * CALLS_PER_SLOW_HEDGE;
+
+    private final Loop loop;
+    private final Map<N, Peer> peers = new HashMap<>();
+    /** Attempts that may yet be hedged, oldest first. */
+    private final Set<Attempt> watched = new LinkedHashSet<>();
+
+    private boolean watching;
+    private int allowance = MAX_ALLOWANCE;
+
+    Hedging(Loop loop) {
+        this.loop = loop;
+    }
+
+    CompletableFuture<R> ask(Collection<N> nodes, Pace pace, Function<N, CompletionStage<R>> send) {
+        allowance = Math.min(MAX_ALLOWANCE, allowance + 1);
+        Call call = new Call(nodes, pace, send);
+        if (!call.tryAnother()) {
+            call.result.completeExceptionally(new Unavailable("the ring has no node in this site"));
+        }
+        return call.result;
+    }
+
+    private void watch(Attempt attempt) {
+        watched.add(attempt);
+        if (!watching) {
+            watching = true;
+            loop.after(GLANCE, this::glance);
+        }
+    }
+
+    private void glance() {
+        long now = loop.nanos();
+        for (Attempt attempt : List.copyOf(watched)) {
+            if (attempt.call.result.isDone() || isOverdue(attempt, now)) {
+                watched.remove(attempt);
+                attempt.call.tryAnother();
+            }
+        }
+        watching = !watched.isEmpty();
+        if (watching) {
+            loop.after(GLANCE, this::glance);
+        }
+    }
+
+    private boolean isOverdue(Attempt attempt, long now) {
+        long patience = attempt.call.pace.patienceNanos;
+        long waited = now - attempt.sentAt;
+        if (waited > patience && now - attempt.peer.answeredAt > patience) {
+            attempt.peer.shunnedUntil = now + SHUN_NANOS;
+            return true;
+        }
+        if (waited > SLOW_PATIENCES * patience && allowance >= CALLS_PER_SLOW_HEDGE) {
+            allowance -= CALLS_PER_SLOW_HEDGE;
+            return true;
+        }
+        return false;
+    }
+
+    private final class Peer {
+        /** Breaks ties differently in each process, so that idle servers do not all pick one node. */
+        final int preference = loop.random().nextInt(1024);
+
+        int owed;
+        long answeredAt = loop.nanos();
+        long shunnedUntil = answeredAt;
+
+        long cost(long now) {
+            return (now - shunnedUntil < 0 ? 1L << 40 : 0) + ((long) owed << 10) + preference;
+        }
+    }
+
+    private final class Attempt {
+        final Call call;
+        final Peer peer;
+        final long sentAt = loop.nanos();
+
+        Attempt(Call call, Peer peer) {
+            this.call = call;
+            this.peer = peer;
+        }
+
+        void ended(R answer, Throwable failure) {
+            watched.remove(this);
+            peer.owed--;
+            call.open--;
+            if (failure == null) {
+                peer.answeredAt = loop.nanos();
+                peer.shunnedUntil = peer.answeredAt;
+                call.result.complete(answer);
+                return;
+            }
+            peer.shunnedUntil = loop.nanos() + SHUN_NANOS;
+            if (!call.tryAnother() && call.open == 0) {
+                call.result.completeExceptionally(failure);
+            }
+        }
+    }
+
+    private final class Call {
+        final Collection<N> nodes;
+        final Pace pace;
+        final Function<N, CompletionStage<R>> send;
+        final CompletableFuture<R> result = new CompletableFuture<>();
+        final List<N> tried = new ArrayList<>(1);
+        final long startedAt = loop.nanos();
+        int open;
+
+        Call(Collection<N> nodes, Pace pace, Function<N, CompletionStage<R>> send) {
+            this.nodes = nodes;
+            this.pace = pace;
+            this.send = send;
+        }
+
+        boolean tryAnother() {
+            long now = loop.nanos();
+            boolean spent = tried.size() == MAX_ATTEMPTS || now - startedAt > pace.timeout.toNanos() / 2;
+            N node = result.isDone() || spent ? null : cheapestUntried(now);
+            if (node == null) {
+                return false;
+            }
+            Attempt attempt = new Attempt(this, peers.get(node));
+            tried.add(node);
+            attempt.peer.owed++;
+            open++;
+            if (tried.size() < nodes.size()) {
+                watch(attempt);
+            }
+            send.apply(node).whenComplete((answer, failure) -> loop.execute(() -> attempt.ended(answer, failure)));
+            return true;
+        }
+
+        private N cheapestUntried(long now) {
+            N best = null;
+            long least = Long.MAX_VALUE;
+            for (N node : nodes) {
+                long cost = peers.computeIfAbsent(node, unused -> new Peer()).cost(now);
+                if (cost < least && !tried.contains(node)) {
+                    best = node;
+                    least = cost;
+                }
+            }
+            return best;
+        }
+    }
+}

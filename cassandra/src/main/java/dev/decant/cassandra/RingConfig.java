@@ -1,0 +1,52 @@
+package dev.decant.cassandra;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+
+/**
+ * How to reach a ring.
+ *
+ * @param contactPoints {@code host:port} of some of this site's nodes
+ * @param username null, like the password and {@code tls}, where the ring asks for none
+ */
+public record RingConfig(List<String> contactPoints, String username, String password, Tls tls) {
+    /**
+     * Paths of PEM files. A node's certificate must name its address.
+     *
+     * @param certificate null, like the key, unless the nodes ask clients for one
+     */
+    public record Tls(String trustedCertificates, String certificate, String key) {}
+
+    public RingConfig {
+        if (contactPoints == null || contactPoints.isEmpty()) {
+            throw new IllegalArgumentException("a ring needs contactPoints");
+        }
+        for (String point : contactPoints) {
+            if (!point.matches(".+:\\d{1,5}")) {
+                throw new IllegalArgumentException("a contact point is HOST:PORT, not \"" + point + "\"");
+            }
+        }
+        if ((username == null) != (password == null)) {
+            throw new IllegalArgumentException("give a ring both a username and a password, or neither");
+        }
+    }
+
+    public static RingConfig plain(List<String> contactPoints) {
+        return new RingConfig(contactPoints, null, null, null);
+    }
+
+    List<InetSocketAddress> addresses() {
+        return contactPoints.stream().map(RingConfig::address).toList();
+    }
+
+    private static InetSocketAddress address(String point) {
+        int colon = point.lastIndexOf(':');
+        return new InetSocketAddress(point.substring(0, colon), Integer.parseInt(point.substring(colon + 1)));
+    }
+
+    /** Leaves the password out, so that it reaches no log. */
+    @Override
+    public String toString() {
+        return String.join(",", contactPoints);
+    }
+}

@@ -1,0 +1,137 @@
+package dev.decant.cassandra;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import dev.decant.core.row.Page;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Reads pages of one keyspace's storages. A shard may hold a million rows or none, and a row 20 bytes or 1 MiB, so
+ * each statement is sized by what the storage's last one found. Hashes are uniform, which makes that a fair sample.
+ */
+final class Scans {
+    private static final String SELECT = "SELECT " + CqlRows.COLUMNS + " FROM %s.rows"
+            + " WHERE storage = ? AND shard IN ? AND hash >= ? AND hash < ? PER PARTITION LIMIT ?";
+
+    /** A quarter of what one read repair may carry. */
+    private static final int PAGE_BYTES = 4 << 20;
+    /** Until a storage's rows have been seen, they may be the largest. */
+    private static final int ASSUMED_ROW_BYTES = 512 << 10;
+
+    private static final int MAX_SHARDS = 256;
+    private static final int MAX_STATEMENTS = 8;
+    private static final int REMEMBERED_STORAGES = 1024;
+
+    private record Sample(double rowsPerShard, long rowBytes) {}
+
+    private final Keyspace keyspace;
+    private final Map<String, Sample> samples = new LinkedHashMap<>(16, 0.75f, true) {
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<String, Sample> eldest) {
+            return size() > REMEMBERED_STORAGES;
+        }
+    };
+
+    Scans(Keyspace keyspace) {
+        this.keyspace = keyspace;
+    }
+
+    CompletableFuture<Page> page(Storage storage, Span span, int limit, ConsistencyLevel level) {
+        return new Scan(storage, span, limit, level).next();
+    }
+
+    private final class Scan {
+        final Storage storage;
+        final int limit;
+        final ConsistencyLevel level;
+        final List<Row> rows = new ArrayList<>();
+        Span rest;
+        long bytes;
+        int statements;
+
+        Scan(Storage storage, Span span, int limit, ConsistencyLevel level) {
+            this.storage = storage;
+            this.rest = span;
+            this.limit = limit;
+            this.level = level;
+        }
+
+        CompletableFuture<Page> next() {
+            if (rest.isEmpty() || rows.size() >= limit || bytes >= PAGE_BYTES / 2 || statements++ == MAX_STATEMENTS) {
+                return CompletableFuture.completedFuture(trimmed(new Page(rows, rest.from()), limit));
+            }
+            Sample sample = samples.getOrDefault(storage.id(), new Sample(1, ASSUMED_ROW_BYTES));
+            int wanted = (int) Math.min(limit - rows.size(), Math.max(1, PAGE_BYTES / sample.rowBytes()));
+            int first = storage.shardOf(rest.from());
+            int shards = (int) Math.min(Math.ceil(wanted / sample.rowsPerShard()), MAX_SHARDS);
+            int last = Math.min(first + shards - 1, storage.shardOf(rest.to() - 1));
+            Span asked = rest.endingAt(Math.min(rest.to(), storage.spanOf(last).to()));
+            // One row more than is wanted shows where the page ends. Of several shards, any may hold twice its share.
+            int perShard = shards == 1 ? wanted + 1 : Math.min(wanted + 1, 2 * wanted / (last - first + 1) + 4);
+            return fetch(asked, perShard).thenCompose(page -> {
+                remember(asked.endingAt(page.end()), page, sample);
+                rows.addAll(page.rows());
+                bytes += page.bytes();
+                rest = rest.startingAt(page.end());
+                return next();
+            });
+        }
+
+        private CompletableFuture<Page> fetch(Span span, int perShard) {
+            List<Integer> shards = IntStream.rangeClosed(storage.shardOf(span.from()), storage.shardOf(span.to() - 1))
+                    .boxed()
+                    .toList();
+            return keyspace.prepare(SELECT)
+                    .thenApply(
+                            select -> select.bind(Shard.idBytes(storage.id()), shards, span.from(), span.to(), perShard)
+                                    .setConsistencyLevel(level)
+                                    .setRoutingKey(Shard.routingKey(storage.id(), shards.get(0))))
+                    .thenCompose(bound -> keyspace.execute(bound, level.isDcLocal() ? Pace.HEAVY : Pace.FAR))
+                    .thenApply(answer -> complete(CqlRows.rowsOf(answer), span, perShard))
+                    // Only keys that share the span's first hash can fill a shard's limit and get nowhere.
+                    .thenCompose(page -> page.end() > span.from()
+                            ? CompletableFuture.completedFuture(page)
+                            : fetch(span, 2 * perShard));
+        }
+
+        /** What is known to be whole: up to the last hash of the first shard that reached its limit. */
+        private Page complete(List<Row> found, Span span, int perShard) {
+            found.sort(Comparator.comparing(Row::key));
+            for (int last = perShard - 1; last < found.size(); last++) {
+                long hash = found.get(last).key().hash();
+                if (storage.shardOf(hash)
+                        == storage.shardOf(found.get(last - perShard + 1).key().hash())) {
+                    return below(found, hash);
+                }
+            }
+            return new Page(found, span.to());
+        }
+
+        private void remember(Span covered, Page page, Sample before) {
+            int count = page.rows().size();
+            double rowsPerShard = (count + 0.25) / (covered.fraction() * storage.shards());
+            long rowBytes = count == 0 ? before.rowBytes() : page.bytes() / count + Row.HEADER_BYTES;
+            samples.put(storage.id(), new Sample(rowsPerShard, rowBytes));
+        }
+    }
+
+    /** Cuts a page down to the limit, keeping the rows of one hash together. */
+    private static Page trimmed(Page page, int limit) {
+        List<Row> rows = page.rows();
+        return rows.size() <= limit
+                ? page
+                : below(rows, rows.get(limit - 1).key().hash() + 1);
+    }
+
+    private static Page below(List<Row> rows, long end) {
+        return new Page(rows.stream().takeWhile(row -> row.key().hash() < end).toList(), end);
+    }
+}

@@ -1,0 +1,115 @@
+package dev.decant.cassandra;
+
+import static java.util.stream.Collectors.joining;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** The keyspaces and tables. A site is a datacenter of the same name. */
+public final class Schema {
+    public static final String CATALOG = "decant_catalog";
+    static final int REPLICAS = 3;
+
+    /**
+     * A read repair that gets no answer in this time goes to further replicas, and counts their answers whatever their
+     * site. So it must be longer than anyone waits for {@code settle}, or a near replica would answer for a far one.
+     */
+    static final Duration SPARE_REPAIR_AFTER = Pace.FAR.timeout.plusSeconds(2);
+
+    private static final Duration DDL_TIMEOUT = Duration.ofSeconds(60);
+
+    private static final String QUORUM_OPTIONS = "read_repair = 'BLOCKING' AND speculative_retry = 'MIN(99p,10ms)'"
+            + " AND additional_write_policy = '" + SPARE_REPAIR_AFTER.toMillis() + "ms'";
+
+    private static final String ROWS =
+            "(storage blob, shard int, hash bigint, key text, cell blob, PRIMARY KEY ((storage, shard), hash, key))";
+    private static final String HOT = "compression = {'class': 'LZ4Compressor', 'chunk_length_in_kb': 4}"
+            + " AND compaction = {'class': 'UnifiedCompactionStrategy', 'scaling_parameters': 'T4'}";
+    private static final String COLD = "compression = {'class': 'ZstdCompressor', 'chunk_length_in_kb': 64}"
+            + " AND compaction = {'class': 'UnifiedCompactionStrategy', 'scaling_parameters': 'T8'}";
+
+    private static final String LINES = "(sheet text, key ascii, value blob, PRIMARY KEY (sheet, key))";
+    /** Small and always changing: flush often and merge eagerly, so that reads do not wade through erased lines. */
+    private static final String LEDGER = "gc_grace_seconds = 900 AND memtable_flush_period_in_ms = 60000"
+            + " AND compression = {'class': 'LZ4Compressor', 'chunk_length_in_kb': 4}"
+            + " AND compaction = {'class': 'UnifiedCompactionStrategy', 'scaling_parameters': 'L10',"
+            + " 'base_shard_count': 1}";
+
+    /** One keyspace with its one table. */
+    record Part(String keyspace, Map<String, Integer> replicas, String table, String columns, String options) {
+        List<String> statements() {
+            String sites = replicas.entrySet().stream()
+                    .map(site -> "'" + site.getKey() + "': " + site.getValue())
+                    .collect(joining(", "));
+            String name = keyspace + "." + table;
+            // With a fixed id, two operators who make the schema at once make the same table.
+            UUID id = UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
+            return List.of(
+                    "CREATE KEYSPACE IF NOT EXISTS %s WITH replication = {'class': 'NetworkTopologyStrategy', %s}"
+                            .formatted(keyspace, sites),
+                    "CREATE TABLE IF NOT EXISTS %s %s WITH ID = '%s' AND %s AND %s"
+                            .formatted(name, columns, id, QUORUM_OPTIONS, options));
+        }
+    }
+
+    private Schema() {}
+
+    /** The keyspace that only this site has. */
+    public static String catalogOf(String site) {
+        return CATALOG + "_" + site.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
+    }
+
+    /** Makes what is missing, for all sites, on every ring. Blocks until the live nodes agree. Safe to repeat. */
+    public static void create(StoreConfig config) {
+        List<CompletableFuture<Void>> rings = config.rings().keySet().stream()
+                .map(ring -> CompletableFuture.runAsync(() -> create(config, ring), task -> new Thread(task).start()))
+                .toList();
+        rings.forEach(CompletableFuture::join);
+    }
+
+    private static void create(StoreConfig config, String ring) {
+        try (CqlSession session = Sessions.connect(config, ring)) {
+            session.setSchemaMetadataEnabled(false);
+            for (Part part : parts(config, ring, session)) {
+                for (String statement : part.statements()) {
+                    session.execute(SimpleStatement.newInstance(statement).setTimeout(DDL_TIMEOUT));
+                }
+            }
+            if (!session.checkSchemaAgreement()) {
+                throw new IllegalStateException("the nodes of ring " + ring + " do not yet agree on the schema");
+            }
+        }
+    }
+
+    /** What the ring should hold, given the sites and nodes that it has now. */
+    static List<Part> parts(StoreConfig config, String ring, CqlSession session) {
+        SortedMap<String, Integer> replicas = new TreeMap<>();
+        for (Node node : session.getMetadata().getNodes().values()) {
+            replicas.merge(node.getDatacenter(), 1, (count, one) -> Math.min(REPLICAS, count + one));
+        }
+        List<Part> parts = new ArrayList<>();
+        if (ring.equals(config.catalogRing())) {
+            parts.add(new Part(CATALOG, replicas, "lines", LINES, LEDGER));
+            replicas.forEach(
+                    (site, count) -> parts.add(new Part(catalogOf(site), Map.of(site, count), "lines", LINES, LEDGER)));
+        }
+        for (Placement placement : new TreeMap<>(config.placements()).values()) {
+            if (placement.ring().equals(ring)) {
+                String options = placement.profile() == Placement.Profile.HOT ? HOT : COLD;
+                parts.add(new Part(placement.keyspace(), replicas, "rows", ROWS, options));
+            }
+        }
+        return parts;
+    }
+}

@@ -1,0 +1,97 @@
+package dev.decant.cassandra;
+
+import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import dev.decant.core.port.Loop;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Storage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends the point reads of one turn of the loop as one statement a shard. A read joins only a statement that has not
+ * been sent: one already on its way could miss a write that was acknowledged before this read began.
+ */
+final class SharedReads {
+    private static final String ONE =
+            "SELECT " + CqlRows.COLUMNS + " FROM %s.rows" + " WHERE storage = ? AND shard = ? AND hash = ? AND key = ?";
+    private static final String MANY =
+            "SELECT " + CqlRows.COLUMNS + " FROM %s.rows WHERE storage = ? AND shard = ? AND hash IN ?";
+
+    private static final int MAX_KEYS = 64;
+    /** So many of the largest documents still fit the 16 MiB of one read repair. */
+    private static final int SAFE_KEYS = 12;
+
+    private record Read(Key key, CompletableFuture<Optional<Row>> result) {}
+
+    private final Keyspace keyspace;
+    private final Loop loop;
+    private Map<Shard, List<Read>> gathered = new LinkedHashMap<>();
+
+    SharedReads(Keyspace keyspace, Loop loop) {
+        this.keyspace = keyspace;
+        this.loop = loop;
+    }
+
+    CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
+        if (gathered.isEmpty()) {
+            loop.execute(this::flush);
+        }
+        Read read = new Read(key, new CompletableFuture<>());
+        gathered.computeIfAbsent(Shard.of(storage, key), unused -> new ArrayList<>(1))
+                .add(read);
+        return read.result();
+    }
+
+    private void flush() {
+        Map<Shard, List<Read>> shards = gathered;
+        gathered = new LinkedHashMap<>();
+        shards.forEach((shard, reads) -> sendInGroups(shard, reads, MAX_KEYS));
+    }
+
+    private void sendInGroups(Shard shard, List<Read> reads, int size) {
+        for (int from = 0; from < reads.size(); from += size) {
+            send(shard, reads.subList(from, Math.min(reads.size(), from + size)));
+        }
+    }
+
+    private void send(Shard shard, List<Read> reads) {
+        statement(shard, reads)
+                .thenCompose(bound -> keyspace.execute(bound, reads.size() > SAFE_KEYS ? Pace.HEAVY : Pace.QUICK))
+                .thenApply(SharedReads::byKey)
+                .whenComplete((found, failure) -> {
+                    if (failure == null) {
+                        reads.forEach(read -> read.result().complete(Optional.ofNullable(found.get(read.key()))));
+                    } else if (reads.size() > SAFE_KEYS) {
+                        sendInGroups(shard, reads, SAFE_KEYS);
+                    } else {
+                        reads.forEach(read -> read.result().completeExceptionally(failure));
+                    }
+                });
+    }
+
+    private CompletableFuture<BoundStatement> statement(Shard shard, List<Read> reads) {
+        Key first = reads.get(0).key();
+        if (reads.stream().allMatch(read -> read.key().equals(first))) {
+            return keyspace.prepare(ONE)
+                    .thenApply(
+                            one -> one.bind(Shard.idBytes(shard.storage()), shard.index(), first.hash(), first.text()));
+        }
+        List<Long> hashes =
+                reads.stream().map(read -> read.key().hash()).distinct().toList();
+        return keyspace.prepare(MANY)
+                .thenApply(many -> many.bind(Shard.idBytes(shard.storage()), shard.index(), hashes));
+    }
+
+    private static Map<Key, Row> byKey(AsyncResultSet answer) {
+        Map<Key, Row> found = new HashMap<>();
+        CqlRows.rowsOf(answer).forEach(row -> found.put(row.key(), row));
+        return found;
+    }
+}

@@ -1,0 +1,57 @@
+package dev.decant.cassandra;
+
+import dev.decant.core.port.Ledger;
+import dev.decant.core.port.Loop;
+import dev.decant.core.port.Rows;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The ports over Cassandra, for one process. Once open, it is confined to the process's {@link Loop}. */
+public final class Store {
+    private final Map<String, Ring> rings = new LinkedHashMap<>();
+    private final Ledger ledger;
+    private final Rows rows;
+    private volatile StoreConfig config;
+
+    private Store(StoreConfig config, Loop loop, Wiring wiring) {
+        this.config = config;
+        config.rings().keySet().forEach(name -> rings.put(name, new Ring(name, config, loop, wiring)));
+        Ring catalog = rings.get(config.catalogRing());
+        ledger = new CqlLedger(
+                loop,
+                new Keyspace(Schema.CATALOG, catalog, loop),
+                new Keyspace(Schema.catalogOf(config.site()), catalog, loop));
+        rows = new CqlRows(
+                loop,
+                name -> placements().get(name),
+                placement -> new Keyspace(placement.keyspace(), rings.get(placement.ring()), loop));
+    }
+
+    /** Does not wait for any ring: calls to one fail until it answers. Any thread may open a store. */
+    public static Store open(StoreConfig config, Loop loop, Wiring wiring) {
+        return new Store(config, loop, wiring);
+    }
+
+    public Ledger ledger() {
+        return ledger;
+    }
+
+    public Rows rows() {
+        return rows;
+    }
+
+    public Map<String, Placement> placements() {
+        return config.placements();
+    }
+
+    /** Takes effect from the next call. Each placement must be on a configured ring. */
+    public void setPlacements(Map<String, Placement> placements) {
+        config = config.withPlacements(placements);
+    }
+
+    /** The result completes on a thread of the driver. Keep {@link Wiring#io} running until then. */
+    public CompletableFuture<Void> close() {
+        return CompletableFuture.allOf(rings.values().stream().map(Ring::close).toArray(CompletableFuture[]::new));
+    }
+}
