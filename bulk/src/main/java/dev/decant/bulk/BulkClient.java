@@ -1,0 +1,204 @@
+package dev.decant.bulk;
+
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import dev.decant.bulk.BulkNode.Load;
+import dev.decant.bulk.BulkNode.Shelf;
+import dev.decant.bulk.BulkNode.Size;
+import dev.decant.bulk.BulkNode.Tally;
+import dev.decant.bulk.wire.Access;
+import dev.decant.bulk.wire.BadChecksum;
+import dev.decant.bulk.wire.Dialer;
+import dev.decant.bulk.wire.Threads;
+import dev.decant.core.port.Bulk;
+import dev.decant.core.port.Unavailable;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The {@link Bulk} port, over the service in this site's storage nodes. Calls block on threads of their own. */
+public final class BulkClient implements Bulk, AutoCloseable {
+    private static final int MAX_CALLS = 64;
+
+    private final Executor loop;
+    private final Function<String, Optional<BulkRing>> placements;
+    private final Runnable beforeCall;
+    private final Map<Access, Dialer> dialers = new ConcurrentHashMap<>();
+    private final Map<BulkRing, Ring> rings = new ConcurrentHashMap<>();
+    private final ExecutorService calls = Threads.pool(MAX_CALLS, Threads.named("bulk"));
+
+    /** Bounded all the same: each call has at most one thread here for each node that it talks to. */
+    private final ExecutorService fanOut = Executors.newCachedThreadPool(Threads.named("bulk-node"));
+
+    /**
+     * @param loop where futures complete
+     * @param placements how to reach a placement, if its ring has the service. Any thread may ask
+     * @param beforeCall runs before each call to a node, and cuts this process off from them by throwing
+     */
+    public BulkClient(Executor loop, Function<String, Optional<BulkRing>> placements, Runnable beforeCall) {
+        this.loop = loop;
+        this.placements = placements;
+        this.beforeCall = beforeCall;
+    }
+
+    @Override
+    public boolean serves(String placement) {
+        return placements.apply(placement).isPresent();
+    }
+
+    @Override
+    public CompletableFuture<Stretch> load(Storage from, Storage to, Span span, long bytes) {
+        return call(() -> {
+            Reach reach = reach(from, to, span, bytes);
+            Replicas source = reach.source();
+            Replicas target = reach.target();
+            Map<Holders, List<Span>> byTarget = new LinkedHashMap<>();
+            for (Span piece : target.layout().cut(List.of(reach.span()))) {
+                byTarget.computeIfAbsent(target.holders(piece), first -> new ArrayList<>())
+                        .add(piece);
+            }
+            List<CompletableFuture<Tally>> loads = new ArrayList<>();
+            byTarget.forEach((holders, spans) -> {
+                double share = spans.stream().mapToDouble(Span::fraction).sum()
+                        / reach.span().fraction();
+                Load load = new Load(source.shelf(), source.layout(), target.shelf(), spans, holders, (long)
+                        (share * reach.bytes()));
+                loads.add(supplyAsync(
+                        () -> target.nodes().askAny(holders.replicas(), node -> node.load(load)), fanOut));
+            });
+            Tally loaded = loads.stream().map(Threads::await).reduce(Tally.NONE, Tally::plus);
+            return new Stretch(reach.span().to(), loaded.rows(), loaded.bytes(), List.of());
+        });
+    }
+
+    @Override
+    public CompletableFuture<Stretch> compare(Storage from, Storage to, Span span, long bytes) {
+        return call(() -> {
+            Reach reach = reach(from, to, span, bytes);
+            Stretch stretch = new Comparison(reach).run();
+            // A quorum of the replicas that were proves nothing about the replicas that are.
+            for (Replicas before : List.of(reach.source(), reach.target())) {
+                Storage storage = before.shelf().storage();
+                if (!ring(storage.placement()).locate(storage, span).layout().equals(before.layout())) {
+                    throw new Unavailable("the ring of " + storage + " changed during a comparison");
+                }
+            }
+            return stretch;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> reclaim(Storage storage) {
+        return call(() -> {
+            Ring ring = ring(storage.placement());
+            tellAll(ring, node -> node.reclaim(new Shelf(ring.keyspace(), storage)));
+            return null;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Disk> disk(String placement) {
+        return call(() -> {
+            Ring ring = ring(placement);
+            Ring.Answers<Disk> disks = ring.askAll(node -> node.disk(ring.keyspace()));
+            return new Disk(
+                    disks.forAll(
+                            disks.given().stream().mapToLong(Disk::usedBytes).sum()),
+                    disks.forAll(
+                            disks.given().stream().mapToLong(Disk::freeBytes).sum()));
+        });
+    }
+
+    /** About how many bytes one copy of each storage has before compression, by the storage's id. */
+    public CompletableFuture<Map<String, Long>> sizes(String placement) {
+        return call(() -> {
+            Ring ring = ring(placement);
+            Ring.Answers<List<Size>> shares = ring.askAll(node -> node.sizes(ring.keyspace()));
+            Map<String, Long> sizes = new TreeMap<>();
+            shares.given().stream()
+                    .flatMap(List::stream)
+                    .forEach(share -> sizes.merge(share.storageId(), shares.forAll(share.bytes()), Long::sum));
+            return sizes;
+        });
+    }
+
+    /** Done when every node of the placement in this site has flushed, and has no compaction running or due. */
+    public CompletableFuture<Void> quiesce(String placement) {
+        return call(() -> {
+            Ring ring = ring(placement);
+            List<Unavailable> failures = tellAll(ring, node -> node.quiesce(ring.keyspace()));
+            if (!failures.isEmpty()) {
+                throw failures.get(0);
+            }
+            return null;
+        });
+    }
+
+    private static List<Unavailable> tellAll(Ring ring, Consumer<BulkNode> call) {
+        return ring.askAll(node -> {
+                    call.accept(node);
+                    return true;
+                })
+                .failures();
+    }
+
+    private Reach reach(Storage from, Storage to, Span span, long bytes) {
+        return Reach.of(ring(from.placement()), from, ring(to.placement()), to, span, bytes);
+    }
+
+    private Ring ring(String placement) {
+        BulkRing config = placements
+                .apply(placement)
+                .orElseThrow(() -> new Unavailable("the ring of placement " + placement + " has no bulk service"));
+        return rings.computeIfAbsent(config, first -> {
+            Dialer dialer = dialers.computeIfAbsent(config.access(), access -> new Dialer(access, beforeCall));
+            Nodes nodes = new Nodes(address -> dialer.dial(BulkNode.class, address));
+            return new Ring(config.keyspace(), config.contactPoints(), nodes, fanOut);
+        });
+    }
+
+    private <T> CompletableFuture<T> call(Supplier<T> work) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Consumer<RuntimeException> fail = e -> loop.execute(() -> result.completeExceptionally(forThePort(e)));
+        try {
+            calls.execute(() -> {
+                try {
+                    T value = work.get();
+                    loop.execute(() -> result.complete(value));
+                } catch (RuntimeException e) {
+                    fail.accept(e);
+                }
+            });
+        } catch (Unavailable full) {
+            fail.accept(full);
+        }
+        return result;
+    }
+
+    private static RuntimeException forThePort(RuntimeException failure) {
+        if (failure instanceof BadChecksum bad) {
+            return bad.asCorruptRow();
+        }
+        return failure instanceof Unavailable ? failure : new Unavailable("a bulk call failed: " + failure, failure);
+    }
+
+    @Override
+    public void close() {
+        calls.shutdownNow();
+        fanOut.shutdownNow();
+        dialers.values().forEach(Dialer::close);
+    }
+}

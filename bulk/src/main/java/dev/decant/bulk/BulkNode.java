@@ -1,0 +1,89 @@
+package dev.decant.bulk;
+
+import dev.decant.bulk.wire.Address;
+import dev.decant.bulk.wire.Parcel;
+import dev.decant.core.port.Bulk.Disk;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import dev.decant.core.row.Version;
+import java.util.List;
+
+/**
+ * What one storage node does for movers, and for the other nodes of its site. Every call may be repeated.
+ *
+ * <p>A call about rows sees only that node's own disk and memory, deletion markers included. It is refused unless the
+ * node has caught up and is a replica of every shard that the call touches.
+ */
+public interface BulkNode {
+    /** A storage, and the keyspace that holds it. */
+    record Shelf(String keyspace, Storage storage) {}
+
+    /** How many rows, and their logical size. */
+    record Tally(long rows, long bytes) {
+        public static final Tally NONE = new Tally(0, 0);
+
+        public Tally plus(Tally other) {
+            return new Tally(rows + other.rows, bytes + other.bytes);
+        }
+    }
+
+    /** The first few rows of a span lie below the hash {@code end}. */
+    record Sample(Tally tally, long end) {}
+
+    /** Equal for two replicas just when they hold the same versions of the same keys. */
+    record Digest(Tally tally, long sum) {}
+
+    record Stamp(Key key, Version version) {}
+
+    /** A read got through this many whole spans, and through the next one up to the hash {@code end}. */
+    record Bookmark(int spans, long end) {}
+
+    /** Says to copy spans of a source, which lies as {@code sources} says, to replicas that all hold those spans. */
+    record Load(Shelf from, Layout sources, Shelf to, List<Span> spans, Holders targets, long expectedBytes) {}
+
+    /** One SSTable that waits on the node that wrote it. */
+    record Shipment(Address writer, String id, String keyspace, String format, String version, List<Part> parts) {}
+
+    record Part(String name, long bytes) {}
+
+    /** This node's share of a storage's size, so that the shares of a site's nodes add up to one copy. */
+    record Size(String storageId, long bytes) {}
+
+    /** This site's nodes of the ring, this one included. */
+    List<Address> neighbours();
+
+    /** Who in this site holds the start of the span, and as much of the rest as fits in one answer. */
+    Layout locate(Shelf shelf, Span span);
+
+    Sample sample(Shelf shelf, Span span);
+
+    /** One digest for each of the ascending buckets, of rows that are on disk and whose checksums are good. */
+    List<Digest> digest(Shelf shelf, List<Span> buckets);
+
+    /** Like {@link #digest}, but row by row. */
+    List<List<Stamp>> stamps(Shelf shelf, List<Span> buckets);
+
+    /** Puts a page of rows into the parcel, span by span in the order given. */
+    Bookmark read(Shelf shelf, List<Span> spans, Parcel into);
+
+    /** Reads the rows from their source, writes them as an SSTable, and has the other replicas adopt that file. */
+    Tally load(Load load);
+
+    /** Fetches the shipment and makes it part of this node's table. */
+    void adopt(Shipment shipment);
+
+    /** Puts the next piece of a shipment's part into the parcel. */
+    void fetch(String shipmentId, String part, long offset, Parcel into);
+
+    /** Gives back, soon, the space of rows that this storage's purge hides. */
+    void reclaim(Shelf shelf);
+
+    Disk disk(String keyspace);
+
+    /** Estimates, from the files' indexes. */
+    List<Size> sizes(String keyspace);
+
+    /** Writes out what is in memory, and returns once no compaction is running or due. */
+    void quiesce(String keyspace);
+}

@@ -1,0 +1,31 @@
+package dev.decant.bulk;
+
+import dev.decant.bulk.BulkNode.Sample;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+
+/** The start of a span that one call takes on: who holds it at both ends, and about how much is in it. */
+record Reach(Replicas source, Replicas target, Span span, long rows, long bytes) {
+    /** However small its rows are, a row costs about as much work as this many bytes. */
+    private static final int LEAST_ROW_BYTES = 256;
+
+    /** Hashes are uniform, so a few rows tell how far {@code bytes} will go. Only the cost rests on the estimate. */
+    static Reach of(Ring fromRing, Storage from, Ring toRing, Storage to, Span span, long bytes) {
+        Replicas source = fromRing.locate(from, span);
+        Replicas target = toRing.locate(to, span);
+        Layout.Run first = source.layout().runs().get(0);
+        Sample sample =
+                source.nodes().askAny(first.holders().replicas(), node -> node.sample(source.shelf(), first.span()));
+
+        double sampled = sample.end() - span.from();
+        double rowsPerHash = (sample.tally().rows() + 1) / sampled;
+        double bytesPerHash = Math.max(sample.tally().bytes() / sampled, rowsPerHash * LEAST_ROW_BYTES);
+        long width = Math.min(source.layout().end(), target.layout().end()) - span.from();
+        // Taking up to half as much again spares a last call, and a last file, for a sliver.
+        if (width * bytesPerHash > 1.5 * bytes) {
+            width = Math.min(width, Math.max(1, (long) (bytes / bytesPerHash)));
+        }
+        return new Reach(source, target, span.endingAt(span.from() + width), (long) (width * rowsPerHash), (long)
+                (width * bytesPerHash));
+    }
+}

@@ -1,0 +1,154 @@
+package dev.decant.bulk.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.zip.CRC32C;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/** One socket between two ends that have proved the secret to each other, carrying checksummed frames. */
+final class Connection implements AutoCloseable {
+    /** What a callee sends: any number of {@code WORKING}, then one of the others and its frames. */
+    enum Signal {
+        WORKING,
+        DONE,
+        FAILED,
+        CORRUPT
+    }
+
+    /** Which end this is. It goes into the proof, or an outsider could send an end's own proof back to it. */
+    enum End {
+        CALLER,
+        CALLEE
+    }
+
+    /** Goes into the proof too, so that ends that would misread each other do not talk at all. */
+    private static final String PROTOCOL = "decant bulk 1";
+
+    private static final int MAX_FRAME_BYTES = 32 << 20;
+    private static final int NONCE_BYTES = 32;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final Socket socket;
+    private final DataInputStream in;
+    private final DataOutputStream out;
+    private final Parcel message = new Parcel();
+
+    Connection(Socket socket, End end, String secret) throws IOException {
+        this.socket = socket;
+        socket.setTcpNoDelay(true);
+        in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+        out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+
+        byte[] mine = new byte[NONCE_BYTES];
+        RANDOM.nextBytes(mine);
+        byte[] theirs = swap(mine);
+        if (end == End.CALLER) {
+            check(swap(proof(secret, end, theirs, mine)), proof(secret, End.CALLEE, mine, theirs));
+        } else {
+            // The caller goes first, so that an outsider gets nothing to guess the secret from.
+            check(in.readNBytes(NONCE_BYTES), proof(secret, End.CALLER, mine, theirs));
+            out.write(proof(secret, end, theirs, mine));
+            out.flush();
+        }
+    }
+
+    private byte[] swap(byte[] bytes) throws IOException {
+        out.write(bytes);
+        out.flush();
+        return in.readNBytes(bytes.length);
+    }
+
+    private static void check(byte[] given, byte[] expected) throws IOException {
+        if (!MessageDigest.isEqual(given, expected)) {
+            throw new IOException("the two ends differ in their bulk secret, TLS or version");
+        }
+    }
+
+    private static byte[] proof(String secret, End prover, byte[] challenge, byte[] salt) {
+        try {
+            Mac mac = Mac.getInstance("HmacSHA256");
+            mac.init(new SecretKeySpec(secret.getBytes(UTF_8), mac.getAlgorithm()));
+            mac.update((PROTOCOL + prover).getBytes(UTF_8));
+            mac.update(challenge);
+            return mac.doFinal(salt);
+        } catch (GeneralSecurityException e) {
+            throw new AssertionError("every JDK has HMAC-SHA-256", e);
+        }
+    }
+
+    void send(Signal signal) throws IOException {
+        out.write(signal.ordinal());
+    }
+
+    Signal receiveSignal() throws IOException {
+        return Signal.values()[in.readUnsignedByte()];
+    }
+
+    /** Sends the values as one frame. */
+    void sendValues(Object... values) throws IOException, ReflectiveOperationException {
+        message.clear();
+        for (Object value : values) {
+            Codec.write(value, message);
+        }
+        send(message);
+    }
+
+    ByteBuffer receiveValues() throws IOException {
+        receive(message);
+        return message.contents();
+    }
+
+    void send(Parcel parcel) throws IOException {
+        out.writeInt(parcel.size());
+        out.writeInt(checksum(parcel));
+        out.write(parcel.contents().array(), 0, parcel.size());
+    }
+
+    void receive(Parcel parcel) throws IOException {
+        int size = in.readInt();
+        int checksum = in.readInt();
+        if (size < 0 || size > MAX_FRAME_BYTES) {
+            throw new IOException("a frame of " + size + " bytes");
+        }
+        in.readFully(parcel.clear().room(size).position(size).array(), 0, size);
+        if (checksum(parcel) != checksum) {
+            throw new IOException("a frame was damaged on its way");
+        }
+    }
+
+    private static int checksum(Parcel parcel) {
+        CRC32C crc = new CRC32C();
+        crc.update(parcel.contents());
+        return (int) crc.getValue();
+    }
+
+    void flush() throws IOException {
+        out.flush();
+    }
+
+    @Override
+    public void close() {
+        close(socket);
+    }
+
+    static void close(Socket socket) {
+        try {
+            // Without a linger of zero, closing a TLS socket waits for a write that a paused peer has blocked.
+            socket.setSoLinger(true, 0);
+            socket.close();
+        } catch (IOException alreadyBroken) {
+            // There is nothing left to release.
+        }
+    }
+}
