@@ -1,5 +1,8 @@
 package dev.decant.cli;
 
+import dev.decant.lab.check.CheckCommand;
+import dev.decant.lab.load.LoadCommand;
+import dev.decant.lab.load.ReportCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
 
@@ -9,5 +12,8 @@ import picocli.CommandLine.HelpCommand;
         description = "Simulate, load, break and benchmark Decant.",
         subcommands = {
             HelpCommand.class,
+            LoadCommand.class,
+            CheckCommand.class,
+            ReportCommand.class,
         })
 final class Lab {}

@@ -5,6 +5,7 @@ import dev.decant.lab.check.Checker;
 import dev.decant.lab.check.Rule;
 import dev.decant.lab.check.Verdict;
 import dev.decant.lab.history.Cast;
+import dev.decant.lab.history.Entry.Access;
 import dev.decant.lab.history.Entry.Settled;
 import dev.decant.lab.history.Entry.Sighting;
 import dev.decant.lab.history.Recorder;
@@ -13,11 +14,16 @@ import dev.decant.lab.history.Verb;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,6 +44,9 @@ public final class Load implements AutoCloseable {
 
     private static final int PRELOAD_BATCH = 200;
     private static final int AUDIT_PAGE = 500;
+    private static final int READ_BACK_BATCH = 50;
+    private static final int WITNESSES = 4;
+    private static final Duration BETWEEN_AUDITS = Duration.ofSeconds(1);
 
     private final List<Table> tables;
     private final Recorder recorder;
@@ -132,17 +141,39 @@ public final class Load implements AutoCloseable {
         forEachTable(clients, 4 * clients.size(), (client, table) -> finish(client.scan(table, 1, AUDIT_PAGE)));
     }
 
+    /** Reads in every site up to this many of the keys that these clients wrote, chosen at random. */
+    public void readBack(int most) {
+        List<Op> written = recorder.history().all(Access.class).stream()
+                .filter(access -> access.verb().writes())
+                .map(access -> new Op(Verb.GET, access.table(), access.key()))
+                .distinct()
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(written, new Random(0));
+        int count = Math.min(most, written.size());
+        for (Client client : clients) {
+            Stream<List<Op>> batches = IntStream.iterate(0, from -> from < count, from -> from + READ_BACK_BATCH)
+                    .mapToObj(from -> written.subList(from, Math.min(from + READ_BACK_BATCH, count)));
+            Persist.forEach(batches, 8, ops -> Persist.until(() -> client.send(ops)));
+        }
+    }
+
     /**
      * Audits until every site shows every acknowledged write, without asking for a repair. What is still missing
      * after {@code patience} goes on record as lost.
      */
     public void settle(Duration patience) {
+        settle(patience, this::audit);
+    }
+
+    void settle(Duration patience, Runnable audit) {
         long began = recorder.now();
-        Settled claim;
-        do {
+        Settled claim = new Settled(began, began);
+        audit.run();
+        while (claim.end() - began < patience.toNanos() && refutes(claim)) {
+            LockSupport.parkNanos(BETWEEN_AUDITS.toNanos());
             claim = new Settled(began, recorder.now());
-            audit();
-        } while (claim.end() - began < patience.toNanos() && refutes(claim));
+            audit.run();
+        }
         recorder.add(claim);
     }
 
@@ -173,13 +204,18 @@ public final class Load implements AutoCloseable {
         recorder.add(new Settled(began, recorder.now()));
     }
 
-    /** Records how every server describes every table. They must agree, and every move must be purged by now. */
+    /** Records how a few servers of each site describe each table. They must agree, and every move be purged by now. */
     public void sightTables() {
         for (Client client : clients) {
+            List<URI> servers = client.site().servers();
+            List<Integer> turns = IntStream.range(0, Math.min(WITNESSES, servers.size()))
+                    .boxed()
+                    .toList();
             forEachTable(
-                    client.site().servers(),
+                    turns,
                     32,
-                    (server, table) -> Persist.until(() -> sight(client.site(), server, table)));
+                    (turn, table) -> Persist.until(
+                            () -> sight(client.site(), servers.get((table + turn) % servers.size()), table)));
         }
     }
 

@@ -1,0 +1,179 @@
+package dev.decant.lab.load;
+
+import dev.decant.lab.check.Checker;
+import dev.decant.lab.check.Verdict;
+import dev.decant.lab.history.Table;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "load",
+        sortOptions = false,
+        showDefaultValues = true,
+        description = {
+            "Send open-loop traffic, record every answer, and check the record.",
+            "The steps that are asked for run in this order: create, preload, traffic, read back, audit, sight."
+        },
+        footerHeading = "%nOn machine I of N, each with the same cluster file, tables and documents:%n",
+        footer = {
+            "  decant lab load --cluster c.json --tables 70000 --share I/N --create --preload --audit",
+            "  decant lab load --cluster c.json --tables 70000 --share I/N --site eu-west \\",
+            "      --rate 2000 --seconds 600 --windows w.jsonl --read-back 50000 --audit"
+        })
+public final class LoadCommand implements Callable<Integer> {
+
+    @Option(
+            names = "--cluster",
+            required = true,
+            description = {
+                "A cluster.json, or any file of the form",
+                "{\"token\", \"processes\": [{\"role\": \"server\", \"site\", \"url\"}]}."
+            })
+    private Path cluster;
+
+    @Option(names = "--tables", description = "How many tables. They are named PREFIX-0, PREFIX-1, ..., busiest first.")
+    private int tables = 16;
+
+    @Option(names = "--prefix", description = "The start of the tables' names.")
+    private String prefix = "load";
+
+    @Option(names = "--docs", description = "Documents of about 1 KB in each table.")
+    private int docs = 100;
+
+    @Option(names = "--largest", description = "Make sizes heavy-tailed: table i has LARGEST/(i+1) documents more.")
+    private int largest;
+
+    @Option(names = "--placement", description = "Where tables are created.")
+    private String placement = "hot";
+
+    @Option(names = "--shards", description = "The shards of a new table.")
+    private int shards = 4;
+
+    @Option(
+            names = "--share",
+            paramLabel = "I/N",
+            description = "Create, preload, audit and sight only every Nth table, from I (counted from 0).")
+    private String share = "0/1";
+
+    @Option(names = "--create", description = "Create the tables.")
+    private boolean create;
+
+    @Option(
+            names = "--preload",
+            description = "Fill the tables. Without it they must have been filled, and audited, before.")
+    private boolean preload;
+
+    @Option(names = "--seconds", description = "How long to send traffic.")
+    private int seconds;
+
+    @Option(names = "--rate", description = "Requests a second from this process.")
+    private double rate = 1000;
+
+    @Option(names = "--site", description = "Run clients only in these sites.")
+    private List<String> sites;
+
+    @Option(names = "--searching", description = "Add batches, scans and bad puts, and write more than 1 time in 6.")
+    private boolean searching;
+
+    @Option(names = "--moving", description = "Count the tables that this file names, such as a plan, as moving.")
+    private Path moving;
+
+    @Option(names = "--window", description = "Seconds in each window of statistics.")
+    private int window = 10;
+
+    @Option(names = "--windows", description = "Where the windows go, for `decant lab report`.")
+    private Path windows = Path.of("windows.jsonl");
+
+    @Option(names = "--history", description = "Where the record goes, for `decant lab check`.")
+    private Path history = Path.of("history.bin");
+
+    @Option(
+            names = "--read-back",
+            description = "Read this many of the written keys in every site, until all have them.")
+    private int readBack;
+
+    @Option(names = "--audit", description = "Scan the tables in every site, until all have every write.")
+    private boolean audit;
+
+    @Option(names = "--patience", description = "Seconds that replication has to settle.")
+    private int patience = 180;
+
+    @Option(names = "--sight", description = "Check that servers agree on each primary, and that every move is purged.")
+    private boolean sight;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        int[] part = Arrays.stream(share.split("/")).mapToInt(Integer::parseInt).toArray();
+        if (part.length != 2 || part[0] >= part[1]) {
+            throw new IllegalArgumentException("--share must be I/N, with I from 0 to N-1");
+        }
+        List<Table> all = IntStream.range(0, tables)
+                .mapToObj(i -> new Table(prefix + "-" + i, placement, shards, docs + largest / (i + 1)))
+                .toList();
+        try (Load load = new Load(Target.read(cluster), all, history, !preload)) {
+            load.share(table -> table % part[1] == part[0]);
+            step(create, "created", load::createTables);
+            step(preload, "preloaded", load::preload);
+            if (seconds > 0) {
+                sendTraffic(load);
+            }
+            step(
+                    readBack > 0,
+                    "read back",
+                    () -> load.settle(Duration.ofSeconds(patience), () -> load.readBack(readBack)));
+            step(audit, "audited", () -> load.settle(Duration.ofSeconds(patience)));
+            step(sight, "sighted", load::sightTables);
+            Verdict verdict = new Checker(preload && part[1] == 1, seconds > 0 ? 10 : 0)
+                    .check(load.recorder().history());
+            System.out.println(verdict);
+            return verdict.violations() == 0 ? 0 : 1;
+        }
+    }
+
+    private void sendTraffic(Load load) throws IOException, InterruptedException {
+        List<Client> where = load.clients().stream()
+                .filter(client -> sites == null || sites.contains(client.site().name()))
+                .toList();
+        Set<String> movingTables = moving == null
+                ? Set.of()
+                : Arrays.stream(Files.readString(moving).split("[\\s,\"]+")).collect(Collectors.toSet());
+        Stats total = new Stats();
+        try (Writer out = Files.newBufferedWriter(windows);
+                Traffic traffic = load.start(where, searching ? Mix.SEARCHING : Mix.PLAIN, rate)) {
+            traffic.moving(movingTables::contains);
+            long stop = Instant.now().getEpochSecond() + seconds;
+            // Windows end on whole multiples, so that those of all machines can be added up.
+            for (long end = (stop - seconds) / window * window + window; end < stop + window; end += window) {
+                Thread.sleep(Math.max(0, end * 1000 - System.currentTimeMillis()));
+                if (end >= stop) {
+                    traffic.close();
+                }
+                Stats lap = traffic.lap();
+                total = total.plus(lap);
+                out.append(Window.of(end, lap).line()).append('\n').flush();
+                System.err.println(Instant.ofEpochSecond(end) + " " + lap);
+            }
+        }
+        System.out.println(total);
+    }
+
+    private static void step(boolean wanted, String done, Runnable work) {
+        if (wanted) {
+            long began = System.nanoTime();
+            work.run();
+            System.out.printf("%s in %.1f s%n", done, (System.nanoTime() - began) / 1e9);
+        }
+    }
+}

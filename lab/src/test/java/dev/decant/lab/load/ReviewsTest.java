@@ -1,0 +1,55 @@
+package dev.decant.lab.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ReviewsTest {
+
+    private final byte[] review = Reviews.document("t", 7, 41);
+
+    @Test
+    void reviewsAverageAKilobyte() {
+        assertThat(LongStream.range(1, 2000)
+                        .map(write -> Reviews.document("reviews", 7, write).length)
+                        .average()
+                        .orElseThrow())
+                .isBetween(950.0, 1100.0);
+    }
+
+    @Test
+    void anyChangedByteIsNoticed() {
+        assertThat(Reviews.identify("t", 7, review)).isEqualTo(41);
+        for (int i = 0; i < review.length; i++) {
+            byte[] changed = review.clone();
+            changed[i] ^= 1;
+            assertThat(Reviews.identify("t", 7, changed)).isZero();
+        }
+    }
+
+    @Test
+    void anotherKeysOrTablesReviewIsNoticed() {
+        assertThat(Reviews.identifyJson("t", 8, review)).isZero();
+        assertThat(Reviews.identifyJson("u", 7, review)).isZero();
+    }
+
+    @Test
+    void equalJsonIsEnoughOnlyInsideAListing() throws IOException {
+        byte[] reprinted = Answer.JSON.writeValueAsBytes(Answer.JSON.readTree(review));
+        assertThat(Reviews.identify("t", 7, reprinted)).isZero();
+        assertThat(Reviews.identifyJson("t", 7, reprinted)).isEqualTo(41);
+    }
+
+    @Test
+    void aListingKeepsItsDocumentsBytes() {
+        String page = "{\"docs\":[{\"doc\":%s,\"key\":\"%s\"}],\"cursor\":null}"
+                .formatted(new String(review, UTF_8), Reviews.key(3));
+        Listing listing = Listing.parse(page.getBytes(UTF_8)).orElseThrow();
+        assertThat(listing.items().get(0).doc()).isEqualTo(review);
+        assertThat(Reviews.number(listing.items().get(0).key())).isEqualTo(3);
+        assertThat(listing.cursor()).isEmpty();
+    }
+}
