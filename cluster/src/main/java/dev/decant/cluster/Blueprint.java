@@ -75,7 +75,7 @@ final class Blueprint {
             for (Ring.Node node : ring.nodes()) {
                 Path config = folder.config(node.name());
                 Path data = folder.data(node.name());
-                new NodeFiles(addresses.prefix(), ring, node, sizing.node(), config, data)
+                new NodeFiles(addresses.prefix(), ring, node, sizing.node(), config, data, folder.run(node.name()))
                         .render(classPath, Rig.options(node.address(), folder.switchboard()))
                         .writeTo(config);
                 members.add(Member.storage(ring, node, data));

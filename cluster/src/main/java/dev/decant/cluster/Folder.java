@@ -10,7 +10,8 @@ import java.util.stream.Stream;
 
 /** Where a local cluster keeps what. A data folder holds data alone, since a checker may empty or replace it. */
 record Folder(Path root) {
-    private static final List<String> PARTS = List.of("cluster.json", "switchboard", "lib", "conf", "data", "logs");
+    private static final List<String> PARTS =
+            List.of("cluster.json", "switchboard", "lib", "conf", "data", "run", "logs");
 
     Folder {
         root = root.toAbsolutePath().normalize();
@@ -38,6 +39,10 @@ record Folder(Path root) {
 
     Path data(String process) {
         return root.resolve("data").resolve(process);
+    }
+
+    Path run(String process) {
+        return root.resolve("run").resolve(process);
     }
 
     Path log(String process) {

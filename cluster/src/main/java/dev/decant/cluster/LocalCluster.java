@@ -81,7 +81,7 @@ public final class LocalCluster implements AutoCloseable {
         if (Files.exists(folder.clusterFile())) {
             List<Child> children = children();
             children.forEach(Child::kill);
-            children.forEach(startup::awaitGone);
+            children.forEach(startup::kill);
         }
     }
 
@@ -147,9 +147,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** SIGKILL. Returns when the process has gone. */
     public void kill(String name) {
-        Child child = child(name);
-        child.kill();
-        startup.awaitGone(child);
+        startup.kill(child(name));
     }
 
     /** SIGTERM. Returns when the process has gone. */

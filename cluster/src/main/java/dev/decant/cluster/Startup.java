@@ -54,6 +54,11 @@ final class Startup {
         await(member.name(), () -> isReady(member), () -> checkAlive(new Child(folder, member.name(), member.pid())));
     }
 
+    /** Sends the signal until it works, as a process that is just starting cannot yet be recognized. */
+    void kill(Child child) {
+        await("the end of " + child.name(), child::isGone, child::kill);
+    }
+
     void awaitGone(Child child) {
         await("the end of " + child.name(), child::isGone, () -> {});
     }
@@ -86,7 +91,7 @@ final class Startup {
     private void await(String what, BooleanSupplier done, Runnable check) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         for (int polls = 0; !done.getAsBoolean(); polls++) {
-            if (polls % 10 == 9) {
+            if (polls % 10 == 0) {
                 check.run();
             }
             if (System.nanoTime() - deadline > 0) {

@@ -10,11 +10,12 @@ import java.util.Properties;
 /**
  * What a node needs beside {@code cassandra.yaml}: the {@code node.properties} of the same folder.
  *
+ * @param runDir a small folder apart from the data, which outlives an emptied or replaced disk
  * @param ring the internode address of every node of the ring, in all sites, this one included
  * @param bulkPort where the node takes bulk calls from its own site
  * @param founding whether this is the ring's very first start, the only one at which an empty disk lacks nothing
  */
-public record NodeConfig(Path folder, List<String> ring, int bulkPort, boolean founding) {
+public record NodeConfig(Path folder, Path runDir, List<String> ring, int bulkPort, boolean founding) {
     static NodeConfig read(Path folder, boolean founding) throws IOException {
         Properties file = new Properties();
         try (Reader reader = Files.newBufferedReader(folder.resolve("node.properties"))) {
@@ -22,6 +23,7 @@ public record NodeConfig(Path folder, List<String> ring, int bulkPort, boolean f
         }
         return new NodeConfig(
                 folder,
+                Files.createDirectories(Path.of(file.getProperty("run.dir"))),
                 List.of(file.getProperty("ring").split(",")),
                 Integer.parseInt(file.getProperty("bulk.port")),
                 founding);

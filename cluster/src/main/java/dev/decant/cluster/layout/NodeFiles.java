@@ -10,12 +10,13 @@ import java.util.stream.Collectors;
  *
  * @param deployment keeps the rings of two deployments from ever joining
  * @param folder where these files will be when the node runs
+ * @param run for what the node must remember even if its data folder is emptied or replaced
  */
-public record NodeFiles(String deployment, Ring ring, Ring.Node node, Jvm jvm, Path folder, Path data) {
+public record NodeFiles(String deployment, Ring ring, Ring.Node node, Jvm jvm, Path folder, Path data, Path run) {
     /** The argument that marks a ring's very first start. */
     public static final String FOUNDING = "--founding";
 
-    private static final int HINT_KIB_PER_SECOND_PER_PEER = 8 * 1024;
+    private static final int HINT_KIB_PER_SECOND_PER_PEER = 20 * 1024;
 
     public ProcessFiles render(List<Path> classPath, List<String> moreOptions) {
         List<String> options = new ArrayList<>(jvm.options());
@@ -25,8 +26,16 @@ public record NodeFiles(String deployment, Ring ring, Ring.Node node, Jvm jvm, P
         return new ProcessFiles()
                 .add("cassandra.yaml", cassandraYaml())
                 .add("cassandra-rackdc.properties", "dc=" + node.site() + "\nrack=rack1\n")
-                .add("node.properties", "ring=" + addresses(ring.nodes()) + "\nbulk.port=" + Ring.BULK_PORT + "\n")
+                .add("node.properties", nodeProperties())
                 .command(options, classPath, "dev.decant.node.NodeMain", List.of(folder.toString()));
+    }
+
+    private String nodeProperties() {
+        return new Template("node.properties")
+                .with("ring", addresses(ring.nodes()))
+                .with("run", run)
+                .with("bulkPort", Ring.BULK_PORT)
+                .text();
     }
 
     private String cassandraYaml() {

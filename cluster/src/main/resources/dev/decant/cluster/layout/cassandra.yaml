@@ -39,13 +39,21 @@ key_cache_size: 0MiB
 counter_cache_size: 0MiB
 trickle_fsync: true
 
-# A copy writes a page of one partition in one batch.
-batch_size_warn_threshold: 16MiB
-batch_size_fail_threshold: 16MiB
+# Rows that travel together are written in one batch.
+batch_size_warn_threshold: 8MiB
+batch_size_fail_threshold: 12MiB
+unlogged_batch_across_partitions_warn_threshold: 1000
+# A read that is refused for the erased lines it passes would be refused for good.
+tombstone_warn_threshold: 2000000000
+tombstone_failure_threshold: 2000000000
+read_request_timeout: 4s
+write_request_timeout: 4s
+range_request_timeout: 4s
 
 # The default replays hints at 1 MiB/s, divided by the size of the ring.
 hinted_handoff_throttle: ${hintKiBPerSecond}KiB
 max_hints_delivery_threads: 4
+hints_flush_period: 1s
 # A message's age must not be judged by comparing the clocks of two machines.
 internode_timeout: false
 
