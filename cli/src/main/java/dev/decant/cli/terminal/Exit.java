@@ -1,0 +1,48 @@
+package dev.decant.cli.terminal;
+
+/** How a command ended, for scripts. */
+public enum Exit {
+    OK(0, "done"),
+    FAILED(1, "failed"),
+    USAGE(2, "bad usage"),
+    REFUSED(3, "refused: nothing changed"),
+    STILL_RUNNING(4, "still running when --timeout passed"),
+    UNREACHABLE(5, "no answer: a change may or may not take effect");
+
+    private final int code;
+    private final String meaning;
+
+    Exit(int code, String meaning) {
+        this.code = code;
+        this.meaning = meaning;
+    }
+
+    public int code() {
+        return code;
+    }
+
+    public String meaning() {
+        return meaning;
+    }
+
+    /** Throw this to end the command. */
+    public Stop because(String message) {
+        return new Stop(this, message);
+    }
+
+    /** Ends a command early, with a message that is all the user needs. */
+    public static final class Stop extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+
+        private final Exit exit;
+
+        private Stop(Exit exit, String message) {
+            super(message);
+            this.exit = exit;
+        }
+
+        public Exit exit() {
+            return exit;
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** What a person sees and types: output, units, progress, questions and exit codes. */
+package dev.decant.cli.terminal;

@@ -1,0 +1,114 @@
+package dev.decant.cli.verb;
+
+import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.Units;
+import dev.decant.client.Batch;
+import dev.decant.client.Batches;
+import dev.decant.client.Batches.Pace;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "batch", description = "Follow and steer the moves of an applied plan as a whole.", footer = """
+
+                Examples:
+                  decant batch list
+                  decant batch watch archive-20270104-1200
+                  decant batch pace 50MB/s""")
+public final class BatchVerbs {
+    @Command(aliases = "ls", description = "List batches, newest first.")
+    void list(@Mixin Session session) {
+        session.show(batches(session).list().execute(), BatchText::summary);
+    }
+
+    @Command(description = "Show a batch's progress, and what it waits for.")
+    void status(@Parameters(paramLabel = "BATCH", description = "Its name.") String name, @Mixin Session session) {
+        session.show(batches(session).get(name).execute(), BatchText::details);
+    }
+
+    @Command(description = "Show progress until the batch ends. Ctrl-C stops only the watching.")
+    void watch(
+            @Parameters(paramLabel = "BATCH", description = "Its name.") String name,
+            @Mixin Watch watch,
+            @Mixin Session session) {
+        followToSuccess(session, watch, name);
+    }
+
+    @Command(description = "Stop its moves where they are.")
+    void pause(@Parameters(paramLabel = "BATCH", description = "Its name.") String name, @Mixin Change change) {
+        if (change.proceedsTo("pause " + unfinishedMoves(change, name))) {
+            change.show(batches(change).pause(name).execute(), BatchText::details);
+        }
+    }
+
+    @Command(description = "Let a paused batch go on.")
+    void resume(
+            @Parameters(paramLabel = "BATCH", description = "Its name.") String name,
+            @Mixin Watch.IfAsked watch,
+            @Mixin Change change) {
+        if (change.proceedsTo("resume " + unfinishedMoves(change, name))) {
+            report(change, watch, batches(change).resume(name).execute());
+        }
+    }
+
+    @Command(description = "Cancel the moves that are not promoted yet. The others stay.")
+    void cancel(
+            @Parameters(paramLabel = "BATCH", description = "Its name.") String name,
+            @Mixin Watch.IfAsked watch,
+            @Mixin Change.Destructive change) {
+        if (change.proceedsTo("cancel " + unfinishedMoves(change, name) + ", and erase what they have copied")) {
+            Batch batch = batches(change).cancel(name).execute();
+            change.show(watch.isAsked() ? follow(change, watch, name) : batch, BatchText::details);
+        }
+    }
+
+    @Command(description = "Show or set a cap on all copying in each site. Below it, the rate adapts to clients.")
+    void pace(
+            @Parameters(paramLabel = "RATE", arity = "0..1", description = "Such as 50MB/s, or 'off'.") String rate,
+            @Mixin Change change) {
+        if (rate == null) {
+            change.show(batches(change).pace().execute(), BatchVerbs::describe);
+            return;
+        }
+        var pace = new Pace(rate.equals("off") ? null : Units.parseRate(rate));
+        if (change.proceedsTo("copy with " + describe(pace))) {
+            change.show(batches(change).setPace(pace).execute(), BatchVerbs::describe);
+        }
+    }
+
+    static void report(Session session, Watch.IfAsked watch, Batch batch) {
+        if (watch.isAsked()) {
+            followToSuccess(session, watch, batch.name());
+        } else {
+            session.show(batch, BatchText::details);
+        }
+    }
+
+    private static void followToSuccess(Session session, Watch watch, String name) {
+        Batch batch = follow(session, watch, name);
+        session.show(batch, BatchText::details);
+        int missed = batch.moves().total() - batch.moves().promoted();
+        if (missed > 0) {
+            throw Exit.FAILED.because("the batch ended with " + Units.count(missed, "move") + " not promoted");
+        }
+    }
+
+    private static Batch follow(Session session, Watch watch, String name) {
+        return watch.until(session.terminal(), batches(session).get(name), Batch::hasEnded, BatchText::reading);
+    }
+
+    private static String unfinishedMoves(Session session, String name) {
+        Batch.Counts moves = batches(session).get(name).execute().moves();
+        return Units.count(moves.waiting() + moves.moving(), "unfinished move") + " of " + name;
+    }
+
+    private static String describe(Pace pace) {
+        return pace.maxBytesPerSecond() == null
+                ? "no cap"
+                : "a cap of " + Units.bytes(pace.maxBytesPerSecond()) + "/s in each site";
+    }
+
+    private static Batches batches(Session session) {
+        return session.client().batches();
+    }
+}

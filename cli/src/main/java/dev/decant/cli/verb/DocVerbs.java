@@ -1,0 +1,130 @@
+package dev.decant.cli.verb;
+
+import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.Units;
+import dev.decant.client.Document;
+import dev.decant.client.Documents;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "doc", description = "Read, write, import and export documents.", footer = """
+
+                Examples:
+                  decant doc put reviews r1 '{"stars": 5}'
+                  decant doc get reviews r1
+                  decant doc import reviews reviews.jsonl --key id
+                  decant doc export reviews --deleted | decant doc import restored""")
+public final class DocVerbs {
+    /** Names one document. */
+    static final class Which {
+        @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.")
+        private String table;
+
+        @Parameters(index = "1", paramLabel = "KEY", description = "Up to 1,024 bytes of UTF-8.")
+        private String key;
+
+        Documents documents(Session session) {
+            return session.client().documents(table);
+        }
+
+        @Override
+        public String toString() {
+            return key + " in " + table;
+        }
+    }
+
+    private record Written(String key, String version) {}
+
+    @Command(description = "Print a document as it was stored; with --json, with its key and version.")
+    void get(@Mixin Which which, @Mixin Session session) {
+        Document document = which.documents(session)
+                .get(which.key)
+                .execute()
+                .orElseThrow(() -> Exit.REFUSED.because("there is no document " + which));
+        // Through an entry, which puts it on one line.
+        session.show(Document.parse(document.toEntry()), entry -> document.json());
+    }
+
+    @Command(description = "Store a document, and print its version.")
+    void put(
+            @Mixin Which which,
+            @Parameters(
+                            index = "2",
+                            paramLabel = "JSON",
+                            arity = "0..1",
+                            description = "A JSON object, or @FILE (default: standard input).")
+                    String json,
+            @Mixin Change change)
+            throws IOException {
+        Documents documents = which.documents(change);
+        String source = json == null || json.equals("-") ? "@-" : json;
+        String text = source.startsWith("@") ? Input.read(Path.of(source.substring(1))) : source;
+        if (change.isDryRun()) {
+            change.proceedsTo((documents.get(which.key).execute().isPresent() ? "replace " : "add ") + which);
+        } else {
+            change.show(new Written(which.key, documents.put(which.key, text).execute()), Written::version);
+        }
+    }
+
+    @Command(description = "Delete a document, and print the version of the deletion.")
+    void delete(@Mixin Which which, @Mixin Change.Destructive change) {
+        Documents documents = which.documents(change);
+        if (change.proceedsTo("delete " + which)) {
+            change.show(new Written(which.key, documents.delete(which.key).execute()), Written::version);
+        }
+    }
+
+    @Command(name = "import", description = "Store the documents of a JSON Lines file. Harmless to repeat.")
+    void importLines(
+            @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.") String table,
+            @Parameters(
+                            index = "1",
+                            paramLabel = "FILE",
+                            defaultValue = "-",
+                            description = "Lines of {\"key\", \"doc\"} (default: standard input).")
+                    Path file,
+            @Option(
+                            names = "--key",
+                            paramLabel = "FIELD",
+                            description = "Each line is a document, and this field its key.")
+                    String keyField,
+            @Mixin Change change)
+            throws IOException {
+        change.client().tables().get(table).execute();
+        try (BufferedReader lines = Input.open(file)) {
+            var source = new JsonLines(lines, keyField);
+            if (change.isDryRun()) {
+                change.proceedsTo("import " + Units.count(source.check(), "document") + " into " + table);
+            } else {
+                Tally.Total total = new Import(change, table).run(source);
+                change.show(total, done -> "Imported " + done + ".");
+            }
+        }
+    }
+
+    @Command(aliases = "scan", description = "Write every document as JSON Lines of {\"key\", \"version\", \"doc\"}.")
+    void export(
+            @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.") String table,
+            @Parameters(
+                            index = "1",
+                            paramLabel = "FILE",
+                            defaultValue = "-",
+                            description = "Appears only once complete (default: standard output).")
+                    Path file,
+            @Option(names = "--deleted", description = "Read the deleted table of this name, while it is retained.")
+                    boolean deleted,
+            @Mixin Session session)
+            throws IOException {
+        var export = new Export(session, table, deleted);
+        if (file.toString().equals("-")) {
+            session.terminal().note("Exported " + export.toStandardOutput() + ".");
+        } else {
+            session.show(export.to(file), done -> "Exported " + done + ".");
+        }
+    }
+}

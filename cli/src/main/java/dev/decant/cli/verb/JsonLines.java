@@ -1,0 +1,79 @@
+package dev.decant.cli.verb;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.decant.cli.terminal.Exit;
+import dev.decant.client.Document;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** Documents to import, one on a line: as an export writes them, or bare with their key in a field. */
+final class JsonLines {
+    private static final ObjectMapper JSON = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+    private final BufferedReader lines;
+    private final String keyField;
+    private long number;
+
+    record Line(long number, String key, String json) {}
+
+    /** The key field is null for the form of an export. */
+    JsonLines(BufferedReader lines, String keyField) {
+        this.lines = lines;
+        this.keyField = keyField;
+    }
+
+    /** The next document, or null at the end. */
+    Line next() throws IOException {
+        for (String text = lines.readLine(); text != null; text = lines.readLine()) {
+            number++;
+            if (!text.isBlank()) {
+                return parse(text);
+            }
+        }
+        return null;
+    }
+
+    /** Reads to the end, and counts the documents. */
+    long check() throws IOException {
+        long count = 0;
+        while (next() != null) {
+            count++;
+        }
+        return count;
+    }
+
+    private Line parse(String text) {
+        try {
+            return keyField == null ? entry(text) : bare(text);
+        } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+            throw bad("is not one JSON object");
+        }
+    }
+
+    private Line entry(String text) {
+        Document entry = Document.parse(text);
+        if (entry == null
+                || entry.key() == null
+                || entry.json() == null
+                || !entry.json().startsWith("{")) {
+            throw bad(
+                    "needs a \"key\" and an object \"doc\". If each line is a document, name its key with --key FIELD");
+        }
+        return new Line(number, entry.key(), entry.json());
+    }
+
+    private Line bare(String text) throws IOException {
+        JsonNode key = JSON.readTree(text).path(keyField);
+        if (!key.isTextual() && !key.isIntegralNumber()) {
+            throw bad("has no string or whole number in \"" + keyField + "\"");
+        }
+        return new Line(number, key.asText(), text);
+    }
+
+    private Exit.Stop bad(String why) {
+        return Exit.FAILED.because("line " + number + " " + why);
+    }
+}

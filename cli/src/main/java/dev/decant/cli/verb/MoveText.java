@@ -1,0 +1,74 @@
+package dev.decant.cli.verb;
+
+import dev.decant.cli.terminal.Columns;
+import dev.decant.cli.terminal.Units;
+import dev.decant.cli.verb.Watch.Amount;
+import dev.decant.cli.verb.Watch.Reading;
+import dev.decant.client.Move;
+import java.util.List;
+
+/** Moves in words. */
+final class MoveText {
+    private MoveText() {}
+
+    static String route(Move move) {
+        return (move.from() == null ? "(new)" : move.from().shape()) + " -> "
+                + move.to().shape();
+    }
+
+    static String state(Move move) {
+        return move.state() + (move.paused() ? " (paused)" : "");
+    }
+
+    static String holdUp(Move move) {
+        return move.waitingFor() == null ? null : "waiting for " + move.waitingFor();
+    }
+
+    static Reading reading(Move move) {
+        return new Reading(
+                state(move), new Amount(move.progress().bytes(), move.progress().fraction(), null), holdUp(move));
+    }
+
+    static Columns details(Move move) {
+        return describe(move, new Columns().row("table", move.table()));
+    }
+
+    static Columns describe(Move move, Columns columns) {
+        Move.Progress copied = move.progress();
+        return columns.row("move", move.id())
+                .row("route", route(move))
+                .row("state", state(move))
+                .row(
+                        "copied",
+                        Units.percent(copied.fraction()) + ", " + Units.count(copied.rows(), "row") + ", "
+                                + Units.bytes(copied.bytes()))
+                .field("waiting for", move.waitingFor())
+                .row("undo", undo(move));
+    }
+
+    static Columns summary(List<Move> moves) {
+        var columns = Columns.headed("TABLE", "MOVE", "ROUTE", "STATE", "COPIED", "WAITING FOR");
+        for (Move move : moves) {
+            columns.row(
+                    move.table(),
+                    move.id(),
+                    route(move),
+                    state(move),
+                    Units.percent(move.progress().fraction()),
+                    move.waitingFor());
+        }
+        return columns;
+    }
+
+    private static String undo(Move move) {
+        if (move.from() == null) {
+            return "no: this order created the table";
+        }
+        return switch (move.state()) {
+            case QUEUED, CREATED, MIRRORING, COPIED, CONSISTENT -> "yes: decant move cancel " + move.table();
+            case PROMOTED -> "yes, until the old copy expires: decant move rollback " + move.table();
+            case EXPIRED, DROPPED, PURGED -> "no: the old copy has expired. Going back is a new move";
+            case SUPERSEDED -> "a later move took over";
+        };
+    }
+}

@@ -1,0 +1,170 @@
+package dev.decant.cli.verb;
+
+import dev.decant.cli.terminal.Exit;
+import dev.decant.client.Move;
+import dev.decant.client.Move.State;
+import dev.decant.client.MoveRequest;
+import dev.decant.client.Moves;
+import java.time.Duration;
+import java.util.UUID;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "move", description = "Move a live table to another placement or shard count.", footer = """
+
+                Examples:
+                  decant move start reviews --placement cold --shards 256 --wait
+                  decant move start reviews --shards 64 --hold
+                  decant move promote reviews
+                  decant move watch reviews --until purged --timeout 10m
+                  decant move rollback reviews""")
+public final class MoveVerbs {
+    /** Names one move. */
+    static final class Which {
+        @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.")
+        private String table;
+
+        @Parameters(index = "1", paramLabel = "MOVE", arity = "0..1", description = "Its id (default: the latest).")
+        private String id;
+
+        Move find(Session session) {
+            Move move = id == null
+                    ? session.client().tables().get(table).execute().move()
+                    : session.client().moves().get(table, id).execute();
+            if (move == null) {
+                throw Exit.REFUSED.because(table + " has never been moved");
+            }
+            return move;
+        }
+    }
+
+    @Command(description = "Start a move. Clients go on reading and writing throughout.")
+    void start(
+            @Parameters(paramLabel = "TABLE", description = "The table's name.") String table,
+            @Option(names = "--placement", paramLabel = "NAME", description = "Where to (default: where it is).")
+                    String placement,
+            @Option(names = "--shards", paramLabel = "N", description = "A power of two (default: as now).")
+                    Integer shards,
+            @Option(
+                            names = "--retain",
+                            paramLabel = "DURATION",
+                            description = "Keep the old copy so long for a rollback (default 24h).")
+                    Duration retain,
+            @Option(names = "--hold", description = "Stop at 'consistent' until promoted by hand.") boolean hold,
+            @Option(
+                            names = "--idempotency-key",
+                            paramLabel = "KEY",
+                            description = "Commands with the same key start one move.")
+                    String key,
+            @Mixin Watch.IfAsked watch,
+            @Mixin Change change) {
+        if (placement == null && shards == null) {
+            throw Exit.USAGE.because("give --placement, --shards or both");
+        }
+        if (change.isDryRun()) {
+            String plan = table
+                    + (placement == null ? "" : " placement=" + placement)
+                    + (shards == null ? "" : " shards=" + shards);
+            change.show(change.client().batches().preview(plan).execute(), BatchText::preview);
+            return;
+        }
+        var request = new MoveRequest(placement, shards, retain, hold);
+        Move move = change.client()
+                .moves()
+                .start(table, request, key == null ? UUID.randomUUID().toString() : key)
+                .execute();
+        report(change, watch, move, hold ? State.CONSISTENT : State.PROMOTED);
+    }
+
+    @Command(description = "Show where a move stands, what it waits for, and whether it can be undone.")
+    void status(@Mixin Which which, @Mixin Session session) {
+        session.show(which.find(session), MoveText::details);
+    }
+
+    @Command(description = "Show a move's progress until it is promoted. Ctrl-C stops only the watching.")
+    void watch(
+            @Mixin Which which,
+            @Option(
+                            names = "--until",
+                            paramLabel = "STATE",
+                            defaultValue = "promoted",
+                            description = "${COMPLETION-CANDIDATES}.")
+                    State goal,
+            @Mixin Watch watch,
+            @Mixin Session session) {
+        session.show(follow(session, watch, which.find(session), goal), MoveText::details);
+    }
+
+    @Command(aliases = "ls", description = "List the moves of all tables.")
+    void list(
+            @Option(names = "--state", paramLabel = "STATE", description = "${COMPLETION-CANDIDATES}.") State state,
+            @Mixin Limit limit,
+            @Mixin Session session) {
+        session.show(limit.of(session.client().moves().list(state), session.terminal()), MoveText::summary);
+    }
+
+    @Command(aliases = "rollback", description = "Go back to where the table was. No write is lost.")
+    void cancel(@Mixin Which which, @Mixin Watch.IfAsked watch, @Mixin Change.Destructive change) {
+        Move move = which.find(change);
+        if (move.from() == null) {
+            throw Exit.REFUSED.because(move.table() + " has never been moved");
+        }
+        String action = move.state().hasReached(State.PROMOTED)
+                ? "roll " + move.table() + " back from " + move.to().shape() + " to "
+                        + move.from().shape()
+                : "keep " + move.table() + " on " + move.from().shape() + ", and erase its copy on "
+                        + move.to().shape();
+        if (change.isDryRun() && move.state().hasReached(State.EXPIRED)) {
+            throw Exit.REFUSED.because("the old copy has expired. Going back is a new move");
+        }
+        if (change.proceedsTo(action)) {
+            report(change, watch, moves(change).cancel(move.table(), move.id()).execute(), State.PROMOTED);
+        }
+    }
+
+    @Command(description = "Let a held move go on, and make its target the primary.")
+    void promote(@Mixin Which which, @Mixin Watch.IfAsked watch, @Mixin Change change) {
+        Move move = which.find(change);
+        if (change.proceedsTo("make " + move.to().shape() + " the primary of " + move.table())) {
+            report(change, watch, moves(change).promote(move.table(), move.id()).execute(), State.PROMOTED);
+        }
+    }
+
+    @Command(description = "Stop a move where it is, until it is resumed.")
+    void pause(@Mixin Which which, @Mixin Change change) {
+        Move move = which.find(change);
+        if (change.proceedsTo("pause the move of " + move.table() + ", which is " + MoveText.state(move))) {
+            change.show(moves(change).pause(move.table(), move.id()).execute(), MoveText::details);
+        }
+    }
+
+    @Command(description = "Let a paused move go on.")
+    void resume(@Mixin Which which, @Mixin Watch.IfAsked watch, @Mixin Change change) {
+        Move move = which.find(change);
+        if (change.proceedsTo("resume the move of " + move.table() + ", which is " + MoveText.state(move))) {
+            report(change, watch, moves(change).resume(move.table(), move.id()).execute(), State.PROMOTED);
+        }
+    }
+
+    private static void report(Session session, Watch.IfAsked watch, Move move, State goal) {
+        session.show(watch.isAsked() ? follow(session, watch, move, goal) : move, MoveText::details);
+    }
+
+    private static Move follow(Session session, Watch watch, Move move, State goal) {
+        Move last = watch.until(
+                session.terminal(),
+                moves(session).get(move.table(), move.id()),
+                now -> now.state().hasReached(goal) || now.state() == State.SUPERSEDED,
+                MoveText::reading);
+        if (!last.state().hasReached(goal)) {
+            throw Exit.FAILED.because("a later move or a cancel took over. See: decant move status " + move.table());
+        }
+        return last;
+    }
+
+    private static Moves moves(Session session) {
+        return session.client().moves();
+    }
+}

@@ -1,0 +1,93 @@
+package dev.decant.cli.verb;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.decant.cli.terminal.Columns;
+import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.Units;
+import dev.decant.client.Placements.Placement;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "placement", description = "List, add and remove the places where tables live.", footer = """
+
+                Examples:
+                  decant placement add archive --ring cold --profile cold
+                  decant plan drain archive | decant apply - --wait
+                  decant placement remove archive""")
+public final class PlacementVerbs {
+    @Command(aliases = "ls", description = "List placements, with this site's disk use.")
+    void list(@Mixin Session session) {
+        session.show(session.client().placements().list().execute(), PlacementVerbs::summary);
+    }
+
+    @Command(description = "Add a placement while the cluster runs.")
+    void add(
+            @Parameters(paramLabel = "PLACEMENT", description = "Its name.") String name,
+            @Option(
+                            names = "--ring",
+                            paramLabel = "RING",
+                            required = true,
+                            description = "The Cassandra cluster that holds it.")
+                    String ring,
+            @Option(
+                            names = "--profile",
+                            paramLabel = "hot|cold",
+                            defaultValue = "hot",
+                            description = "Tuned for speed (default) or for size.")
+                    String profile,
+            @Option(
+                            names = "--contact",
+                            paramLabel = "SITE=HOST:PORT,...",
+                            description = "For a new ring: its nodes in a site. Repeat for each site.")
+                    Map<String, String> contacts,
+            @Mixin Change change) {
+        var placements = change.client().placements();
+        Map<String, List<String>> contactPoints = contacts == null
+                ? null
+                : contacts.entrySet().stream()
+                        .collect(toMap(
+                                Map.Entry::getKey,
+                                site -> List.of(site.getValue().split(","))));
+        if (change.proceedsTo("add the " + profile + " placement " + name + " on ring " + ring)) {
+            change.show(placements.add(name, ring, profile, contactPoints).execute(), added -> summary(List.of(added)));
+        }
+    }
+
+    @Command(description = "Remove a placement that is drained and purged.")
+    void remove(
+            @Parameters(paramLabel = "PLACEMENT", description = "Its name.") String name,
+            @Mixin Change.Destructive change) {
+        var placements = change.client().placements();
+        Placement placement = placements.list().execute().stream()
+                .filter(p -> p.name().equals(name))
+                .findAny()
+                .orElseThrow(() -> Exit.REFUSED.because("there is no placement " + name));
+        if (change.isDryRun() && placement.tables() > 0) {
+            throw Exit.REFUSED.because(
+                    name + " holds " + Units.count(placement.tables(), "table") + ". See: decant plan drain " + name);
+        }
+        if (change.proceedsTo("remove the placement " + name)) {
+            change.show(placements.remove(name).execute(), removed -> summary(List.of(removed)));
+        }
+    }
+
+    private static Columns summary(List<Placement> placements) {
+        var columns = Columns.headed("PLACEMENT", "RING", "STATE", "TABLES", "DATA", "DISK USED", "DISK FREE");
+        for (Placement p : placements) {
+            columns.row(
+                    p.name(),
+                    p.ring(),
+                    p.state(),
+                    p.tables(),
+                    Units.bytes(p.bytes()),
+                    Units.bytes(p.usedBytes()),
+                    Units.bytes(p.freeBytes()));
+        }
+        return columns;
+    }
+}

@@ -1,0 +1,60 @@
+package dev.decant.cli.verb;
+
+import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.verb.Watch.Reading;
+import dev.decant.client.Repairs.State;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "repair", description = "Make every site hold what any site has acknowledged.", footer = """
+
+                Examples:
+                  decant repair start reviews answers --wait
+                  decant repair start""")
+public final class RepairVerbs {
+    private record Repair(String id, State state) {
+        @Override
+        public String toString() {
+            return "repair " + id + ": " + state;
+        }
+    }
+
+    @Command(description = "Start a repair.")
+    void start(
+            @Parameters(paramLabel = "TABLE", arity = "0..*", description = "The tables to repair (default: all).")
+                    List<String> tables,
+            @Mixin Watch.IfAsked watch,
+            @Mixin Change change) {
+        var repairs = change.client().repairs();
+        if (!change.proceedsTo("repair " + (tables == null ? "all tables" : String.join(", ", tables)))) {
+            return;
+        }
+        String id = (tables == null ? repairs.startAll() : repairs.start(tables)).execute();
+        if (watch.isAsked()) {
+            change.terminal().note("Started repair " + id + ".");
+            watch(id, watch, change);
+        } else {
+            change.show(new Repair(id, State.RUNNING), Repair::toString);
+        }
+    }
+
+    @Command(description = "Show whether a repair is done.")
+    void status(@Parameters(paramLabel = "REPAIR", description = "Its id.") String id, @Mixin Session session) {
+        session.show(new Repair(id, session.client().repairs().state(id).execute()), Repair::toString);
+    }
+
+    @Command(description = "Wait until a repair is done. Ctrl-C stops only the watching.")
+    void watch(
+            @Parameters(paramLabel = "REPAIR", description = "Its id.") String id,
+            @Mixin Watch watch,
+            @Mixin Session session) {
+        State state = watch.until(
+                session.terminal(), session.client().repairs().state(id), now -> now != State.RUNNING, Reading::of);
+        if (state == State.FAILED) {
+            throw Exit.FAILED.because("repair " + id + " failed. The movers' logs say why");
+        }
+        session.show(new Repair(id, state), Repair::toString);
+    }
+}

@@ -1,0 +1,84 @@
+package dev.decant.cli.verb;
+
+import dev.decant.cli.terminal.Columns;
+import dev.decant.cli.terminal.Units;
+import dev.decant.client.Batch;
+import dev.decant.client.Status;
+import dev.decant.client.Status.Member;
+import dev.decant.client.Status.Site;
+import java.util.List;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "status",
+        description = "Show the sites, placements, traffic and running batches.",
+        footer = "%nExample:%n  decant status --site eu-west")
+public final class StatusVerb implements Runnable {
+    /** Sites report every few seconds, so news this old means trouble. */
+    private static final double OLD_NEWS_SECONDS = 15;
+
+    @Mixin
+    private Session session;
+
+    @Override
+    public void run() {
+        session.show(
+                session.client().status().execute(),
+                status -> String.join("\n\n", heading(status), sites(status), placements(status)) + batches());
+    }
+
+    private static String heading(Status status) {
+        Status.Traffic traffic = status.traffic();
+        return "As seen by %s%n%s requests/s, p99 %s ms to read and %s ms to write, moving %s MB/s"
+                .formatted(
+                        status.server(),
+                        Units.decimal(traffic.requestsPerSecond()),
+                        Units.decimal(traffic.readP99Millis()),
+                        Units.decimal(traffic.writeP99Millis()),
+                        Units.decimal(traffic.moveMbPerSecond()));
+    }
+
+    private static String sites(Status status) {
+        var columns = Columns.headed("SITE", "NEWS", "SERVERS", "MOVERS", "TROUBLE");
+        for (Site site : status.sites()) {
+            String news = site.newsAgeSeconds() == null ? "never" : Units.seconds(site.newsAgeSeconds()) + " old";
+            columns.row(site.name(), news, ready(site, "server"), ready(site, "mover"), trouble(site));
+        }
+        return columns.toString();
+    }
+
+    private static String ready(Site site, String role) {
+        List<Member> members = site.processes().stream()
+                .filter(member -> member.role().equals(role))
+                .toList();
+        return members.stream().filter(Member::ready).count() + "/" + members.size() + " ready";
+    }
+
+    private static String trouble(Site site) {
+        if (site.newsAgeSeconds() == null || site.newsAgeSeconds() > OLD_NEWS_SECONDS) {
+            return "no recent news: cut off, or down";
+        }
+        String names = site.processes().stream()
+                .filter(member -> !member.ready())
+                .map(Member::name)
+                .collect(Collectors.joining(", "));
+        return names.isEmpty() ? null : "not ready: " + names;
+    }
+
+    private static String placements(Status status) {
+        var columns = Columns.headed("PLACEMENT", "DISK USED", "DISK FREE", "SITES AGREE UP TO");
+        status.placements()
+                .forEach(p ->
+                        columns.row(p.name(), Units.bytes(p.usedBytes()), Units.bytes(p.freeBytes()), p.agreedUpTo()));
+        return columns.toString();
+    }
+
+    private String batches() {
+        List<Batch> unfinished = session.client().batches().list().execute().stream()
+                .filter(batch -> !batch.hasEnded())
+                .toList();
+        return unfinished.isEmpty() ? "" : "\n\n" + BatchText.summary(unfinished);
+    }
+}

@@ -1,0 +1,162 @@
+package dev.decant.cli.verb;
+
+import dev.decant.cli.terminal.Columns;
+import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.Units;
+import dev.decant.cli.verb.Watch.Reading;
+import dev.decant.client.Call;
+import dev.decant.client.DecantException.Refused;
+import dev.decant.client.Move;
+import dev.decant.client.Shape;
+import dev.decant.client.Storage;
+import dev.decant.client.Table;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "table", description = "Create, list, inspect and delete tables.", footer = """
+
+                Examples:
+                  decant table create reviews --placement hot --shards 16
+                  decant table list reviews:
+                  decant table delete reviews --retain 7d""")
+public final class TableVerbs {
+    @Command(description = "Create a table, and wait until it is usable. Harmless to repeat.")
+    void create(
+            @Parameters(paramLabel = "TABLE", description = "The table's name.") String name,
+            @Option(
+                            names = "--placement",
+                            paramLabel = "NAME",
+                            required = true,
+                            description = "See: decant placement list.")
+                    String placement,
+            @Option(
+                            names = "--shards",
+                            paramLabel = "N",
+                            defaultValue = "16",
+                            description = "A power of two up to 65536 (default 16).")
+                    int shards,
+            @Option(names = "--no-wait", description = "Return as soon as the order is stored.") boolean noWait,
+            @Mixin Watch watch,
+            @Mixin Change change) {
+        var tables = change.client().tables();
+        var shape = new Shape(placement, shards);
+        if (change.isDryRun()) {
+            change.proceedsTo(rehearseCreation(change, name, shape));
+            return;
+        }
+        Table table = tables.create(name, placement, shards).execute();
+        if (!noWait && table.primary() == null) {
+            table = watch.until(change.terminal(), tables.get(name), t -> t.primary() != null, TableVerbs::creation);
+        }
+        change.show(table, t -> name + (t.primary() == null ? " is being created on " : " is ready on ") + shape);
+    }
+
+    @Command(aliases = "ls", description = "List tables by name.")
+    void list(
+            @Parameters(paramLabel = "PREFIX", arity = "0..1", description = "Only names that start so.") String prefix,
+            @Mixin Limit limit,
+            @Mixin Session session) {
+        session.show(limit.of(session.client().tables().list(prefix), session.terminal()), TableVerbs::summary);
+    }
+
+    @Command(
+            aliases = {"view", "inspect"},
+            description = "Show a table's storages and its latest move.")
+    void show(
+            @Parameters(paramLabel = "TABLE", description = "The table's name.") String name, @Mixin Session session) {
+        session.show(session.client().tables().get(name).execute(), TableVerbs::details);
+    }
+
+    @Command(description = "Delete a table. While it is retained, 'doc export --deleted' still reads it.")
+    void delete(
+            @Parameters(paramLabel = "TABLE", description = "The table's name.") String name,
+            @Option(
+                            names = "--retain",
+                            paramLabel = "DURATION",
+                            defaultValue = "24h",
+                            description = "How long its documents stay on disk (default 24h).")
+                    Duration retain,
+            @Mixin Watch.IfAsked watch,
+            @Mixin Change.Destructive change) {
+        var tables = change.client().tables();
+        tables.get(name).execute();
+        String retained = Units.seconds(retain.toSeconds());
+        if (!change.proceedsTo("delete table " + name + ", and erase its documents for good after " + retained)) {
+            return;
+        }
+        tables.delete(name, retain).execute();
+        if (watch.isAsked()) {
+            watch.until(
+                    change.terminal(),
+                    find(change, name),
+                    Optional::isEmpty,
+                    t -> Reading.of(t.isEmpty() ? "deleted" : "deleting"));
+        }
+        change.show(
+                Map.of("deleted", name),
+                deleted -> "Deleted " + name + ". Its documents are retained for " + retained + ".");
+    }
+
+    private static String rehearseCreation(Session session, String name, Shape shape) {
+        if (session.client().placements().list().execute().stream()
+                .noneMatch(p -> p.name().equals(shape.placement()))) {
+            throw Exit.REFUSED.because("there is no placement " + shape.placement());
+        }
+        Optional<Shape> present =
+                find(session, name).execute().map(Table::primary).map(Storage::shape);
+        if (present.isPresent() && !present.get().equals(shape)) {
+            throw Exit.REFUSED.because(name + " exists on " + present.get() + ". To change that, move it");
+        }
+        return present.isPresent() ? "leave " + name + " as it is, on " + shape : "create " + name + " on " + shape;
+    }
+
+    private static Call<Optional<Table>> find(Session session, String name) {
+        return () -> session.client()
+                .tables()
+                .get(name)
+                .map(Optional::of)
+                .async()
+                .exceptionallyCompose(
+                        failure -> failure.getCause() instanceof Refused refused && refused.status() == 404
+                                ? CompletableFuture.completedFuture(Optional.empty())
+                                : CompletableFuture.failedFuture(failure));
+    }
+
+    private static Reading creation(Table table) {
+        return table.primary() != null
+                ? Reading.of("ready")
+                : new Reading("creating", null, table.move() == null ? null : MoveText.holdUp(table.move()));
+    }
+
+    private static Columns summary(List<Table> tables) {
+        var columns = Columns.headed("TABLE", "PRIMARY", "COPIES", "LATEST MOVE");
+        for (Table table : tables) {
+            Move move = table.move();
+            String latest =
+                    move == null || move.from() == null ? null : MoveText.state(move) + ", " + MoveText.route(move);
+            columns.row(table.name(), primary(table), table.storages().size(), latest);
+        }
+        return columns;
+    }
+
+    private static Columns details(Table table) {
+        var columns = new Columns().row("table", table.name()).row("primary", primary(table));
+        for (Storage storage : table.storages()) {
+            columns.row(
+                    "storage",
+                    storage.id() + "  " + storage.shape() + (storage.equals(table.primary()) ? "  (primary)" : ""));
+        }
+        return table.move() == null ? columns : MoveText.describe(table.move(), columns);
+    }
+
+    private static Object primary(Table table) {
+        return table.primary() == null ? "being created" : table.primary().shape();
+    }
+}

@@ -1,0 +1,79 @@
+package dev.decant.cli.verb;
+
+import dev.decant.cli.terminal.Columns;
+import dev.decant.cli.terminal.Exit;
+import dev.decant.client.Tokens.Token;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "token", description = "Create, list and revoke tokens.", footer = """
+
+                Examples:
+                  decant token create storefront --role reader --prefix reviews: > token
+                  decant token revoke storefront""")
+public final class TokenVerbs {
+    @Command(description = "Create a token, and print it. It cannot be shown again.")
+    void create(
+            @Parameters(paramLabel = "NAME", description = "Who it is for; the audit record shows this.") String name,
+            @Option(
+                            names = "--role",
+                            paramLabel = "reader|writer|operator",
+                            required = true,
+                            description = "What it may do.")
+                    String role,
+            @Option(names = "--prefix", paramLabel = "PREFIX", description = "Only tables whose names start so.")
+                    String prefix,
+            @Mixin Change change) {
+        var tokens = change.client().tokens();
+        if (change.proceedsTo("create the " + role + " token " + name + " for " + reach(prefix))) {
+            Token token = tokens.create(name, role, prefix).execute();
+            change.terminal().note("Created token " + token.id() + ". Keep it now: only its hash is stored.");
+            change.show(token, Token::token);
+        }
+    }
+
+    @Command(aliases = "ls", description = "List tokens, without their secrets.")
+    void list(@Mixin Session session) {
+        session.show(session.client().tokens().list().execute(), TokenVerbs::summary);
+    }
+
+    @Command(description = "Revoke a token for good.")
+    void revoke(
+            @Parameters(paramLabel = "TOKEN", description = "Its id, or its name.") String which,
+            @Mixin Change.Destructive change) {
+        var tokens = change.client().tokens();
+        List<Token> named = tokens.list().execute().stream()
+                .filter(token -> token.id().equals(which) || (token.name().equals(which) && !token.revoked()))
+                .toList();
+        if (named.size() != 1) {
+            throw Exit.REFUSED.because(
+                    named.isEmpty() ? "there is no such token" : "several tokens have that name: give its id");
+        }
+        Token token = named.get(0);
+        if (change.proceedsTo("revoke the " + token.role() + " token " + token.name() + " for good")) {
+            change.show(tokens.revoke(token.id()).execute(), revoked -> "Revoked " + revoked.name() + ".");
+        }
+    }
+
+    private static Columns summary(List<Token> tokens) {
+        var columns = Columns.headed("ID", "NAME", "ROLE", "REACH", "CREATED", "BY", "STATE");
+        for (Token t : tokens) {
+            columns.row(
+                    t.id(),
+                    t.name(),
+                    t.role(),
+                    reach(t.prefix()),
+                    t.createdAt(),
+                    t.createdBy(),
+                    t.revoked() ? "revoked" : "valid");
+        }
+        return columns;
+    }
+
+    private static String reach(String prefix) {
+        return prefix == null || prefix.isEmpty() ? "all tables" : prefix + "*";
+    }
+}

@@ -1,0 +1,38 @@
+package dev.decant.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.decant.cli.terminal.Exit;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+
+/** One command, run in this JVM, and what it printed. */
+record Run(int exit, String out, String err) {
+    static Run of(String... args) {
+        var out = new StringWriter();
+        var err = new StringWriter();
+        int exit = Decant.commandLine()
+                .setOut(new PrintWriter(out, true))
+                .setErr(new PrintWriter(err, true))
+                .execute(args);
+        return new Run(exit, out.toString(), err.toString());
+    }
+
+    Run exits(Exit expected) {
+        assertThat(exit).as("the exit code of %s", this).isEqualTo(expected.code());
+        assertThat(err).doesNotContain("\tat ", "Exception");
+        return this;
+    }
+
+    JsonNode json() {
+        assertThat(out).hasLineCount(1);
+        try {
+            return new ObjectMapper().readTree(out);
+        } catch (JsonProcessingException e) {
+            throw new AssertionError(out, e);
+        }
+    }
+}

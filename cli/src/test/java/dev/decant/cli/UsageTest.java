@@ -1,0 +1,85 @@
+package dev.decant.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.cli.terminal.Exit;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+class UsageTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            tabel                                                 | Did you mean: decant table
+            move                                                  | Examples:
+            table create reviews                                  | --placement
+            move start reviews                                    | give --placement, --shards or both
+            move start reviews --shards 4 --retain soon           | not a duration such as
+            batch pace fast                                       | not a rate such as
+            table list --url localhost                            | is not a URL
+            table list --dir /nowhere                             | decant cluster up --dir /nowhere
+            apply /nowhere.plan --url http://127.0.0.1:1 --token t     | no such file: /nowhere.plan
+            """)
+    void aMistakeSaysWhatToChange(String command, String advice) {
+        Run run = Run.of(command.split(" ")).exits(Exit.USAGE);
+
+        assertThat(run.err()).contains(advice);
+        assertThat(run.out()).isEmpty();
+    }
+
+    @Test
+    void silenceHasItsOwnExitCodeAndIsJsonToo() {
+        Run run = Run.of("status", "--url", "http://127.0.0.1:1", "--token", "t", "--json");
+
+        assertThat(run.exits(Exit.UNREACHABLE).json().at("/error/detail").asText())
+                .contains("cannot connect");
+    }
+
+    @Test
+    void everyExampleOfAnOperatorsVerbParses() {
+        List<String> examples = operatorsNouns()
+                .flatMap(noun ->
+                        Arrays.stream(noun.getCommandSpec().usageMessage().footer()))
+                .flatMap(footer -> Arrays.stream(footer.split("\\n|%n|[|>]")))
+                .map(String::strip)
+                .filter(line -> line.startsWith("decant "))
+                .toList();
+
+        assertThat(examples)
+                .hasSizeGreaterThan(20)
+                .allSatisfy(example -> Decant.commandLine()
+                        .parseArgs(example.replaceAll("'.*'", "{}")
+                                .substring("decant ".length())
+                                .split(" ")));
+    }
+
+    @Test
+    void everyOperatorsVerbOffersJson() {
+        assertThat(operatorsNouns()
+                        .flatMap(noun -> noun.getSubcommands().isEmpty()
+                                ? Stream.of(noun)
+                                : noun.getSubcommands().values().stream()))
+                .allMatch(verb -> verb.getCommandSpec().findOption("--json") != null);
+    }
+
+    @Test
+    void aVerbsHelpShowsItsOwnExamples() {
+        assertThat(Run.of("move", "start", "--help").exits(Exit.OK).out())
+                .contains("decant move start reviews --shards 64 --hold")
+                .doesNotContain("decant move promote");
+    }
+
+    @Test
+    void completionKnowsVerbsAndOptions() {
+        assertThat(Run.of("completion").exits(Exit.OK).out()).contains("rollback", "--idempotency-key");
+    }
+
+    private static Stream<CommandLine> operatorsNouns() {
+        return Decant.commandLine().getSubcommands().values().stream()
+                .filter(noun -> noun.getCommand().getClass().getPackageName().equals("dev.decant.cli.verb"));
+    }
+}

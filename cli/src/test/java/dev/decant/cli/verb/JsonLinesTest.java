@@ -1,0 +1,47 @@
+package dev.decant.cli.verb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.cli.verb.JsonLines.Line;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.StringReader;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JsonLinesTest {
+    @Test
+    void readsAnExportWithoutRoundingItsNumbers() throws IOException {
+        JsonLines lines =
+                lines("\n{\"key\": \"k\", \"version\": \"v\", \"doc\": {\"n\": 1.100000000000000000001}}\n", null);
+
+        assertThat(lines.next()).isEqualTo(new Line(2, "k", "{\"n\":1.100000000000000000001}"));
+        assertThat(lines.next()).isNull();
+    }
+
+    @Test
+    void takesABareDocumentsKeyFromAField() throws IOException {
+        assertThat(lines("{\"id\": 7}", "id").next()).isEqualTo(new Line(1, "7", "{\"id\": 7}"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{",
+                "[]",
+                "null",
+                "{\"id\": 1.5}",
+                "{\"key\": \"k\", \"doc\": 3}",
+                "{\"id\": 1, \"key\": \"k\", \"doc\": {}} {}"
+            })
+    void namesTheLineThatIsWrong(String line) {
+        assertThatThrownBy(() -> lines("\n" + line, null).check()).hasMessageStartingWith("line 2 ");
+        assertThatThrownBy(() -> lines("\n" + line, "id").check()).hasMessageStartingWith("line 2 ");
+    }
+
+    private static JsonLines lines(String text, String keyField) {
+        return new JsonLines(new BufferedReader(new StringReader(text)), keyField);
+    }
+}
