@@ -3,10 +3,12 @@ package dev.decant.cassandra;
 import static java.util.stream.Collectors.joining;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -15,6 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 
 /** The keyspaces and tables. A site is a datacenter of the same name. */
 public final class Schema {
@@ -27,7 +30,7 @@ public final class Schema {
      */
     static final Duration SPARE_REPAIR_AFTER = Pace.FAR.timeout.plusSeconds(2);
 
-    private static final Duration DDL_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private static final String QUORUM_OPTIONS = "read_repair = 'BLOCKING' AND speculative_retry = 'MIN(99p,10ms)'"
             + " AND additional_write_policy = '" + SPARE_REPAIR_AFTER.toMillis() + "ms'";
@@ -70,7 +73,7 @@ public final class Schema {
         return CATALOG + "_" + site.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
     }
 
-    /** Makes what is missing, for all sites, on every ring. Blocks until the live nodes agree. Safe to repeat. */
+    /** Makes what is missing, for all sites, on every ring. Blocks until all nodes agree. Safe to repeat. */
     public static void create(StoreConfig config) {
         List<CompletableFuture<Void>> rings = config.rings().keySet().stream()
                 .map(ring -> CompletableFuture.runAsync(() -> create(config, ring), task -> new Thread(task).start()))
@@ -80,15 +83,39 @@ public final class Schema {
 
     private static void create(StoreConfig config, String ring) {
         try (CqlSession session = Sessions.connect(config, ring)) {
+            // Through one node, each statement can follow the last at once, and agreement is awaited only at the end.
             session.setSchemaMetadataEnabled(false);
-            for (Part part : parts(config, ring, session)) {
-                for (String statement : part.statements()) {
-                    session.execute(SimpleStatement.newInstance(statement).setTimeout(DDL_TIMEOUT));
-                }
+            Node node = session.execute("SELECT key FROM system.local")
+                    .getExecutionInfo()
+                    .getCoordinator();
+            parts(config, ring, session).forEach(part -> part.statements().forEach(cql -> run(session, node, cql)));
+            awaitAgreement(ring, session, node);
+        }
+    }
+
+    private static ResultSet run(CqlSession session, Node node, String cql) {
+        return session.execute(SimpleStatement.newInstance(cql).setNode(node).setTimeout(PATIENCE));
+    }
+
+    /** The driver's own check passes over the nodes of other sites, since it has no connection to them. */
+    private static void awaitAgreement(String ring, CqlSession session, Node node) {
+        Instant deadline = Instant.now().plus(PATIENCE);
+        while (true) {
+            UUID version = run(session, node, "SELECT schema_version FROM system.local")
+                    .one()
+                    .getUuid(0);
+            List<String> behind = run(session, node, "SELECT peer, schema_version FROM system.peers_v2").all().stream()
+                    .filter(peer -> !version.equals(peer.getUuid(1)))
+                    .map(peer -> peer.getInetAddress(0).getHostAddress())
+                    .toList();
+            if (behind.isEmpty()) {
+                return;
             }
-            if (!session.checkSchemaAgreement()) {
-                throw new IllegalStateException("the nodes of ring " + ring + " do not yet agree on the schema");
+            if (Instant.now().isAfter(deadline)) {
+                throw new IllegalStateException(
+                        "ring " + ring + " has the schema, but these nodes do not show it yet: " + behind);
             }
+            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
         }
     }
 

@@ -42,6 +42,7 @@ public final class Sessions {
     private static DriverConfigLoader settings() {
         return DriverConfigLoader.programmaticBuilder()
                 .withDuration(CONFIG_RELOAD_INTERVAL, Duration.ZERO)
+                .withString(PROTOCOL_VERSION, "V5")
                 .withString(REQUEST_CONSISTENCY, "LOCAL_QUORUM")
                 .withDuration(REQUEST_TIMEOUT, Pace.QUICK.timeout)
                 // Every statement has its own limit. With paging on, a node reads an IN's partitions one by one.
@@ -60,7 +61,6 @@ public final class Sessions {
                 .withDuration(HEARTBEAT_INTERVAL, Duration.ofSeconds(3))
                 .withDuration(METADATA_SCHEMA_WINDOW, Duration.ofMillis(10))
                 .withDuration(METADATA_TOPOLOGY_WINDOW, Duration.ofMillis(100))
-                .withDuration(CONTROL_CONNECTION_AGREEMENT_INTERVAL, Duration.ofMillis(50))
                 .withBoolean(CONNECTION_WARN_INIT_ERROR, false)
                 .withInt(CONNECTION_MAX_REQUESTS, 8192)
                 .withInt(CONNECTION_MAX_ORPHAN_REQUESTS, 2048)
