@@ -16,6 +16,7 @@ import dev.decant.cli.verb.RepairVerbs;
 import dev.decant.cli.verb.StatusVerb;
 import dev.decant.cli.verb.TableVerbs;
 import dev.decant.cli.verb.TokenVerbs;
+import dev.decant.cluster.ClusterCommand;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Arrays;
@@ -48,6 +49,7 @@ import picocli.CommandLine.ScopeType;
             RepairVerbs.class,
             TokenVerbs.class,
             AuditVerb.class,
+            ClusterCommand.class,
             Lab.class,
             Completion.class,
             HelpCommand.class,

@@ -1,8 +1,14 @@
 package dev.decant.cluster;
 
+import dev.decant.cassandra.StoreConfig;
+import dev.decant.cluster.layout.Credentials;
+import dev.decant.cluster.layout.Launch;
 import dev.decant.cluster.layout.NodeFiles;
 import dev.decant.cluster.layout.ProcessFiles;
 import dev.decant.cluster.layout.Ring;
+import dev.decant.cluster.layout.Service;
+import dev.decant.cluster.layout.ServiceFiles;
+import dev.decant.cluster.layout.Topology;
 import dev.decant.cluster.rig.Addresses;
 import dev.decant.cluster.rig.Link;
 import dev.decant.cluster.rig.Rig;
@@ -10,92 +16,71 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
-/** Turns a shape into the files of a local cluster. It starts nothing. */
+/** The files of a local cluster. It starts nothing. */
 final class Blueprint {
     static final String LINK = "link";
 
     private final Folder folder;
     private final Shape shape;
     private final Sizing sizing;
-    private final SecureRandom random = new SecureRandom();
-    private final Addresses addresses = Addresses.draw(random);
-    private final int[] addressesTaken = new int[Addresses.MAX_SITES];
-    private final List<Member> members = new ArrayList<>();
+    private final Topology topology;
+    private final Credentials credentials;
 
-    Blueprint(Folder folder, Shape shape) {
+    Blueprint(Folder folder, Shape shape) throws IOException {
         this.folder = folder;
         this.shape = shape;
         this.sizing = Sizing.ofThisMachine(shape);
+        this.topology = new Seating(shape, Addresses.draw(new SecureRandom())).topology();
+        this.credentials = Credentials.keptIn(folder.secrets(), shape.secure());
     }
 
     void write() throws IOException {
-        List<Ring> rings = shape.ringNames().stream().map(this::ring).toList();
-        writeNodes(rings);
-        writeLink();
-        Map<String, String> ringOfPlacement = new LinkedHashMap<>();
-        Shape.PLACEMENTS.forEach(placement -> ringOfPlacement.put(placement, shape.ringOf(placement)));
-        new ClusterFile(
-                        secret(),
-                        Shape.PLACEMENTS,
-                        shape.siteNames(),
-                        shape.delay().toMillis() + "ms",
-                        shape.lease().toSeconds() + "s",
-                        shape.ringOfCatalog(),
-                        ringOfPlacement,
-                        0,
-                        members)
+        List<Path> jars = Jars.frozen(Jars.ofDecant(), folder.jars());
+        writeNodes();
+        writeLink(jars);
+        for (Service service : topology.services()) {
+            Launch launch = rigged(service.name(), service.address(), jars);
+            new ServiceFiles(topology, credentials, service)
+                    .render(sizing.serverOrMover(), launch, "dev.decant.cluster.rig.RiggedService")
+                    .writeTo(launch.folder());
+        }
+        ClusterFile.of(topology, credentials, folder::data)
+                .withDelay(shape.delay())
                 .write(folder.clusterFile());
     }
 
-    private Ring ring(String name) {
-        List<Ring.Node> nodes = new ArrayList<>();
-        for (String site : shape.siteNames()) {
-            for (int n = 1; n <= shape.nodes(); n++) {
-                nodes.add(new Ring.Node(site + "-" + name + "-" + n, site, nextAddress(site)));
-            }
-        }
-        return new Ring(name, nodes);
+    /** How this process, which makes the schema, reaches the rings. */
+    StoreConfig storage() {
+        Service maker = new Service(Service.Kind.MOVER, "init", topology.sites().get(0), "localhost", 0);
+        return new ServiceFiles(topology, credentials, maker).storage(folder.secrets());
     }
 
-    private String nextAddress(String site) {
-        int number = shape.siteNames().indexOf(site);
-        return addresses.of(number, addressesTaken[number]++);
-    }
-
-    private void writeNodes(List<Ring> rings) throws IOException {
+    private void writeNodes() throws IOException {
         List<Path> jars = new ArrayList<>(Jars.ofNode());
         jars.add(Jars.ofCluster());
         List<Path> classPath = Jars.frozen(jars, folder.jars());
-        for (Ring ring : rings) {
+        for (Ring ring : topology.rings()) {
             for (Ring.Node node : ring.nodes()) {
-                Path config = folder.config(node.name());
-                Path data = folder.data(node.name());
-                new NodeFiles(addresses.prefix(), ring, node, sizing.node(), config, data, folder.run(node.name()))
-                        .render(classPath, Rig.options(node.address(), folder.switchboard()))
-                        .writeTo(config);
-                members.add(Member.storage(ring, node, data));
+                Launch launch = rigged(node.name(), node.address(), classPath);
+                new NodeFiles(topology, credentials, ring, node, folder.data(node.name()), folder.run(node.name()))
+                        .render(sizing.node(), launch)
+                        .writeTo(launch.folder());
             }
         }
     }
 
-    private void writeLink() throws IOException {
-        List<String> options = new ArrayList<>(sizing.link().options());
-        options.add("-XX:MaxDirectMemorySize=1g");
+    private void writeLink(List<Path> jars) throws IOException {
         List<String> arguments = new ArrayList<>(List.of(folder.switchboard().toString()));
-        members.forEach(node -> arguments.add(node.address()));
+        topology.rings().forEach(ring -> ring.nodes().forEach(node -> arguments.add(node.address())));
+        Launch launch = new Launch(folder.config(LINK), jars, List.of("-XX:MaxDirectMemorySize=1g"));
         new ProcessFiles()
-                .command(options, Jars.frozen(Jars.ofDecant(), folder.jars()), Link.class.getName(), arguments)
-                .writeTo(folder.config(LINK));
+                .command(sizing.link().options(), launch, Link.class.getName(), arguments)
+                .writeTo(launch.folder());
     }
 
-    private String secret() {
-        byte[] bytes = new byte[24];
-        random.nextBytes(bytes);
-        return HexFormat.of().formatHex(bytes);
+    private Launch rigged(String name, String address, List<Path> classPath) {
+        return new Launch(folder.config(name), classPath, Rig.options(address, folder.switchboard()));
     }
 }

@@ -1,6 +1,12 @@
 package dev.decant.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.decant.cluster.layout.Authority;
+import dev.decant.cluster.layout.Credentials;
+import dev.decant.cluster.layout.Ring;
+import dev.decant.cluster.layout.Topology;
+import dev.decant.server.json.Durations;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -8,18 +14,26 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import javax.net.ssl.SSLContext;
 
 /**
  * {@code cluster.json}, on which outside checkers rely: see docs/api.md.
  *
+ * @param ca the path of the certificate that clients should trust, or null without TLS
  * @param rings the ring of each placement
  * @param linkPid the process that stands for the network between sites, or zero
  */
+@JsonInclude(JsonInclude.Include.NON_NULL)
 public record ClusterFile(
         String token,
+        String ca,
         List<String> placements,
         List<String> sites,
         String delay,
@@ -30,6 +44,29 @@ public record ClusterFile(
         List<Member> processes) {
 
     private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** No process has a pid yet. */
+    public static ClusterFile of(Topology topology, Credentials credentials, Function<String, Path> dataOfNode) {
+        List<Member> members = new ArrayList<>();
+        for (Ring ring : topology.rings()) {
+            ring.nodes().forEach(node -> members.add(Member.storage(ring, node, dataOfNode.apply(node.name()))));
+        }
+        topology.services().forEach(service -> members.add(Member.service(service, credentials.secure())));
+        return new ClusterFile(
+                credentials.token(),
+                credentials
+                        .authority()
+                        .map(authority -> authority.certificateFile().toString())
+                        .orElse(null),
+                List.copyOf(topology.placements().keySet()),
+                topology.sites(),
+                null,
+                Durations.format(topology.lease()),
+                topology.catalogRing(),
+                topology.placements(),
+                0,
+                members);
+    }
 
     static ClusterFile read(Path file) {
         try {
@@ -53,10 +90,19 @@ public record ClusterFile(
     }
 
     /** A reader sees the old file or the new one, never half of one. Like any temporary file, it is its owner's only. */
-    void write(Path file) throws IOException {
+    public void write(Path file) throws IOException {
         Path next = Files.createTempFile(file.getParent(), ".cluster", ".json");
         Files.writeString(next, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
         Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** What a client of this cluster trusts. */
+    public Optional<SSLContext> tls() {
+        try {
+            return ca == null ? Optional.empty() : Optional.of(Authority.trusting(Path.of(ca)));
+        } catch (IOException e) {
+            throw new ClusterException("cannot read the cluster's certificate", e);
+        }
     }
 
     Member process(String name) {
@@ -78,14 +124,15 @@ public record ClusterFile(
         List<Member> changed = processes.stream()
                 .map(member -> member.name().equals(name) ? member.withPid(pid) : member)
                 .toList();
-        return new ClusterFile(token, placements, sites, delay, lease, catalogRing, rings, linkPid, changed);
+        return new ClusterFile(token, ca, placements, sites, delay, lease, catalogRing, rings, linkPid, changed);
     }
 
     ClusterFile withLinkPid(long pid) {
-        return new ClusterFile(token, placements, sites, delay, lease, catalogRing, rings, pid, processes);
+        return new ClusterFile(token, ca, placements, sites, delay, lease, catalogRing, rings, pid, processes);
     }
 
-    ClusterFile withDelay(String roundTrip) {
-        return new ClusterFile(token, placements, sites, roundTrip, lease, catalogRing, rings, linkPid, processes);
+    ClusterFile withDelay(Duration roundTrip) {
+        String text = roundTrip.isZero() ? "0ms" : Durations.format(roundTrip);
+        return new ClusterFile(token, ca, placements, sites, text, lease, catalogRing, rings, linkPid, processes);
     }
 }

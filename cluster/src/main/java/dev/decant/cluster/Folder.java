@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 /** Where a local cluster keeps what. A data folder holds data alone, since a checker may empty or replace it. */
 record Folder(Path root) {
     private static final List<String> PARTS =
-            List.of("cluster.json", "switchboard", "lib", "conf", "data", "run", "logs");
+            List.of("cluster.json", "switchboard", "secrets", "lib", "conf", "data", "run", "logs");
 
     Folder {
         root = root.toAbsolutePath().normalize();
@@ -23,6 +23,10 @@ record Folder(Path root) {
 
     Path switchboard() {
         return root.resolve("switchboard");
+    }
+
+    Path secrets() {
+        return root.resolve("secrets");
     }
 
     Path jars() {

@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 
 /** Finds the two class paths, Cassandra's and Decant's, in a source tree or in an unpacked release. */
 public final class Jars {
+    private static final List<String> NODE_MODULES = List.of("core", "bulk", "node");
+
     private Jars() {}
 
     /** Whatever this process runs on, which includes the server. */
@@ -20,7 +22,7 @@ public final class Jars {
                 .toList();
     }
 
-    /** Cassandra's jars, then those of {@code core} and {@code node}. */
+    /** Cassandra's jars, then the few of ours that run beside them. */
     public static List<Path> ofNode() throws IOException {
         Path beside = ofCluster().getParent();
         if (Files.isDirectory(beside.resolve("node"))) {
@@ -28,8 +30,9 @@ public final class Jars {
         }
         Path project = beside.getParent().getParent();
         List<Path> jars = new ArrayList<>(in(project.resolve("node/target/lib")));
-        jars.addAll(in(project.resolve("core/target")));
-        jars.addAll(in(project.resolve("node/target")));
+        for (String module : NODE_MODULES) {
+            jars.addAll(in(project.resolve(module).resolve("target")));
+        }
         return jars;
     }
 

@@ -1,9 +1,11 @@
 package dev.decant.cluster;
 
+import dev.decant.client.DecantClient;
 import dev.decant.cluster.Member.Role;
 import dev.decant.cluster.rig.Addresses;
 import dev.decant.cluster.rig.Switchboard;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,8 +18,6 @@ import java.util.function.Consumer;
  * folder, so any number of threads and commands may handle it at once. What fails throws {@link ClusterException}.
  */
 public final class LocalCluster implements AutoCloseable {
-    private static final Duration MAX_DELAY = Duration.ofMinutes(20);
-
     private final Folder folder;
     private final Startup startup;
     private final Switchboard switchboard;
@@ -37,21 +37,28 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster up(Path dir, Shape shape, Consumer<String> progress) {
         shape.check();
         Folder folder = new Folder(dir);
-        try {
-            makeRoom(folder);
-            new Blueprint(folder, shape).write();
-        } catch (IOException e) {
-            throw new ClusterException("cannot write the cluster's files", e);
-        }
+        Blueprint blueprint = writeFiles(folder, shape);
         LocalCluster cluster = new LocalCluster(folder);
         Runtime.getRuntime().addShutdownHook(cluster.downOnExit);
         try {
-            cluster.startup.found(progress);
+            cluster.startup.found(blueprint.storage(), progress);
+            // Only now, as gossip and the schema take dozens of round trips.
             cluster.delay(shape.delay());
             return cluster;
         } catch (RuntimeException e) {
             cluster.close();
             throw e;
+        }
+    }
+
+    private static Blueprint writeFiles(Folder folder, Shape shape) {
+        try {
+            makeRoom(folder);
+            Blueprint blueprint = new Blueprint(folder, shape);
+            blueprint.write();
+            return blueprint;
+        } catch (IOException e) {
+            throw new ClusterException("cannot write the cluster's files", e);
         }
     }
 
@@ -135,6 +142,20 @@ public final class LocalCluster implements AutoCloseable {
         return child(name).isRunning();
     }
 
+    public boolean isReady(String name) {
+        return startup.isReady(process(name));
+    }
+
+    /** Talks to the servers of one site. */
+    public DecantClient client(String site) {
+        List<URI> servers = processes(Role.SERVER, site).stream()
+                .map(server -> URI.create(server.url()))
+                .toList();
+        DecantClient.Builder client = DecantClient.builder().servers(servers).token(token());
+        file().tls().ifPresent(client::tls);
+        return client.build();
+    }
+
     /** Starts a process that has died, on whatever its data folder holds, and does not wait for it. */
     public void start(String name) {
         startup.launch(name, List.of());
@@ -205,11 +226,9 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Sets the round trip between sites, also for the bytes that are under way. */
     public void delay(Duration roundTrip) {
-        if (roundTrip.isNegative() || roundTrip.compareTo(MAX_DELAY) > 0) {
-            throw new ClusterException("the delay must be from 0ms to " + MAX_DELAY.toMinutes() + "m");
-        }
+        Shape.checkDelay(roundTrip);
         switchboard.delay(roundTrip);
-        ClusterFile.update(folder.clusterFile(), file -> file.withDelay(roundTrip.toMillis() + "ms"));
+        ClusterFile.update(folder.clusterFile(), file -> file.withDelay(roundTrip));
     }
 
     /** All that has crossed between sites since the cluster started, in either direction. */

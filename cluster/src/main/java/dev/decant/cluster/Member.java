@@ -3,6 +3,7 @@ package dev.decant.cluster;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.decant.cluster.layout.Ring;
+import dev.decant.cluster.layout.Service;
 import java.nio.file.Path;
 
 /**
@@ -41,6 +42,20 @@ public record Member(
                 ring.name(),
                 data.toString(),
                 node.cql());
+    }
+
+    static Member service(Service service, boolean secure) {
+        boolean server = service.kind() == Service.Kind.SERVER;
+        return new Member(
+                service.name(),
+                server ? Role.SERVER : Role.MOVER,
+                service.site(),
+                0,
+                service.address(),
+                server ? service.url(secure) : null,
+                null,
+                null,
+                null);
     }
 
     Member withPid(long newPid) {

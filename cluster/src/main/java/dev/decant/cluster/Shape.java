@@ -4,48 +4,82 @@ import dev.decant.cluster.rig.Addresses;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import picocli.CommandLine.Option;
 
 /** What a local cluster consists of. Begins as the default of {@code decant cluster up}; each setter returns this. */
 public final class Shape {
     public static final List<String> PLACEMENTS = List.of("hot", "cold");
 
+    /** Ten minutes each way. */
+    private static final Duration MAX_DELAY = Duration.ofMinutes(20);
+
     private static final List<String> SITES =
             List.of("us-east", "us-west", "eu-west", "ap-south", "eu-north", "ap-east", "sa-east", "af-south");
 
+    @Option(names = "--sites", paramLabel = "N", description = "Sites (default: ${DEFAULT-VALUE}).")
     private int sites = 4;
+
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description = "Storage nodes in each site of each ring (default: ${DEFAULT-VALUE}).")
     private int nodes = 3;
+
+    @Option(
+            names = "--servers",
+            paramLabel = "N",
+            description = "API servers in each site (default: ${DEFAULT-VALUE}).")
     private int servers = 2;
+
+    @Option(names = "--movers", paramLabel = "N", description = "Movers in each site (default: ${DEFAULT-VALUE}).")
     private int movers = 2;
+
+    @Option(
+            names = "--delay",
+            paramLabel = "DURATION",
+            converter = ClusterCommand.Signed.class,
+            description = "The round trip between sites (default: 80ms).")
     private Duration delay = Duration.ofMillis(80);
+
+    @Option(
+            names = "--lease",
+            paramLabel = "DURATION",
+            converter = ClusterCommand.Signed.class,
+            description = "How long a server may trust its cache (default: 10s).")
     private Duration lease = Duration.ofSeconds(10);
+
+    @Option(names = "--shared-ring", description = "Both placements on one ring, named hot.")
     private boolean sharedRing;
+
+    @Option(names = "--catalog-ring", description = "The catalog on a ring of its own, and not on hot.")
     private boolean catalogRing;
+
+    @Option(names = "--secure", description = "TLS on every connection, and a password toward storage.")
+    private boolean secure;
+
+    @Option(names = "--node-heap", paramLabel = "MiB", description = "A storage node's heap (default: by the machine).")
     private int nodeHeapMiB;
 
     public Shape sites(int count) {
-        sites = within("sites", count, 1, Addresses.MAX_SITES);
+        sites = count;
         return this;
     }
 
-    /** Storage nodes in each site of each ring. */
     public Shape nodes(int count) {
-        nodes = within("nodes", count, 1, Addresses.MAX_PER_SITE);
+        nodes = count;
         return this;
     }
 
-    /** API servers in each site. */
     public Shape servers(int count) {
-        servers = within("servers", count, 0, Addresses.MAX_PER_SITE);
+        servers = count;
         return this;
     }
 
-    /** Movers in each site. */
     public Shape movers(int count) {
-        movers = within("movers", count, 0, Addresses.MAX_PER_SITE);
+        movers = count;
         return this;
     }
 
-    /** The round trip between sites. */
     public Shape delay(Duration roundTrip) {
         delay = roundTrip;
         return this;
@@ -56,19 +90,21 @@ public final class Shape {
         return this;
     }
 
-    /** Both placements on one ring, named {@code hot}. */
     public Shape sharedRing(boolean shared) {
         sharedRing = shared;
         return this;
     }
 
-    /** The catalog on a ring of its own, named {@code catalog}, and not on {@code hot}. */
     public Shape catalogRing(boolean own) {
         catalogRing = own;
         return this;
     }
 
-    /** Zero sizes the heap to the machine. */
+    public Shape secure(boolean tls) {
+        secure = tls;
+        return this;
+    }
+
     public Shape nodeHeapMiB(int heap) {
         nodeHeapMiB = heap;
         return this;
@@ -98,6 +134,10 @@ public final class Shape {
         return lease;
     }
 
+    boolean secure() {
+        return secure;
+    }
+
     int nodeHeapMiB() {
         return nodeHeapMiB;
     }
@@ -125,13 +165,22 @@ public final class Shape {
     }
 
     void check() {
-        within("processes in a site", (storageNodes() + serversAndMovers()) / sites, 1, Addresses.MAX_PER_SITE);
+        requireWithin("--sites", sites, 1, Addresses.MAX_SITES);
+        requireWithin("--nodes", nodes, 1, Addresses.MAX_PER_SITE);
+        requireWithin("--servers", servers, 0, Addresses.MAX_PER_SITE);
+        requireWithin("--movers", movers, 0, Addresses.MAX_PER_SITE);
+        requireWithin("a site's processes", (storageNodes() + serversAndMovers()) / sites, 1, Addresses.MAX_PER_SITE);
+        requireWithin("the lease in seconds", lease.toSeconds(), 1, 3600);
+        checkDelay(delay);
     }
 
-    private static int within(String what, int count, int least, int most) {
+    static void checkDelay(Duration roundTrip) {
+        requireWithin("the delay in milliseconds", roundTrip.toMillis(), 0, MAX_DELAY.toMillis());
+    }
+
+    private static void requireWithin(String what, long count, long least, long most) {
         if (count < least || count > most) {
             throw new ClusterException("%s must be from %d to %d, not %d".formatted(what, least, most, count));
         }
-        return count;
     }
 }

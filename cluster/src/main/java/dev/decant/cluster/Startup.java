@@ -1,15 +1,15 @@
 package dev.decant.cluster;
 
+import dev.decant.cassandra.Schema;
+import dev.decant.cassandra.StoreConfig;
 import dev.decant.cluster.layout.NodeFiles;
-import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.rig.Link;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Starts the processes of a cluster whose files are written, and tells when one is ready. */
 final class Startup {
@@ -19,23 +19,38 @@ final class Startup {
     private static final long POLL_MILLIS = 50;
 
     private final Folder folder;
+    private final Probe probe;
 
     Startup(Folder folder) {
         this.folder = folder;
+        this.probe = new Probe(ClusterFile.read(folder.clusterFile()).tls());
     }
 
-    void found(Consumer<String> progress) {
-        List<Member> nodes = ClusterFile.read(folder.clusterFile()).processes();
+    /** The very first start. */
+    void found(StoreConfig storage, Consumer<String> progress) {
+        Map<Boolean, List<Member>> members = ClusterFile.read(folder.clusterFile()).processes().stream()
+                .collect(Collectors.partitioningBy(member -> member.role() == Member.Role.STORAGE));
+        List<Member> nodes = members.get(true);
+        List<Member> services = members.get(false);
+
         progress.accept("starting " + nodes.size() + " storage nodes");
         launchLink(nodes.get(nodes.size() - 1));
-        nodes.forEach(node -> launch(node.name(), List.of(NodeFiles.FOUNDING)));
-        nodes.forEach(node -> await(node.name(), () -> isReady(node), this::checkNoneDied));
+        startAll(nodes, List.of(NodeFiles.FOUNDING));
+        progress.accept("making the schema");
+        Schema.create(storage);
+        progress.accept("starting " + services.size() + " API servers and movers");
+        startAll(services, List.of());
+    }
+
+    private void startAll(List<Member> members, List<String> arguments) {
+        members.forEach(member -> launch(member.name(), arguments));
+        members.forEach(member -> await(member.name(), () -> isReady(member), this::checkNoneDied));
     }
 
     private void launchLink(Member lastNode) {
         Child link = Child.launch(folder, Blueprint.LINK, List.of());
         ClusterFile.update(folder.clusterFile(), file -> file.withLinkPid(link.pid()));
-        await(link.name(), () -> listens(lastNode.address(), Link.PORT), () -> checkAlive(link));
+        await(link.name(), () -> Probe.listens(lastNode.address(), Link.PORT), () -> checkAlive(link));
     }
 
     /** Checks and records under the file's lock, so that two commands cannot both start one process. */
@@ -76,16 +91,7 @@ final class Startup {
     }
 
     boolean isReady(Member member) {
-        return listens(member.address(), Ring.CQL_PORT);
-    }
-
-    private static boolean listens(String address, int port) {
-        try (Socket socket = new Socket()) {
-            socket.connect(new InetSocketAddress(address, port), 1000);
-            return true;
-        } catch (IOException notYet) {
-            return false;
-        }
+        return probe.isReady(member);
     }
 
     private void await(String what, BooleanSupplier done, Runnable check) {

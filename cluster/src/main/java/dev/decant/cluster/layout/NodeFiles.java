@@ -1,5 +1,6 @@
 package dev.decant.cluster.layout;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,26 +9,35 @@ import java.util.stream.Collectors;
 /**
  * The configuration of one storage node.
  *
- * @param deployment keeps the rings of two deployments from ever joining
- * @param folder where these files will be when the node runs
  * @param run for what the node must remember even if its data folder is emptied or replaced
  */
-public record NodeFiles(String deployment, Ring ring, Ring.Node node, Jvm jvm, Path folder, Path data, Path run) {
+public record NodeFiles(Topology topology, Credentials credentials, Ring ring, Ring.Node node, Path data, Path run) {
     /** The argument that marks a ring's very first start. */
     public static final String FOUNDING = "--founding";
 
+    /** Cassandra divides its limit by the size of the ring. */
     private static final int HINT_KIB_PER_SECOND_PER_PEER = 20 * 1024;
 
-    public ProcessFiles render(List<Path> classPath, List<String> moreOptions) {
+    private static final int MAX_COMMIT_LOG_MIB = 8192;
+
+    public ProcessFiles render(Jvm jvm, Launch launch) throws IOException {
+        ProcessFiles files = new ProcessFiles();
+        String yaml = cassandraYaml(jvm);
+        if (credentials.secure()) {
+            credentials.authority().orElseThrow().certifyNode(files, node);
+            yaml += secureYaml(launch.folder());
+        }
         List<String> options = new ArrayList<>(jvm.options());
         options.addAll(new Template("cassandra.args").text().lines().toList());
-        options.add("-javaagent:" + heapMeter(classPath));
-        options.addAll(moreOptions);
-        return new ProcessFiles()
-                .add("cassandra.yaml", cassandraYaml())
+        options.add("-javaagent:" + heapMeter(launch.classPath()));
+        return files.add("cassandra.yaml", yaml)
                 .add("cassandra-rackdc.properties", "dc=" + node.site() + "\nrack=rack1\n")
                 .add("node.properties", nodeProperties())
-                .command(options, classPath, "dev.decant.node.NodeMain", List.of(folder.toString()));
+                .command(
+                        options,
+                        launch,
+                        "dev.decant.node.NodeMain",
+                        List.of(launch.folder().toString()));
     }
 
     private String nodeProperties() {
@@ -35,22 +45,31 @@ public record NodeFiles(String deployment, Ring ring, Ring.Node node, Jvm jvm, P
                 .with("ring", addresses(ring.nodes()))
                 .with("run", run)
                 .with("bulkPort", Ring.BULK_PORT)
+                .with("secret", credentials.storageSecret())
                 .text();
     }
 
-    private String cassandraYaml() {
+    private String cassandraYaml(Jvm jvm) {
         return new Template("cassandra.yaml")
-                .with("ring", deployment + "-" + ring.name())
+                .with("ring", topology.name() + "-" + ring.name())
                 .with("address", node.address())
                 .with("internodePort", Ring.INTERNODE_PORT)
                 .with("cqlPort", Ring.CQL_PORT)
                 .with("seeds", addresses(ring.seeds()))
                 .with("token", ring.token(node))
                 .with("data", data)
-                .with("commitLogMiB", Math.min(8192, jvm.heapMiB()))
+                .with("commitLogMiB", Math.min(MAX_COMMIT_LOG_MIB, jvm.heapMiB()))
                 .with(
                         "hintKiBPerSecond",
                         HINT_KIB_PER_SECOND_PER_PEER * ring.nodes().size())
+                .text();
+    }
+
+    private String secureYaml(Path folder) {
+        return new Template("cassandra-secure.yaml")
+                .with("secretSha256", Credentials.sha256(credentials.storageSecret()))
+                .with("identity", folder.resolve(Authority.IDENTITY))
+                .with("trusted", folder.resolve(Authority.TRUSTED))
                 .text();
     }
 

@@ -21,21 +21,29 @@ public final class ProcessFiles {
     }
 
     /** Everything that follows {@code java} on the command line. */
-    public ProcessFiles command(List<String> options, List<Path> classPath, String main, List<String> arguments) {
-        String path = classPath.stream().map(Path::toString).collect(Collectors.joining(":"));
-        return add(ARGUMENTS, lines(options) + lines(List.of("-cp", path, main)) + lines(arguments));
+    public ProcessFiles command(List<String> options, Launch launch, String main, List<String> arguments) {
+        String path = launch.classPath().stream().map(Path::toString).collect(Collectors.joining(":"));
+        return add(
+                ARGUMENTS,
+                lines(options) + lines(launch.options()) + lines(List.of("-cp", path, main)) + lines(arguments));
     }
 
     private static String lines(List<String> words) {
-        return words.stream()
-                .map(word -> word.matches("[^\\s#'\"]*") ? word : '"' + word.replace("\"", "\\\"") + '"')
-                .collect(Collectors.joining("\n", "", "\n"));
+        return words.stream().map(word -> quoted(word) + "\n").collect(Collectors.joining());
+    }
+
+    private static String quoted(String word) {
+        return word.matches("[^\\s#'\"]*") ? word : '"' + word.replace("\"", "\\\"") + '"';
     }
 
     /** Only the owner may look inside, as the files can hold secrets. */
-    public void writeTo(Path folder) throws IOException {
+    static void createPrivate(Path folder) throws IOException {
         Files.createDirectories(folder);
         Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    }
+
+    public void writeTo(Path folder) throws IOException {
+        createPrivate(folder);
         for (Map.Entry<String, String> file : files.entrySet()) {
             Files.writeString(folder.resolve(file.getKey()), file.getValue());
         }

@@ -1,0 +1,134 @@
+package dev.decant.cluster;
+
+import dev.decant.cluster.Member.Role;
+import dev.decant.server.json.Durations;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IModelTransformer;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
+
+/** The verbs of docs/api.md's "The local cluster". */
+@Command(
+        name = "cluster",
+        description = "Run a whole cluster of real processes on this machine, and break it.",
+        footerHeading = "%nExamples:%n",
+        footer = {
+            "  decant cluster up --dir run --nodes 1 --shared-ring",
+            "  decant cluster cut eu-west --dir run",
+            "  decant cluster skew us-east-server-1 -30s --dir run",
+            "  decant cluster heal --dir run",
+            "  decant cluster down --dir run"
+        })
+public final class ClusterCommand {
+    @Spec
+    private CommandSpec spec;
+
+    static final class Dir {
+        @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster's folder.")
+        private Path path;
+
+        LocalCluster cluster() {
+            return LocalCluster.attach(path);
+        }
+    }
+
+    @Command(description = "Start a new cluster, wait until it is ready, and leave it running.")
+    void up(@Mixin Dir dir, @Mixin Shape shape) {
+        long began = System.nanoTime();
+        LocalCluster cluster =
+                LocalCluster.up(dir.path, shape, spec.commandLine().getErr()::println);
+        cluster.leaveRunning();
+        PrintWriter out = spec.commandLine().getOut();
+        out.printf(
+                "%d processes are ready after %.0f s; their pids and the token are in %s%n",
+                cluster.processes().size(), (System.nanoTime() - began) / 1e9, dir.path.resolve("cluster.json"));
+        cluster.processes(Role.SERVER).forEach(server -> out.printf("  %-20s %s%n", server.name(), server.url()));
+    }
+
+    @Command(description = "End every process. The logs and data stay until the next `up` in this folder.")
+    void down(@Mixin Dir dir) {
+        dir.cluster().down();
+    }
+
+    @Command(description = "List the processes, and whether each runs and is ready.")
+    void status(@Mixin Dir dir) {
+        LocalCluster cluster = dir.cluster();
+        for (Member member : cluster.processes()) {
+            String name = member.name();
+            String state = !cluster.isRunning(name) ? "dead" : cluster.isReady(name) ? "ready" : "not ready";
+            spec.commandLine().getOut().printf("%-20s %-16s %8d  %s%n", name, member.address(), member.pid(), state);
+        }
+    }
+
+    @Command(description = "Start a process that has died, on whatever its data folder holds.")
+    void start(@Parameters(paramLabel = "NAME") String name, @Mixin Dir dir) {
+        dir.cluster().start(name);
+    }
+
+    @Command(
+            description = "Set an API server's or mover's wall clock off by so much; 0s puts it right.",
+            modelTransformer = NegativeValues.class)
+    void skew(
+            @Parameters(paramLabel = "NAME") String name,
+            @Parameters(paramLabel = "OFFSET", converter = Signed.class) Duration offset,
+            @Mixin Dir dir) {
+        dir.cluster().skew(name, offset);
+    }
+
+    @Command(description = "That site and the others no longer hear each other.")
+    void cut(
+            @Parameters(paramLabel = "SITE") String site,
+            @Option(names = "--to", paramLabel = "OTHER", description = "Lose only what SITE sends to this site.")
+                    String to,
+            @Mixin Dir dir) {
+        if (to == null) {
+            dir.cluster().cut(site);
+        } else {
+            dir.cluster().cutOneWay(site, to);
+        }
+    }
+
+    @Command(description = "That API server or mover no longer reaches storage; clients still reach it.")
+    void isolate(@Parameters(paramLabel = "NAME") String name, @Mixin Dir dir) {
+        dir.cluster().isolate(name);
+    }
+
+    @Command(description = "End every cut and isolation.")
+    void heal(@Mixin Dir dir) {
+        dir.cluster().heal();
+    }
+
+    @Command(description = "Set the round trip between sites.")
+    void delay(@Parameters(paramLabel = "DURATION", converter = Signed.class) Duration roundTrip, @Mixin Dir dir) {
+        dir.cluster().delay(roundTrip);
+    }
+
+    static final class Signed implements ITypeConverter<Duration> {
+        @Override
+        public Duration convert(String text) {
+            try {
+                Duration length = Durations.parse(text.replaceFirst("^[-+]", ""));
+                return text.startsWith("-") ? length.negated() : length;
+            } catch (IllegalArgumentException e) {
+                throw new TypeConversionException(e.getMessage());
+            }
+        }
+    }
+
+    /** Otherwise {@code -30s} is taken for an option. */
+    static final class NegativeValues implements IModelTransformer {
+        @Override
+        public CommandSpec transform(CommandSpec command) {
+            command.parser().unmatchedOptionsArePositionalParams(true);
+            return command;
+        }
+    }
+}

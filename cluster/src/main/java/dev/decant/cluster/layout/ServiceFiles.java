@@ -1,0 +1,79 @@
+package dev.decant.cluster.layout;
+
+import dev.decant.cassandra.Placement;
+import dev.decant.cassandra.RingConfig;
+import dev.decant.cassandra.StoreConfig;
+import dev.decant.server.json.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The configuration of one API server or mover. */
+public record ServiceFiles(Topology topology, Credentials credentials, Service service) {
+    public static final String CONFIG = "config.json";
+
+    private static final int CONTACT_POINTS = 5;
+
+    /** @param main takes {@code server|mover --config FILE} */
+    public ProcessFiles render(Jvm jvm, Launch launch, String main) throws IOException {
+        ProcessFiles files = new ProcessFiles();
+        if (credentials.secure()) {
+            credentials.authority().orElseThrow().certifyService(files, service);
+        }
+        String config = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(config(launch.folder()));
+        List<String> arguments = List.of(
+                service.kind().toString(),
+                "--config",
+                launch.folder().resolve(CONFIG).toString());
+        return files.add(CONFIG, config + "\n").command(jvm.options(), launch, main, arguments);
+    }
+
+    private Map<String, Object> config(Path folder) {
+        String identity = folder.resolve(Authority.IDENTITY).toString();
+        Map<String, Object> config = new LinkedHashMap<>();
+        config.put("name", service.name());
+        config.put("site", service.site());
+        config.put("sites", topology.sites());
+        config.put("lease", topology.lease());
+        config.put("listen", service.address() + ":" + service.port());
+        config.put("bootstrapTokenSha256", Credentials.sha256(credentials.token()));
+        if (credentials.secure()) {
+            config.put("tls", Map.of("certificate", identity, "key", identity));
+        }
+        config.put("allowPlaintext", !credentials.secure());
+        config.put("storage", storage(folder));
+        return config;
+    }
+
+    /** @param folder holds the authority's certificate */
+    public StoreConfig storage(Path folder) {
+        Map<String, RingConfig> rings = new LinkedHashMap<>();
+        topology.rings().forEach(ring -> rings.put(ring.name(), reach(ring, folder)));
+        Map<String, Placement> placements = new LinkedHashMap<>();
+        topology.placements().forEach((name, ring) -> placements.put(name, placement(name, ring)));
+        return new StoreConfig(service.site(), rings, topology.catalogRing(), placements);
+    }
+
+    private static Placement placement(String name, String ring) {
+        Placement.Profile profile = name.startsWith("cold") ? Placement.Profile.COLD : Placement.Profile.HOT;
+        return new Placement(ring, "decant_" + name.replace('-', '_'), profile);
+    }
+
+    private RingConfig reach(Ring ring, Path folder) {
+        List<String> nodes = new ArrayList<>();
+        ring.nodesIn(service.site()).forEach(node -> nodes.add(node.cql()));
+        // Hundreds of servers start at once, and should not all ask the same few nodes.
+        Collections.rotate(nodes, service.name().hashCode());
+        List<String> contactPoints = nodes.subList(0, Math.min(CONTACT_POINTS, nodes.size()));
+        if (!credentials.secure()) {
+            return RingConfig.plain(contactPoints);
+        }
+        RingConfig.Tls tls =
+                new RingConfig.Tls(folder.resolve(Authority.TRUSTED).toString(), null, null);
+        return new RingConfig(contactPoints, "decant", credentials.storageSecret(), tls);
+    }
+}

@@ -1,0 +1,84 @@
+package dev.decant.node;
+
+import com.google.common.hash.Hashing;
+import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Set;
+import org.apache.cassandra.auth.AuthenticatedUser;
+import org.apache.cassandra.auth.IAuthenticator;
+import org.apache.cassandra.auth.IResource;
+import org.apache.cassandra.exceptions.AuthenticationException;
+
+/**
+ * Admits whoever gives the deployment's random secret as the password. Cassandra's own authenticator keeps passwords in
+ * a table, so it starts with a default one, and cannot admit anyone while that table's replicas are cut off or empty.
+ */
+public final class SecretAuthenticator implements IAuthenticator {
+    private final byte[] sha256;
+
+    /** Takes a digest, because Cassandra logs its configuration. */
+    public SecretAuthenticator(Map<String, String> parameters) {
+        sha256 = HexFormat.of().parseHex(parameters.get("sha256"));
+    }
+
+    @Override
+    public SaslNegotiator newSaslNegotiator(InetAddress client) {
+        return new PlainNegotiator();
+    }
+
+    @Override
+    public AuthenticatedUser legacyAuthenticate(Map<String, String> credentials) {
+        return admit(credentials.getOrDefault("password", ""));
+    }
+
+    /** The anonymous user is the only one that Cassandra does not look up among its roles. */
+    private AuthenticatedUser admit(String password) {
+        byte[] given =
+                Hashing.sha256().hashString(password, StandardCharsets.UTF_8).asBytes();
+        if (!MessageDigest.isEqual(given, sha256)) {
+            throw new AuthenticationException("the password is not this ring's secret");
+        }
+        return AuthenticatedUser.ANONYMOUS_USER;
+    }
+
+    @Override
+    public boolean requireAuthentication() {
+        return true;
+    }
+
+    @Override
+    public Set<? extends IResource> protectedResources() {
+        return Set.of();
+    }
+
+    @Override
+    public void validateConfiguration() {}
+
+    @Override
+    public void setup() {}
+
+    /** SASL PLAIN is one message, whose last field is the password. */
+    private final class PlainNegotiator implements SaslNegotiator {
+        private String password;
+
+        @Override
+        public byte[] evaluateResponse(byte[] response) {
+            String fields = new String(response, StandardCharsets.UTF_8);
+            password = fields.substring(fields.lastIndexOf('\0') + 1);
+            return null;
+        }
+
+        @Override
+        public boolean isComplete() {
+            return password != null;
+        }
+
+        @Override
+        public AuthenticatedUser getAuthenticatedUser() {
+            return admit(password);
+        }
+    }
+}
