@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -38,6 +39,7 @@ public final class BulkClient implements Bulk, AutoCloseable {
     private final Runnable beforeCall;
     private final Map<Access, Dialer> dialers = new ConcurrentHashMap<>();
     private final Map<BulkRing, Ring> rings = new ConcurrentHashMap<>();
+    private final AtomicInteger turns = new AtomicInteger();
     private final ExecutorService calls = Threads.pool(MAX_CALLS, Threads.named("bulk"));
 
     /** Bounded all the same: each call has at most one thread here for each node that it talks to. */
@@ -76,8 +78,9 @@ public final class BulkClient implements Bulk, AutoCloseable {
                         / reach.span().fraction();
                 Load load = new Load(source.shelf(), source.layout(), target.shelf(), spans, holders, (long)
                         (share * reach.bytes()));
-                loads.add(supplyAsync(
-                        () -> target.nodes().askAny(holders.replicas(), node -> node.load(load)), fanOut));
+                // Small loads all go to one replica, where they can share a file.
+                int turn = load.isSmall() ? 0 : turns.incrementAndGet();
+                loads.add(supplyAsync(() -> target.nodes().askInTurn(holders.replicas(), turn, node -> node.load(load)), fanOut));
             });
             Tally loaded = loads.stream().map(Threads::await).reduce(Tally.NONE, Tally::plus);
             return new Stretch(reach.span().to(), loaded.rows(), loaded.bytes(), List.of());

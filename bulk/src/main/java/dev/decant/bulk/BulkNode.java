@@ -23,6 +23,13 @@ public interface BulkNode {
     record Tally(long rows, long bytes) {
         public static final Tally NONE = new Tally(0, 0);
 
+        private static final int LEAST_ROW_BYTES = 256;
+
+        /** About how much work and memory the rows take, in bytes: however small, a row is not free. */
+        public long weight() {
+            return Math.max(bytes, rows * LEAST_ROW_BYTES);
+        }
+
         public Tally plus(Tally other) {
             return new Tally(rows + other.rows, bytes + other.bytes);
         }
@@ -40,7 +47,14 @@ public interface BulkNode {
     record Bookmark(int spans, long end) {}
 
     /** Says to copy spans of a source, which lies as {@code sources} says, to replicas that all hold those spans. */
-    record Load(Shelf from, Layout sources, Shelf to, List<Span> spans, Holders targets, long expectedBytes) {}
+    record Load(Shelf from, Layout sources, Shelf to, List<Span> spans, Holders targets, long expectedBytes) {
+        public static final long SMALL_BYTES = 2 << 20;
+
+        /** Small loads that reach one node at about the same time share a file. */
+        public boolean isSmall() {
+            return expectedBytes <= SMALL_BYTES;
+        }
+    }
 
     /** One SSTable that waits on the node that wrote it. */
     record Shipment(Address writer, String id, String keyspace, String format, String version, List<Part> parts) {}

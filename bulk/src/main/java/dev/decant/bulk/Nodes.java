@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Reaches storage nodes, and remembers which failed lately, so that one paused node costs one wait and not many. */
@@ -35,10 +36,21 @@ public final class Nodes {
         }
     }
 
-    /** The answer of the first node that gives one. */
+    public void tell(Address node, Consumer<BulkNode> call) {
+        ask(node, reached -> {
+            call.accept(reached);
+            return null;
+        });
+    }
+
+    /** The answer of the first node that gives one, starting with one at random. */
     public <T> T askAny(Collection<Address> candidates, Function<BulkNode, T> call) {
+        return askInTurn(candidates, ThreadLocalRandom.current().nextInt(), call);
+    }
+
+    <T> T askInTurn(Collection<Address> candidates, int turn, Function<BulkNode, T> call) {
         Unavailable failure = new Unavailable("no storage node of this site holds the rows");
-        for (Address node : byPreference(candidates, ThreadLocalRandom.current().nextInt())) {
+        for (Address node : byPreference(candidates, turn)) {
             try {
                 return ask(node, call);
             } catch (Unavailable e) {

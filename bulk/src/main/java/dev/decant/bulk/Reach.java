@@ -1,14 +1,12 @@
 package dev.decant.bulk;
 
 import dev.decant.bulk.BulkNode.Sample;
+import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;
 
 /** The start of a span that one call takes on: who holds it at both ends, and about how much is in it. */
 record Reach(Replicas source, Replicas target, Span span, long rows, long bytes) {
-    /** However small its rows are, a row costs about as much work as this many bytes. */
-    private static final int LEAST_ROW_BYTES = 256;
-
     /** Hashes are uniform, so a few rows tell how far {@code bytes} will go. Only the cost rests on the estimate. */
     static Reach of(Ring fromRing, Storage from, Ring toRing, Storage to, Span span, long bytes) {
         Replicas source = fromRing.locate(from, span);
@@ -18,8 +16,10 @@ record Reach(Replicas source, Replicas target, Span span, long rows, long bytes)
                 source.nodes().askAny(first.holders().replicas(), node -> node.sample(source.shelf(), first.span()));
 
         double sampled = sample.end() - span.from();
-        double rowsPerHash = (sample.tally().rows() + 1) / sampled;
-        double bytesPerHash = Math.max(sample.tally().bytes() / sampled, rowsPerHash * LEAST_ROW_BYTES);
+        // One more, or a sample that met no row would promise that there are none.
+        Tally met = sample.tally().plus(new Tally(1, 0));
+        double rowsPerHash = met.rows() / sampled;
+        double bytesPerHash = met.weight() / sampled;
         long width = Math.min(source.layout().end(), target.layout().end()) - span.from();
         // Taking up to half as much again spares a last call, and a last file, for a sliver.
         if (width * bytesPerHash > 1.5 * bytes) {

@@ -1,0 +1,132 @@
+package dev.decant.node.bulk;
+
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import dev.decant.bulk.BulkNode.Shipment;
+import dev.decant.bulk.Holders;
+import dev.decant.bulk.Nodes;
+import dev.decant.bulk.wire.Address;
+import dev.decant.bulk.wire.Parcel;
+import dev.decant.bulk.wire.Threads;
+import dev.decant.core.port.Unavailable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gets a crate that this node wrote to every replica. One that is paused or down holds nobody up: the crate is kept for
+ * it for a while, as a hint would be, and after that a repair makes up for it.
+ */
+final class Courier {
+    private static final Logger LOG = LoggerFactory.getLogger(Courier.class);
+    private static final int MAX_KEPT = 1024;
+    private static final Duration KEEP = Duration.ofMinutes(30);
+    private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(3);
+
+    private record Delivery(Crate crate, Shipment shipment, Set<Address> lacking, long since) {}
+
+    private final Site site;
+    private final Nodes nodes;
+    private final Map<String, Crate> onOffer = new ConcurrentHashMap<>();
+    private final Queue<Delivery> kept = new ArrayBlockingQueue<>(MAX_KEPT);
+    private final Executor callers = Executors.newCachedThreadPool(Threads.named("bulk-ship"));
+
+    Courier(Site site, Nodes nodes) {
+        this.site = site;
+        this.nodes = nodes;
+        Executors.newSingleThreadScheduledExecutor(Threads.named("bulk-courier"))
+                .scheduleWithFixedDelay(this::tryAgain, 0, BETWEEN_ROUNDS.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Takes the crate over, and returns once a quorum has it, this node included. */
+    void deliver(Crate crate, Holders holders) throws IOException {
+        Set<Address> lacking = ConcurrentHashMap.newKeySet();
+        lacking.addAll(holders.replicas());
+        lacking.addAll(holders.joining());
+        lacking.remove(site.self());
+        Delivery delivery = new Delivery(crate, crate.seal(site.self()), lacking, System.nanoTime());
+        onOffer.put(delivery.shipment().id(), crate);
+        boolean isKept = false;
+        try {
+            List<Address> suspects = lacking.stream().filter(nodes::isSuspect).toList();
+            String why = offer(delivery, lacking.stream().filter(node -> !suspects.contains(node)).toList());
+            if (!hasQuorum(holders, lacking) && !suspects.isEmpty()) {
+                why = offer(delivery, suspects);
+            }
+            if (!hasQuorum(holders, lacking)) {
+                throw new Unavailable("too few replicas took the rows: " + why);
+            }
+            crate.unpack();
+            isKept = !lacking.isEmpty() && kept.offer(delivery);
+        } finally {
+            if (!isKept) {
+                finish(delivery);
+            }
+        }
+    }
+
+    void give(String shipmentId, String part, long offset, Parcel into) throws IOException {
+        Crate crate = onOffer.get(shipmentId);
+        if (crate == null) {
+            throw new Unavailable("it no longer has shipment " + shipmentId);
+        }
+        crate.give(part, offset, into);
+    }
+
+    private static boolean hasQuorum(Holders holders, Set<Address> lacking) {
+        return holders.replicas().stream().filter(node -> !lacking.contains(node)).count() >= holders.quorum();
+    }
+
+    /** Returns the refusals, for a person to read; empty if there were none. */
+    private String offer(Delivery delivery, List<Address> takers) {
+        List<CompletableFuture<String>> refusals = takers.stream()
+                .map(taker -> supplyAsync(() -> offer(delivery, taker), callers))
+                .toList();
+        return String.join(" ", refusals.stream().map(Threads::await).toList()).strip();
+    }
+
+    private String offer(Delivery delivery, Address taker) {
+        try {
+            nodes.tell(taker, node -> node.adopt(delivery.shipment()));
+            delivery.lacking().remove(taker);
+            return "";
+        } catch (Unavailable e) {
+            return e.getMessage();
+        }
+    }
+
+    private void tryAgain() {
+        Set<Address> away = new HashSet<>();
+        for (Delivery delivery : kept) {
+            for (Address taker : delivery.lacking()) {
+                if (!away.contains(taker) && !offer(delivery, taker).isEmpty()) {
+                    away.add(taker);
+                }
+            }
+            if (delivery.lacking().isEmpty() || System.nanoTime() - delivery.since() > KEEP.toNanos()) {
+                kept.remove(delivery);
+                finish(delivery);
+            }
+        }
+    }
+
+    private void finish(Delivery delivery) {
+        if (!delivery.lacking().isEmpty()) {
+            LOG.warn("{} did not take loaded rows of {}", delivery.lacking(), delivery.shipment().keyspace());
+        }
+        onOffer.remove(delivery.shipment().id());
+        delivery.crate().close();
+    }
+}

@@ -1,0 +1,183 @@
+package dev.decant.node.bulk;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.decant.bulk.BulkNode;
+import dev.decant.bulk.BulkNode.Part;
+import dev.decant.bulk.BulkNode.Shipment;
+import dev.decant.bulk.wire.Address;
+import dev.decant.bulk.wire.Parcel;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.SerializationHeader;
+import org.apache.cassandra.db.compaction.OperationType;
+import org.apache.cassandra.db.lifecycle.LifecycleNewTracker;
+import org.apache.cassandra.db.rows.EncodingStats;
+import org.apache.cassandra.io.sstable.Component;
+import org.apache.cassandra.io.sstable.Descriptor;
+import org.apache.cassandra.io.sstable.SSTable;
+import org.apache.cassandra.io.sstable.SSTableMultiWriter;
+import org.apache.cassandra.io.sstable.SimpleSSTableMultiWriter;
+import org.apache.cassandra.io.sstable.format.SSTableFormat.Components;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.io.sstable.format.Version;
+import org.apache.cassandra.io.util.File;
+import org.apache.cassandra.service.ActiveRepairService;
+
+/**
+ * One SSTable that is not yet part of its table, in a folder of its own. The folder lies in the table's temporary one,
+ * which Cassandra empties when it starts, so a crash leaves nothing behind.
+ */
+final class Crate implements AutoCloseable {
+    /** Marks a file as loaded, for {@link PatientCompaction}. Unified compaction has no use for a file's level. */
+    static final int LEVEL = 1;
+
+    private static final int PIECE_BYTES = 400 << 10;
+
+    /** Nothing in a crate needs a transaction log. */
+    private static final LifecycleNewTracker UNTRACKED = new LifecycleNewTracker() {
+        @Override
+        public void trackNew(SSTable table) {}
+
+        @Override
+        public void untrackNew(SSTable table) {}
+
+        @Override
+        public OperationType opType() {
+            return OperationType.STREAM;
+        }
+    };
+
+    private final String id = UUID.randomUUID().toString();
+    private final ColumnFamilyStore store;
+    private final Descriptor descriptor;
+    private final Set<Component> components = new HashSet<>();
+
+    private Crate(ColumnFamilyStore store, Version version, long bytes) throws IOException {
+        Disks.requireRoom(store, bytes);
+        this.store = store;
+        File folder = new File(store.getDirectories().getTemporaryWriteableDirectoryAsFile(bytes), id);
+        Files.createDirectories(folder.toPath());
+        descriptor = store.newSSTableDescriptor(folder, version);
+    }
+
+    static Crate empty(ColumnFamilyStore store, long expectedBytes) throws IOException {
+        return new Crate(store, DatabaseDescriptor.getSelectedSSTableFormat().getLatestVersion(), expectedBytes);
+    }
+
+    static Crate emptyFor(ColumnFamilyStore store, Shipment shipment) throws IOException {
+        Version version =
+                DatabaseDescriptor.getSSTableFormats().get(shipment.format()).getVersion(shipment.version());
+        return new Crate(store, version, shipment.parts().stream().mapToLong(Part::bytes).sum());
+    }
+
+    /** Partitions go in by ascending token. Finishing the writer syncs the files. */
+    SSTableMultiWriter writer(int partitions) {
+        SerializationHeader header = new SerializationHeader(
+                true, store.metadata(), store.metadata().regularAndStaticColumns(), EncodingStats.NO_STATS);
+        return SimpleSSTableMultiWriter.create(
+                descriptor,
+                partitions,
+                ActiveRepairService.UNREPAIRED_SSTABLE,
+                null,
+                false,
+                store.metadata,
+                null,
+                LEVEL,
+                header,
+                List.of(),
+                UNTRACKED,
+                store);
+    }
+
+    /** Describes what the writer wrote. */
+    Shipment seal(Address self) throws IOException {
+        components.addAll(descriptor.discoverComponents());
+        List<Part> parts = new ArrayList<>();
+        for (Component component : components) {
+            parts.add(new Part(component.name(), Files.size(path(component))));
+        }
+        return new Shipment(
+                self, id, store.getKeyspaceName(), descriptor.getFormat().name(), descriptor.version.version, parts);
+    }
+
+    void give(String part, long offset, Parcel into) throws IOException {
+        try (FileChannel file = FileChannel.open(path(component(part)))) {
+            file.read(into.room((int) Math.min(PIECE_BYTES, file.size())), offset);
+        }
+    }
+
+    void take(Shipment shipment, BulkNode writer) throws IOException {
+        Parcel piece = new Parcel();
+        for (Part part : shipment.parts()) {
+            Component component = component(part.name());
+            components.add(component);
+            try (FileChannel file = FileChannel.open(path(component), CREATE_NEW, WRITE)) {
+                for (long offset = 0; offset < part.bytes(); offset += piece.size()) {
+                    writer.fetch(shipment.id(), part.name(), offset, piece);
+                    if (piece.size() == 0) {
+                        throw new IOException(part + " ends at " + offset);
+                    }
+                    for (ByteBuffer rest = piece.contents(); rest.hasRemaining(); ) {
+                        file.write(rest);
+                    }
+                }
+            }
+        }
+        for (Component component : components) {
+            sync(path(component));
+        }
+    }
+
+    /**
+     * Makes the file part of the table, for good before any read can see it. Its data goes last: at start Cassandra
+     * removes an SSTable that has none, but stops at one that has data and lacks something else.
+     */
+    void unpack() throws IOException {
+        File home = descriptor.directory.parent().parent();
+        Descriptor live = store.newSSTableDescriptor(home, descriptor.version);
+        for (Component component : components) {
+            if (!component.equals(Components.DATA)) {
+                Files.createLink(live.fileFor(component).toPath(), path(component));
+            }
+        }
+        sync(home.toPath());
+        Files.createLink(live.fileFor(Components.DATA).toPath(), path(Components.DATA));
+        sync(home.toPath());
+        store.addSSTable(SSTableReader.open(store, live, components, store.metadata));
+    }
+
+    private Component component(String name) throws IOException {
+        Component component = Component.parse(name, descriptor.getFormat());
+        if (component.type == Components.Types.CUSTOM) {
+            throw new IOException("not a part of an SSTable: " + name);
+        }
+        return component;
+    }
+
+    private Path path(Component component) {
+        return descriptor.fileFor(component).toPath();
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (FileChannel file = FileChannel.open(path)) {
+            file.force(true);
+        }
+    }
+
+    @Override
+    public void close() {
+        descriptor.directory.deleteRecursive();
+    }
+}

@@ -1,0 +1,177 @@
+package dev.decant.node.bulk;
+
+import dev.decant.bulk.BulkNode.Load;
+import dev.decant.bulk.BulkNode.Tally;
+import dev.decant.bulk.Holders;
+import dev.decant.bulk.Nodes;
+import dev.decant.bulk.Spans;
+import dev.decant.bulk.wire.Parcel;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.apache.cassandra.db.Clustering;
+import org.apache.cassandra.db.DecoratedKey;
+import org.apache.cassandra.db.DeletionTime;
+import org.apache.cassandra.db.rows.AbstractUnfilteredRowIterator;
+import org.apache.cassandra.db.rows.EncodingStats;
+import org.apache.cassandra.db.rows.Row;
+import org.apache.cassandra.db.rows.Rows;
+import org.apache.cassandra.db.rows.Unfiltered;
+import org.apache.cassandra.io.sstable.SSTableMultiWriter;
+import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.utils.Throwables;
+
+/**
+ * Turns loads into SSTables. A large one streams into a file of its own, in constant memory. Small ones wait in memory
+ * and share a file, or thousands of small tables would make thousands of files.
+ */
+final class Loader {
+    /** A load that was expected to be small, and has turned out larger than this, streams after all. */
+    private static final long MOST_HELD_BYTES = 2 * Load.SMALL_BYTES;
+
+    private record Destination(RowTable table, Holders holders) {}
+
+    private record Held(Storage storage, List<Feed.Entry> entries, Tally tally) {}
+
+    private final Nodes nodes;
+    private final Courier courier;
+    private final Background writers;
+    private final Map<Destination, Carpool<Held>> carpools = new ConcurrentHashMap<>();
+    private final Semaphore seats = new Semaphore((int) (Runtime.getRuntime().maxMemory() / 8 / MOST_HELD_BYTES));
+
+    Loader(Nodes nodes, Courier courier, Background writers) {
+        this.nodes = nodes;
+        this.courier = courier;
+        this.writers = writers;
+    }
+
+    Tally load(RowTable table, Load load) {
+        Destination destination = new Destination(table, load.targets());
+        return (load.isSmall() ? share(destination, load) : Optional.<Tally>empty())
+                .orElseGet(() -> stream(destination, load));
+    }
+
+    private Tally stream(Destination to, Load load) {
+        Storage storage = load.to().storage();
+        SortedMap<DecoratedKey, Span> byToken = new TreeMap<>();
+        for (Span span : Spans.byShard(load.spans(), storage)) {
+            byToken.put(to.table().partition(storage, storage.shardOf(span.from())), span);
+        }
+        Parcel page = new Parcel();
+        Feed feed = new Feed(load, List.copyOf(byToken.values()), to.table(), nodes, () -> page);
+        SortedMap<DecoratedKey, Supplier<Row>> partitions = new TreeMap<>();
+        byToken.forEach((key, span) -> {
+            int shard = storage.shardOf(span.from());
+            partitions.put(key, () -> feed.hasNext() && feed.peek().shard() == shard ? feed.next().row() : null);
+        });
+        write(to, partitions, load.expectedBytes());
+        return feed.tally();
+    }
+
+    private Optional<Tally> share(Destination to, Load load) {
+        seats.acquireUninterruptibly();
+        try {
+            Optional<Held> held = writers.call(() -> hold(to.table(), load));
+            held.filter(rows -> !rows.entries().isEmpty())
+                    .ifPresent(carpools.computeIfAbsent(to, first -> new Carpool<>(all -> writeTogether(to, all)))::ride);
+            return held.map(Held::tally);
+        } finally {
+            seats.release();
+        }
+    }
+
+    private Optional<Held> hold(RowTable table, Load load) {
+        Feed feed = new Feed(load, load.spans(), table, nodes, Parcel::new);
+        List<Feed.Entry> entries = new ArrayList<>();
+        while (feed.hasNext()) {
+            entries.add(feed.next());
+            if (feed.tally().weight() > MOST_HELD_BYTES) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(new Held(load.to().storage(), entries, feed.tally()));
+    }
+
+    /** Two loads may bring the same shard, and even the same row. */
+    private void writeTogether(Destination to, List<Held> loads) {
+        SortedMap<DecoratedKey, SortedMap<Clustering<?>, Row>> merged = new TreeMap<>();
+        for (Held load : loads) {
+            Map<Integer, SortedMap<Clustering<?>, Row>> shards = new TreeMap<>();
+            for (Feed.Entry entry : load.entries()) {
+                shards.computeIfAbsent(
+                                entry.shard(),
+                                shard -> merged.computeIfAbsent(
+                                        to.table().partition(load.storage(), shard),
+                                        first -> new TreeMap<>(to.table().store().getComparator())))
+                        .merge(entry.row().clustering(), entry.row(), Rows::merge);
+            }
+        }
+        SortedMap<DecoratedKey, Supplier<Row>> partitions = new TreeMap<>();
+        merged.forEach((key, sorted) -> {
+            Iterator<Row> rows = sorted.values().iterator();
+            partitions.put(key, () -> rows.hasNext() ? rows.next() : null);
+        });
+        write(to, partitions, loads.stream().mapToLong(load -> load.tally().bytes()).sum());
+    }
+
+    /** Each supplier gives its partition's rows in order, then null. */
+    private void write(Destination to, SortedMap<DecoratedKey, Supplier<Row>> partitions, long expectedBytes) {
+        Disks.unchecked(() -> {
+            Crate crate = Crate.empty(to.table().store(), expectedBytes);
+            boolean filled = false;
+            try {
+                filled = writers.call(() -> fill(crate, to.table().store().metadata(), partitions));
+            } finally {
+                if (!filled) {
+                    crate.close();
+                }
+            }
+            if (filled) {
+                courier.deliver(crate, to.holders());
+            }
+        });
+    }
+
+    private static boolean fill(Crate crate, TableMetadata table, SortedMap<DecoratedKey, Supplier<Row>> partitions) {
+        try (SSTableMultiWriter writer = crate.writer(partitions.size())) {
+            partitions.forEach((key, rows) -> writer.append(new Partition(table, key, rows)));
+            if (writer.getBytesWritten() == 0) {
+                return false;
+            }
+            writer.setOpenResult(false).prepareToCommit();
+            Throwables.maybeFail(writer.commit(null));
+            return true;
+        }
+    }
+
+    private static final class Partition extends AbstractUnfilteredRowIterator {
+        private final Supplier<Row> rows;
+
+        Partition(TableMetadata table, DecoratedKey key, Supplier<Row> rows) {
+            super(
+                    table,
+                    key,
+                    DeletionTime.LIVE,
+                    table.regularAndStaticColumns(),
+                    Rows.EMPTY_STATIC_ROW,
+                    false,
+                    EncodingStats.NO_STATS);
+            this.rows = rows;
+        }
+
+        @Override
+        protected Unfiltered computeNext() {
+            Row row = rows.get();
+            return row == null ? endOfData() : row;
+        }
+    }
+}

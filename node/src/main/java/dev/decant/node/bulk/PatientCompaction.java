@@ -1,0 +1,61 @@
+package dev.decant.node.bulk;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.compaction.UnifiedCompactionStrategy;
+import org.apache.cassandra.db.compaction.unified.UnifiedCompactionTask;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.schema.CompactionParams;
+
+/**
+ * Unified compaction that lets loaded files gather before it merges them.
+ *
+ * <p>Flushed files hold versions of the same rows, so each costs a point read a seek and merging them frees space.
+ * Loaded files hold different rows: each costs a read only a look at its Bloom filter, and merging them frees nothing.
+ * Left to itself, compaction would rewrite a moved table several times over, on every replica.
+ */
+public final class PatientCompaction extends UnifiedCompactionStrategy {
+    private static final int MOST_LOADED_FILES = Integer.getInteger("decant.bulk.patience", 64);
+
+    private boolean choosing;
+
+    public PatientCompaction(ColumnFamilyStore store, Map<String, String> options) {
+        super(store, options);
+    }
+
+    /** On this node only, until it restarts or the table's compaction is altered. The schema stays as it is. */
+    static synchronized void use(ColumnFamilyStore store) {
+        CompactionParams now = store.getCompactionStrategyManager().getCompactionParams();
+        if (now.klass() == UnifiedCompactionStrategy.class) {
+            Map<String, String> options = new HashMap<>(now.asMap());
+            options.put(CompactionParams.Option.CLASS.toString(), PatientCompaction.class.getName());
+            store.setCompactionParameters(options);
+        }
+    }
+
+    @Override
+    public synchronized UnifiedCompactionTask getNextBackgroundTask(long gcBefore) {
+        choosing = true;
+        try {
+            return super.getNextBackgroundTask(gcBefore);
+        } finally {
+            choosing = false;
+        }
+    }
+
+    @Override
+    protected synchronized Set<SSTableReader> getSSTables() {
+        Set<SSTableReader> all = super.getSSTables();
+        if (!choosing) {
+            return all;
+        }
+        Set<SSTableReader> compacting = cfs.getTracker().getCompacting();
+        Set<SSTableReader> others = all.stream()
+                .filter(file -> file.getSSTableLevel() != Crate.LEVEL || compacting.contains(file))
+                .collect(Collectors.toSet());
+        return all.size() - others.size() < MOST_LOADED_FILES ? others : all;
+    }
+}

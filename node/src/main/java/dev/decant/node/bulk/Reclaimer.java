@@ -1,0 +1,160 @@
+package dev.decant.node.bulk;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.compaction.CompactionController;
+import org.apache.cassandra.db.compaction.CompactionManager;
+import org.apache.cassandra.db.compaction.CompactionTask;
+import org.apache.cassandra.db.compaction.OperationType;
+import org.apache.cassandra.db.Directories;
+import org.apache.cassandra.db.compaction.writers.CompactionAwareWriter;
+import org.apache.cassandra.db.compaction.writers.DefaultCompactionWriter;
+import org.apache.cassandra.db.lifecycle.LifecycleTransaction;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.schema.CompactionParams.TombstoneOption;
+import org.apache.cassandra.utils.FBUtilities;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rewrites the files of one table that hold purged storages, one by one, the most purged first. It is Cassandra's own
+ * garbage collection, which drops only what a tombstone hides: a wrong request wastes work, and can lose nothing.
+ */
+final class Reclaimer {
+    private static final Logger LOG = LoggerFactory.getLogger(Reclaimer.class);
+
+    /** Requests gather for this long, which also lets a tombstone that is at a quorum reach the last replica. */
+    private static final Duration QUIET = Duration.ofSeconds(2);
+
+    /** While requests keep coming, a file is rewritten for all of them no more often than this. */
+    private static final Duration MOST_GATHERING = Duration.ofSeconds(30);
+
+    /** Freeing a byte pays for rewriting this many live ones. Any more come out of the allowance. */
+    private static final int LIVE_BYTES_FOR_A_FREED_ONE = 3;
+
+    private static final long ALLOWANCE_A_SECOND = 2 << 20;
+    private static final long MOST_ALLOWANCE = 4L << 30;
+
+    private record Candidate(SSTableReader file, long purgedBytes) {
+        double purgedShare() {
+            return (double) purgedBytes / file.uncompressedLength();
+        }
+
+        long unpaidBytes() {
+            return Math.max(0, file.uncompressedLength() - (1 + LIVE_BYTES_FOR_A_FREED_ONE) * purgedBytes);
+        }
+    }
+
+    private final ColumnFamilyStore store;
+    private final Inventory inventory;
+
+    /** The storages that may still take space, and when each was last asked for. */
+    private final Map<String, Long> asked = new ConcurrentHashMap<>();
+
+    /** What was left of a storage by a rewrite that followed its request is not hidden, and will never go. */
+    private final Map<SSTableReader, Long> rewrittenAsOf = new WeakHashMap<>();
+
+    private long lastRound = System.nanoTime();
+    private long allowance = MOST_ALLOWANCE;
+
+    Reclaimer(ColumnFamilyStore store, Inventory inventory) {
+        this.store = store;
+        this.inventory = inventory;
+        Executors.newSingleThreadScheduledExecutor(Background.yielding("bulk-reclaim"))
+                .scheduleWithFixedDelay(this::tick, 1, 1, TimeUnit.SECONDS);
+    }
+
+    void ask(String storageId) {
+        asked.put(storageId, System.nanoTime());
+    }
+
+    private void tick() {
+        long now = System.nanoTime();
+        allowance = Math.min(MOST_ALLOWANCE, allowance + ALLOWANCE_A_SECOND);
+        if (asked.isEmpty()) {
+            lastRound = now;
+            return;
+        }
+        boolean hasNew = asked.values().stream().anyMatch(at -> at - lastRound > -QUIET.toNanos());
+        boolean isQuiet = asked.values().stream().allMatch(at -> now - at > QUIET.toNanos());
+        if ((hasNew && isQuiet) || now - lastRound > MOST_GATHERING.toNanos()) {
+            try {
+                if (hasNew) {
+                    // Garbage collection heeds only the tombstones that are in files.
+                    store.forceBlockingFlush(ColumnFamilyStore.FlushReason.USER_FORCED);
+                }
+                round(now - QUIET.toNanos());
+            } catch (RuntimeException e) {
+                LOG.warn("Could not give back the space of purged storages in {}; will try again", store, e);
+            }
+            lastRound = now;
+        }
+    }
+
+    /** Deals with the requests made up to {@code asOf}. */
+    private void round(long asOf) {
+        Map<String, Long> due = new HashMap<>(asked);
+        due.values().removeIf(at -> at - asOf > 0);
+        Set<String> takingSpace = new HashSet<>();
+        List<Candidate> candidates = new ArrayList<>();
+        inventory.of(store).forEach((file, contents) -> {
+            Long rewritten = rewrittenAsOf.get(file);
+            List<String> purged = contents.keySet().stream()
+                    .filter(id -> due.containsKey(id) && (rewritten == null || due.get(id) - rewritten > 0))
+                    .toList();
+            if (!purged.isEmpty()) {
+                takingSpace.addAll(purged);
+                candidates.add(new Candidate(file, purged.stream().mapToLong(contents::get).sum()));
+            }
+        });
+        due.keySet().removeAll(takingSpace);
+        due.forEach(asked::remove);
+
+        candidates.sort(Comparator.comparingDouble(Candidate::purgedShare).reversed());
+        for (Candidate candidate : candidates) {
+            if (candidate.unpaidBytes() <= allowance && rewrite(candidate.file(), asOf)) {
+                allowance -= candidate.unpaidBytes();
+            }
+        }
+    }
+
+    /** A file that a compaction has taken meanwhile is left for the next round. */
+    private boolean rewrite(SSTableReader file, long asOf) {
+        LifecycleTransaction transaction = store.getTracker().tryModify(file, OperationType.GARBAGE_COLLECT);
+        if (transaction == null) {
+            return false;
+        }
+        new CompactionTask(store, transaction, store.gcBefore(FBUtilities.nowInSeconds())) {
+            @Override
+            protected CompactionController getCompactionController(Set<SSTableReader> files) {
+                return new CompactionController(store, files, gcBefore, null, TombstoneOption.ROW);
+            }
+
+            @Override
+            public CompactionAwareWriter getCompactionAwareWriter(
+                    ColumnFamilyStore table, Directories folders, LifecycleTransaction txn, Set<SSTableReader> files) {
+                return new DefaultCompactionWriter(table, folders, txn, files, false, file.getSSTableLevel()) {
+                    @Override
+                    public Collection<SSTableReader> finish() {
+                        Collection<SSTableReader> written = super.finish();
+                        written.forEach(output -> rewrittenAsOf.put(output, asOf));
+                        return written;
+                    }
+                };
+            }
+        }.setUserDefined(true).setCompactionType(OperationType.GARBAGE_COLLECT).execute(CompactionManager.instance.active);
+        return true;
+    }
+}

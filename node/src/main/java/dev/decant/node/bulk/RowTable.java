@@ -1,0 +1,118 @@
+package dev.decant.node.bulk;
+
+import dev.decant.bulk.Spans;
+import dev.decant.core.port.Unavailable;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.List;
+import org.apache.cassandra.db.Clustering;
+import org.apache.cassandra.db.ClusteringBound;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.DecoratedKey;
+import org.apache.cassandra.db.LivenessInfo;
+import org.apache.cassandra.db.ReadExecutionController;
+import org.apache.cassandra.db.SinglePartitionReadCommand;
+import org.apache.cassandra.db.Slice;
+import org.apache.cassandra.db.marshal.ByteBufferAccessor;
+import org.apache.cassandra.db.marshal.CompositeType;
+import org.apache.cassandra.db.rows.BTreeRow;
+import org.apache.cassandra.db.rows.BufferCell;
+import org.apache.cassandra.db.rows.Cell;
+import org.apache.cassandra.db.rows.Row;
+import org.apache.cassandra.db.rows.UnfilteredRowIterator;
+import org.apache.cassandra.schema.ColumnMetadata;
+import org.apache.cassandra.utils.ByteBufferUtil;
+import org.apache.cassandra.utils.FBUtilities;
+import org.apache.cassandra.utils.btree.BTree;
+
+/** A placement's table on this node: {@code (storage, shard), hash, key -> cell}. Only this class knows the columns. */
+record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
+    /** A read in progress keeps flushed memtables from being freed, so a long scan is many short reads. */
+    private static final int BYTES_A_READ = 4 << 20;
+
+    /** Is shown rows in order. The buffers are good only during the call. */
+    @FunctionalInterface
+    interface Visitor {
+        void row(long hash, ByteBuffer key, long micros, ByteBuffer cell);
+
+        default boolean hasEnough() {
+            return false;
+        }
+    }
+
+    static RowTable of(String keyspace) {
+        ColumnFamilyStore store = ColumnFamilyStore.getIfExists(keyspace, "rows");
+        if (store == null) {
+            throw new Unavailable("it has no table " + keyspace + ".rows");
+        }
+        return new RowTable(store, store.metadata().getColumn(ByteBufferUtil.bytes("cell")));
+    }
+
+    DecoratedKey partition(Storage storage, int shard) {
+        ByteBuffer id = ByteBuffer.wrap(HexFormat.of().parseHex(storage.id()));
+        return store.decorateKey(CompositeType.build(ByteBufferAccessor.instance, id, ByteBufferUtil.bytes(shard)));
+    }
+
+    static String storageId(ByteBuffer partitionKey) {
+        return ByteBufferUtil.bytesToHex(CompositeType.extractComponent(partitionKey, 0));
+    }
+
+    /** Just what an INSERT makes, row marker and all, or Cassandra's reads would find replicas to differ. */
+    Row row(long hash, ByteBuffer key, long micros, ByteBuffer cell) {
+        return BTreeRow.create(
+                Clustering.make(ByteBufferUtil.bytes(hash), key),
+                LivenessInfo.create(micros, 0),
+                Row.Deletion.LIVE,
+                BTree.singleton(BufferCell.live(cellColumn, micros, cell)));
+    }
+
+    /** Returns the hash below which the visitor saw every row: the span's end, unless it had enough before. */
+    long scan(Storage storage, Span span, Visitor visitor) {
+        for (Span ofShard : Spans.byShard(List.of(span), storage)) {
+            DecoratedKey partition = partition(storage, storage.shardOf(ofShard.from()));
+            for (long from = ofShard.from(); from < ofShard.to(); from = read(partition, ofShard.startingAt(from), visitor)) {
+                if (visitor.hasEnough()) {
+                    return from;
+                }
+            }
+        }
+        return span.to();
+    }
+
+    private long read(DecoratedKey partition, Span span, Visitor visitor) {
+        Slice slice = Slice.make(
+                ClusteringBound.create(store.getComparator(), true, true, span.from()),
+                ClusteringBound.create(store.getComparator(), false, false, span.to()));
+        SinglePartitionReadCommand command =
+                SinglePartitionReadCommand.create(store.metadata(), FBUtilities.nowInSeconds(), partition, slice);
+        try (ReadExecutionController controller = command.executionController();
+                UnfilteredRowIterator rows = command.queryMemtableAndDisk(store, controller)) {
+            long previous = -1;
+            long bytes = 0;
+            while (rows.hasNext()) {
+                // Decant deletes only whole partitions. After any other tombstone it cannot tell what a read would see.
+                if (!(rows.next() instanceof Row row)) {
+                    throw new Unavailable("it holds a range tombstone that Decant did not write");
+                }
+                Cell<?> cell = row.getCell(cellColumn);
+                if (cell == null || cell.isTombstone() || rows.partitionLevelDeletion().deletes(cell)) {
+                    continue;
+                }
+                long hash = hash(row.clustering());
+                if (hash != previous && (bytes >= BYTES_A_READ || visitor.hasEnough())) {
+                    return hash;
+                }
+                visitor.row(hash, row.clustering().bufferAt(1), cell.timestamp(), cell.buffer());
+                previous = hash;
+                bytes += cell.valueSize();
+            }
+        }
+        return span.to();
+    }
+
+    private static <V> long hash(Clustering<V> clustering) {
+        return clustering.accessor().toLong(clustering.get(0));
+    }
+}
