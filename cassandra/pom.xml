@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.decant</groupId>
-      <artifactId>decant-core</artifactId>
+      <artifactId>decant-bulk</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

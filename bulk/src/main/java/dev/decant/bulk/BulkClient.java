@@ -80,7 +80,8 @@ public final class BulkClient implements Bulk, AutoCloseable {
                         (share * reach.bytes()));
                 // Small loads all go to one replica, where they can share a file.
                 int turn = load.isSmall() ? 0 : turns.incrementAndGet();
-                loads.add(supplyAsync(() -> target.nodes().askInTurn(holders.replicas(), turn, node -> node.load(load)), fanOut));
+                loads.add(supplyAsync(
+                        () -> target.nodes().askInTurn(holders.replicas(), turn, node -> node.load(load)), fanOut));
             });
             Tally loaded = loads.stream().map(Threads::await).reduce(Tally.NONE, Tally::plus);
             return new Stretch(reach.span().to(), loaded.rows(), loaded.bytes(), List.of());

@@ -1,5 +1,6 @@
 package dev.decant.cassandra;
 
+import dev.decant.bulk.wire.Address;
 import java.net.InetSocketAddress;
 import java.util.List;
 
@@ -8,8 +9,12 @@ import java.util.List;
  *
  * @param contactPoints {@code host:port} of some of this site's nodes
  * @param username null, like the password and {@code tls}, where the ring asks for none
+ * @param bulk null where the nodes are not Decant's own: moves from or to the ring then go through CQL
  */
-public record RingConfig(List<String> contactPoints, String username, String password, Tls tls) {
+public record RingConfig(List<String> contactPoints, String username, String password, Tls tls, BulkPort bulk) {
+    /** Where the nodes take bulk calls, and the secret for that, which is the same on every ring. */
+    public record BulkPort(int port, String secret) {}
+
     /**
      * Paths of PEM files. A node's certificate must name its address.
      *
@@ -32,11 +37,17 @@ public record RingConfig(List<String> contactPoints, String username, String pas
     }
 
     public static RingConfig plain(List<String> contactPoints) {
-        return new RingConfig(contactPoints, null, null, null);
+        return new RingConfig(contactPoints, null, null, null, null);
     }
 
     List<InetSocketAddress> addresses() {
         return contactPoints.stream().map(RingConfig::address).toList();
+    }
+
+    List<Address> bulkAddresses() {
+        return contactPoints.stream()
+                .map(point -> new Address(point.substring(0, point.lastIndexOf(':')), bulk.port()))
+                .toList();
     }
 
     private static InetSocketAddress address(String point) {

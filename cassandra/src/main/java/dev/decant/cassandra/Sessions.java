@@ -73,7 +73,7 @@ public final class Sessions {
                 .build();
     }
 
-    private static SSLContext context(RingConfig.Tls tls) {
+    static SSLContext context(RingConfig.Tls tls) {
         try {
             SslContextBuilder builder = SslContextBuilder.forClient()
                     .sslProvider(SslProvider.JDK)

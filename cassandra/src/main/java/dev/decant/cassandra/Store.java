@@ -1,15 +1,20 @@
 package dev.decant.cassandra;
 
+import dev.decant.bulk.BulkRing;
+import dev.decant.bulk.wire.Access;
 import dev.decant.core.port.Ledger;
 import dev.decant.core.port.Loop;
 import dev.decant.core.port.Rows;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The ports over Cassandra, for one process. Once open, it is confined to the process's {@link Loop}. */
 public final class Store {
     private final Map<String, Ring> rings = new LinkedHashMap<>();
+    private final Map<String, Access> bulkAccess = new HashMap<>();
     private final Ledger ledger;
     private final Rows rows;
     private volatile StoreConfig config;
@@ -17,6 +22,15 @@ public final class Store {
     private Store(StoreConfig config, Loop loop, Wiring wiring) {
         this.config = config;
         config.rings().keySet().forEach(name -> rings.put(name, new Ring(name, config, loop, wiring)));
+        config.rings().forEach((name, ring) -> {
+            if (ring.bulk() != null) {
+                bulkAccess.put(
+                        name,
+                        new Access(
+                                ring.bulk().secret(),
+                                Optional.ofNullable(ring.tls()).map(Sessions::context)));
+            }
+        });
         Ring catalog = rings.get(config.catalogRing());
         ledger = new CqlLedger(
                 loop,
@@ -39,6 +53,16 @@ public final class Store {
 
     public Rows rows() {
         return rows;
+    }
+
+    /** What a {@link dev.decant.bulk.BulkClient} needs to know of a placement. Any thread may ask. */
+    public Optional<BulkRing> bulkRing(String name) {
+        return Optional.ofNullable(placements().get(name))
+                .filter(placement -> bulkAccess.containsKey(placement.ring()))
+                .map(placement -> new BulkRing(
+                        placement.keyspace(),
+                        config.rings().get(placement.ring()).bulkAddresses(),
+                        bulkAccess.get(placement.ring())));
     }
 
     public Map<String, Placement> placements() {

@@ -1,5 +1,6 @@
 package dev.decant.node;
 
+import dev.decant.node.bulk.BulkService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class NodeMain {
         if (config.founding()) {
             daemon.awaitLiveNodes(config.ring().size());
         }
+        BulkService.start(config.bulkPort(), config.secret(), () -> true);
         daemon.openToClients();
     }
 }

@@ -74,6 +74,11 @@ public record ServiceFiles(Topology topology, Credentials credentials, Service s
         }
         RingConfig.Tls tls =
                 new RingConfig.Tls(folder.resolve(Authority.TRUSTED).toString(), null, null);
-        return new RingConfig(contactPoints, "decant", credentials.storageSecret(), tls);
+        return new RingConfig(
+                contactPoints,
+                "decant",
+                credentials.storageSecret(),
+                tls,
+                new RingConfig.BulkPort(Ring.BULK_PORT, credentials.storageSecret()));
     }
 }

@@ -61,7 +61,9 @@ final class Courier {
         boolean isKept = false;
         try {
             List<Address> suspects = lacking.stream().filter(nodes::isSuspect).toList();
-            String why = offer(delivery, lacking.stream().filter(node -> !suspects.contains(node)).toList());
+            String why = offer(
+                    delivery,
+                    lacking.stream().filter(node -> !suspects.contains(node)).toList());
             if (!hasQuorum(holders, lacking) && !suspects.isEmpty()) {
                 why = offer(delivery, suspects);
             }
@@ -86,7 +88,10 @@ final class Courier {
     }
 
     private static boolean hasQuorum(Holders holders, Set<Address> lacking) {
-        return holders.replicas().stream().filter(node -> !lacking.contains(node)).count() >= holders.quorum();
+        return holders.replicas().stream()
+                        .filter(node -> !lacking.contains(node))
+                        .count()
+                >= holders.quorum();
     }
 
     /** Returns the refusals, for a person to read; empty if there were none. */
@@ -124,7 +129,10 @@ final class Courier {
 
     private void finish(Delivery delivery) {
         if (!delivery.lacking().isEmpty()) {
-            LOG.warn("{} did not take loaded rows of {}", delivery.lacking(), delivery.shipment().keyspace());
+            LOG.warn(
+                    "{} did not take loaded rows of {}",
+                    delivery.lacking(),
+                    delivery.shipment().keyspace());
         }
         onOffer.remove(delivery.shipment().id());
         delivery.crate().close();

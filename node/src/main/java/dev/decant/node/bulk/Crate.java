@@ -79,7 +79,8 @@ final class Crate implements AutoCloseable {
     static Crate emptyFor(ColumnFamilyStore store, Shipment shipment) throws IOException {
         Version version =
                 DatabaseDescriptor.getSSTableFormats().get(shipment.format()).getVersion(shipment.version());
-        return new Crate(store, version, shipment.parts().stream().mapToLong(Part::bytes).sum());
+        return new Crate(
+                store, version, shipment.parts().stream().mapToLong(Part::bytes).sum());
     }
 
     /** Partitions go in by ascending token. Finishing the writer syncs the files. */

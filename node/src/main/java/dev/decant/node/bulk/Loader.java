@@ -71,7 +71,11 @@ final class Loader {
         SortedMap<DecoratedKey, Supplier<Row>> partitions = new TreeMap<>();
         byToken.forEach((key, span) -> {
             int shard = storage.shardOf(span.from());
-            partitions.put(key, () -> feed.hasNext() && feed.peek().shard() == shard ? feed.next().row() : null);
+            partitions.put(
+                    key,
+                    () -> feed.hasNext() && feed.peek().shard() == shard
+                            ? feed.next().row()
+                            : null);
         });
         write(to, partitions, load.expectedBytes());
         return feed.tally();
@@ -82,7 +86,8 @@ final class Loader {
         try {
             Optional<Held> held = writers.call(() -> hold(to.table(), load));
             held.filter(rows -> !rows.entries().isEmpty())
-                    .ifPresent(carpools.computeIfAbsent(to, first -> new Carpool<>(all -> writeTogether(to, all)))::ride);
+                    .ifPresent(
+                            carpools.computeIfAbsent(to, first -> new Carpool<>(all -> writeTogether(to, all)))::ride);
             return held.map(Held::tally);
         } finally {
             seats.release();
@@ -111,7 +116,8 @@ final class Loader {
                                 entry.shard(),
                                 shard -> merged.computeIfAbsent(
                                         to.table().partition(load.storage(), shard),
-                                        first -> new TreeMap<>(to.table().store().getComparator())))
+                                        first ->
+                                                new TreeMap<>(to.table().store().getComparator())))
                         .merge(entry.row().clustering(), entry.row(), Rows::merge);
             }
         }
@@ -120,7 +126,10 @@ final class Loader {
             Iterator<Row> rows = sorted.values().iterator();
             partitions.put(key, () -> rows.hasNext() ? rows.next() : null);
         });
-        write(to, partitions, loads.stream().mapToLong(load -> load.tally().bytes()).sum());
+        write(
+                to,
+                partitions,
+                loads.stream().mapToLong(load -> load.tally().bytes()).sum());
     }
 
     /** Each supplier gives its partition's rows in order, then null. */

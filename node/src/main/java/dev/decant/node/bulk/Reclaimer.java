@@ -14,11 +14,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.Directories;
 import org.apache.cassandra.db.compaction.CompactionController;
 import org.apache.cassandra.db.compaction.CompactionManager;
 import org.apache.cassandra.db.compaction.CompactionTask;
 import org.apache.cassandra.db.compaction.OperationType;
-import org.apache.cassandra.db.Directories;
 import org.apache.cassandra.db.compaction.writers.CompactionAwareWriter;
 import org.apache.cassandra.db.compaction.writers.DefaultCompactionWriter;
 import org.apache.cassandra.db.lifecycle.LifecycleTransaction;
@@ -116,7 +116,8 @@ final class Reclaimer {
                     .toList();
             if (!purged.isEmpty()) {
                 takingSpace.addAll(purged);
-                candidates.add(new Candidate(file, purged.stream().mapToLong(contents::get).sum()));
+                candidates.add(new Candidate(
+                        file, purged.stream().mapToLong(contents::get).sum()));
             }
         });
         due.keySet().removeAll(takingSpace);
@@ -154,7 +155,9 @@ final class Reclaimer {
                     }
                 };
             }
-        }.setUserDefined(true).setCompactionType(OperationType.GARBAGE_COLLECT).execute(CompactionManager.instance.active);
+        }.setUserDefined(true)
+                .setCompactionType(OperationType.GARBAGE_COLLECT)
+                .execute(CompactionManager.instance.active);
         return true;
     }
 }

@@ -72,7 +72,9 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
     long scan(Storage storage, Span span, Visitor visitor) {
         for (Span ofShard : Spans.byShard(List.of(span), storage)) {
             DecoratedKey partition = partition(storage, storage.shardOf(ofShard.from()));
-            for (long from = ofShard.from(); from < ofShard.to(); from = read(partition, ofShard.startingAt(from), visitor)) {
+            for (long from = ofShard.from();
+                    from < ofShard.to();
+                    from = read(partition, ofShard.startingAt(from), visitor)) {
                 if (visitor.hasEnough()) {
                     return from;
                 }
@@ -97,7 +99,9 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
                     throw new Unavailable("it holds a range tombstone that Decant did not write");
                 }
                 Cell<?> cell = row.getCell(cellColumn);
-                if (cell == null || cell.isTombstone() || rows.partitionLevelDeletion().deletes(cell)) {
+                if (cell == null
+                        || cell.isTombstone()
+                        || rows.partitionLevelDeletion().deletes(cell)) {
                     continue;
                 }
                 long hash = hash(row.clustering());

@@ -39,9 +39,13 @@ record Site(int port) {
             int shard = storage.shardOf(from);
             Holders holders = holders(table, table.partition(storage, shard).getToken());
             boolean allHoldAll = holders.replicas().size() == nodes;
-            long to = allHoldAll ? span.to() : Math.min(span.to(), storage.spanOf(shard).to());
-            boolean continues = !runs.isEmpty() && runs.get(runs.size() - 1).holders().equals(holders);
-            runs.add(new Run(new Span(continues ? runs.remove(runs.size() - 1).span().from() : from, to), holders));
+            long to = allHoldAll
+                    ? span.to()
+                    : Math.min(span.to(), storage.spanOf(shard).to());
+            boolean continues =
+                    !runs.isEmpty() && runs.get(runs.size() - 1).holders().equals(holders);
+            runs.add(new Run(
+                    new Span(continues ? runs.remove(runs.size() - 1).span().from() : from, to), holders));
             from = to;
         }
         return new Layout(runs);
@@ -52,7 +56,8 @@ record Site(int port) {
         for (Span span : Spans.joined(spans)) {
             for (long from = span.from(); from < span.to(); ) {
                 Layout layout = locate(table, storage, span.startingAt(from));
-                if (!layout.runs().stream().allMatch(run -> run.holders().replicas().contains(self()))) {
+                if (!layout.runs().stream()
+                        .allMatch(run -> run.holders().replicas().contains(self()))) {
                     throw new Unavailable("it is not a replica of all that it was asked about " + storage);
                 }
                 from = layout.end();
@@ -78,7 +83,8 @@ record Site(int port) {
     private List<Address> addresses(Collection<InetAddressAndPort> nodes) {
         String site = DatabaseDescriptor.getLocalDataCenter();
         return nodes.stream()
-                .filter(node -> site.equals(DatabaseDescriptor.getEndpointSnitch().getDatacenter(node)))
+                .filter(node ->
+                        site.equals(DatabaseDescriptor.getEndpointSnitch().getDatacenter(node)))
                 .sorted()
                 .map(this::address)
                 .toList();
