@@ -44,7 +44,7 @@ public record RingConfig(List<String> contactPoints, String username, String pas
         return contactPoints.stream().map(RingConfig::address).toList();
     }
 
-    List<Address> bulkAddresses() {
+    public List<Address> bulkAddresses() {
         return contactPoints.stream()
                 .map(point -> new Address(point.substring(0, point.lastIndexOf(':')), bulk.port()))
                 .toList();

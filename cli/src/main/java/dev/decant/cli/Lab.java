@@ -1,5 +1,6 @@
 package dev.decant.cli;
 
+import dev.decant.lab.bench.Bench;
 import dev.decant.lab.check.CheckCommand;
 import dev.decant.lab.load.LoadCommand;
 import dev.decant.lab.load.ReportCommand;
@@ -12,6 +13,7 @@ import picocli.CommandLine.HelpCommand;
         description = "Simulate, load, break and benchmark Decant.",
         subcommands = {
             HelpCommand.class,
+            Bench.class,
             LoadCommand.class,
             CheckCommand.class,
             ReportCommand.class,

@@ -1,9 +1,12 @@
 package dev.decant.cluster;
 
+import dev.decant.cassandra.StoreConfig;
 import dev.decant.client.DecantClient;
 import dev.decant.cluster.Member.Role;
+import dev.decant.cluster.layout.ServiceFiles;
 import dev.decant.cluster.rig.Addresses;
 import dev.decant.cluster.rig.Switchboard;
+import dev.decant.server.json.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -144,6 +147,16 @@ public final class LocalCluster implements AutoCloseable {
 
     public boolean isReady(String name) {
         return startup.isReady(process(name));
+    }
+
+    /** How the first server of a site reaches storage. */
+    public StoreConfig storage(String site) {
+        Path config = folder.config(processes(Role.SERVER, site).get(0).name()).resolve(ServiceFiles.CONFIG);
+        try {
+            return Json.MAPPER.treeToValue(Json.MAPPER.readTree(config.toFile()).get("storage"), StoreConfig.class);
+        } catch (IOException e) {
+            throw new ClusterException("cannot read " + config, e);
+        }
     }
 
     /** Talks to the servers of one site. */

@@ -33,7 +33,8 @@ final class Seating {
                 placements,
                 shape.ringOfCatalog(),
                 services,
-                shape.lease());
+                shape.lease(),
+                !shape.cqlOnly());
     }
 
     private Ring ring(String name) {

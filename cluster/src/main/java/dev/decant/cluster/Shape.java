@@ -57,6 +57,9 @@ public final class Shape {
     @Option(names = "--secure", description = "TLS on every connection, and a password toward storage.")
     private boolean secure;
 
+    @Option(names = "--cql-only", description = "Copy and sweep through CQL, as on rings without the bulk service.")
+    private boolean cqlOnly;
+
     @Option(names = "--node-heap", paramLabel = "MiB", description = "A storage node's heap (default: by the machine).")
     private int nodeHeapMiB;
 
@@ -105,6 +108,11 @@ public final class Shape {
         return this;
     }
 
+    public Shape cqlOnly(boolean only) {
+        cqlOnly = only;
+        return this;
+    }
+
     public Shape nodeHeapMiB(int heap) {
         nodeHeapMiB = heap;
         return this;
@@ -136,6 +144,10 @@ public final class Shape {
 
     boolean secure() {
         return secure;
+    }
+
+    boolean cqlOnly() {
+        return cqlOnly;
     }
 
     int nodeHeapMiB() {

@@ -45,6 +45,7 @@ public record ServiceFiles(Topology topology, Credentials credentials, Service s
             config.put("tls", Map.of("certificate", identity, "key", identity));
         }
         config.put("allowPlaintext", !credentials.secure());
+        config.put("bulk", topology.bulk());
         config.put("storage", storage(folder));
         return config;
     }
@@ -69,16 +70,12 @@ public record ServiceFiles(Topology topology, Credentials credentials, Service s
         // Hundreds of servers start at once, and should not all ask the same few nodes.
         Collections.rotate(nodes, service.name().hashCode());
         List<String> contactPoints = nodes.subList(0, Math.min(CONTACT_POINTS, nodes.size()));
+        RingConfig.BulkPort bulk = new RingConfig.BulkPort(Ring.BULK_PORT, credentials.storageSecret());
         if (!credentials.secure()) {
-            return RingConfig.plain(contactPoints);
+            return new RingConfig(contactPoints, null, null, null, bulk);
         }
         RingConfig.Tls tls =
                 new RingConfig.Tls(folder.resolve(Authority.TRUSTED).toString(), null, null);
-        return new RingConfig(
-                contactPoints,
-                "decant",
-                credentials.storageSecret(),
-                tls,
-                new RingConfig.BulkPort(Ring.BULK_PORT, credentials.storageSecret()));
+        return new RingConfig(contactPoints, "decant", credentials.storageSecret(), tls, bulk);
     }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
  *
  * @param name keeps the rings of two deployments from ever joining
  * @param placements the ring of each placement
+ * @param bulk false to copy and sweep through CQL alone
  */
 public record Topology(
         String name,
@@ -17,4 +18,5 @@ public record Topology(
         Map<String, String> placements,
         String catalogRing,
         List<Service> services,
-        Duration lease) {}
+        Duration lease,
+        boolean bulk) {}

@@ -1,0 +1,10 @@
+package dev.decant.lab.bench;
+
+import picocli.CommandLine.Command;
+
+/** {@code decant lab bench}. */
+@Command(
+        name = "bench",
+        description = "Measure Decant on a local cluster of its own.",
+        subcommands = {MoveBench.class})
+public final class Bench {}

@@ -1,0 +1,147 @@
+package dev.decant.lab.bench;
+
+import dev.decant.bulk.BulkClient;
+import dev.decant.bulk.BulkRing;
+import dev.decant.bulk.wire.Access;
+import dev.decant.cassandra.Placement;
+import dev.decant.cassandra.RingConfig;
+import dev.decant.cassandra.StoreConfig;
+import dev.decant.client.DecantClient;
+import dev.decant.cluster.LocalCluster;
+import dev.decant.lab.check.Verdict;
+import dev.decant.lab.history.Table;
+import dev.decant.lab.load.Load;
+import dev.decant.lab.load.Mix;
+import dev.decant.lab.load.Target;
+import dev.decant.lab.load.Traffic;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** A local cluster with tables, clients in every site, and a meter on all of it. */
+final class Testbed implements AutoCloseable {
+    private static final Duration REPLICATION_PATIENCE = Duration.ofMinutes(2);
+
+    private final Setup setup;
+    private final Report report;
+    private final Path dir;
+    private final LocalCluster cluster;
+    private final Load load;
+    private Traffic traffic;
+    private Meter meter;
+
+    Testbed(Setup setup, List<Table> tables, Report report) throws IOException {
+        this.setup = setup;
+        this.report = report;
+        dir = setup.dir != null ? setup.dir : Files.createTempDirectory("decant-bench");
+        cluster = LocalCluster.up(dir, setup.shape());
+        load = new Load(Target.read(dir.resolve("cluster.json")), tables, dir.resolve("history"));
+        report.progress("%d processes are up in %s", cluster.processes().size(), dir);
+    }
+
+    LocalCluster cluster() {
+        return cluster;
+    }
+
+    Load load() {
+        return load;
+    }
+
+    Meter meter() {
+        return meter;
+    }
+
+    /** A client in the first site. */
+    DecantClient operator() {
+        return cluster.client(cluster.sites().get(0));
+    }
+
+    /** Warms every JIT at full load, then leaves the traffic running at its rate. Only now do failures count. */
+    void startTraffic() {
+        double capacity;
+        try (Traffic probe = load.start(Mix.PLAIN, Capacity.FIRST_RATE)) {
+            capacity = Capacity.probe(probe, setup.warmUp());
+        }
+        double rate = setup.rate > 0 ? setup.rate : capacity / 2;
+        report.result("capacity %,.0f requests/s; traffic at %,.0f", capacity, rate);
+        traffic = load.start(Mix.PLAIN, rate);
+        meter = new Meter(cluster, traffic);
+    }
+
+    void countAsMoving(Predicate<String> tables) {
+        traffic.moving(tables);
+    }
+
+    Window quietWindow() {
+        return meter.during(() -> sleep(setup.quiet()));
+    }
+
+    /** Returns when all that was written to the placements is in SSTables, and no compaction is due in any site. */
+    void quiesce(Function<String, StoreConfig> storageOfSite) {
+        cluster.sites().stream()
+                .map(storageOfSite)
+                .map(Testbed::quiesce)
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    void quiesce() {
+        quiesce(cluster::storage);
+    }
+
+    private static CompletableFuture<Void> quiesce(StoreConfig site) {
+        BulkClient nodes = new BulkClient(Runnable::run, name -> bulkRing(site, name), () -> {});
+        return CompletableFuture.allOf(
+                        site.placements().keySet().stream().map(nodes::quiesce).toArray(CompletableFuture[]::new))
+                .whenCompleteAsync((done, failure) -> nodes.close());
+    }
+
+    private static Optional<BulkRing> bulkRing(StoreConfig site, String name) {
+        Placement placement = site.placements().get(name);
+        RingConfig ring = site.rings().get(placement.ring());
+        Access access = new Access(ring.bulk().secret(), Optional.empty());
+        return Optional.of(new BulkRing(placement.keyspace(), ring.bulkAddresses(), access));
+    }
+
+    /** Stops the clients, reads every row in every site, and judges all that was ever answered. */
+    Verdict verify() {
+        traffic.close();
+        meter.lap();
+        load.settle(REPLICATION_PATIENCE);
+        Verdict verdict = load.check();
+        report.result("%s", verdict);
+        return verdict;
+    }
+
+    static void sleep(Duration time) {
+        try {
+            Thread.sleep(time.toMillis());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted", e);
+        }
+    }
+
+    @Override
+    public void close() {
+        load.close();
+        cluster.close();
+        if (setup.dir == null) {
+            try (Stream<Path> paths = Files.walk(dir)) {
+                paths.sorted(Comparator.reverseOrder())
+                        .forEach(path -> path.toFile().delete());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package dev.decant.lab.bench;
+
+import dev.decant.lab.history.Table;
+import dev.decant.lab.load.Reviews;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The tables of the benchmarks. Their sizes are the same in every run; their documents are not. */
+final class Workload {
+    /** Key and document, as a move counts them. */
+    static final double BYTES_PER_DOC = IntStream.range(0, 20_000)
+            .map(key -> Reviews.key(key).length() + Reviews.document("moving-00", key, key).length)
+            .average()
+            .orElseThrow();
+
+    private static final int DOCS_PER_SHARD = 16_384;
+
+    /** A table, and where it is to go. */
+    record Trip(Table table, String placement, int shards) {}
+
+    private Workload() {}
+
+    /** The n-th table has 1/n^skew of the first's size. */
+    static List<Table> heavyTailed(String prefix, int count, double megabytes, double skew) {
+        double weights = IntStream.rangeClosed(1, count)
+                .mapToDouble(n -> Math.pow(n, -skew))
+                .sum();
+        double largest = megabytes * 1e6 / BYTES_PER_DOC / weights;
+        return IntStream.range(0, count)
+                .mapToObj(n -> table(prefix, n, (int) Math.ceil(largest * Math.pow(n + 1, -skew))))
+                .toList();
+    }
+
+    static List<Table> alike(String prefix, int count, int docs) {
+        return IntStream.range(0, count).mapToObj(n -> table(prefix, n, docs)).toList();
+    }
+
+    private static Table table(String prefix, int number, int docs) {
+        int shards = Integer.highestOneBit(Math.max(1, docs / DOCS_PER_SHARD));
+        return new Table("%s-%02d".formatted(prefix, number), "hot", shards, docs);
+    }
+
+    /** In turn: another placement and more shards, another placement alone, more shards alone. */
+    static List<Trip> trips(List<Table> tables) {
+        return IntStream.range(0, tables.size())
+                .mapToObj(n -> new Trip(
+                        tables.get(n),
+                        n % 3 == 2 ? "hot" : "cold",
+                        tables.get(n).shards() * (n % 3 == 1 ? 1 : 4)))
+                .toList();
+    }
+
+    static long docs(List<Table> tables) {
+        return tables.stream().mapToLong(Table::docs).sum();
+    }
+}
