@@ -1,0 +1,173 @@
+package dev.decant.cluster.deploy;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.decant.cluster.ClusterException;
+import dev.decant.cluster.layout.Jvm;
+import dev.decant.cluster.layout.Ring;
+import dev.decant.cluster.layout.Service;
+import dev.decant.cluster.layout.Topology;
+import dev.decant.server.json.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * What an operator writes. docs/deploy.md describes each field.
+ *
+ * @param placements the ring of each placement
+ * @param sizes by the name of a ring, or {@code server} or {@code mover}
+ */
+record TopologyFile(
+        String name,
+        Duration lease,
+        boolean plaintext,
+        Paths paths,
+        Map<String, String> placements,
+        String catalogRing,
+        Map<String, Jvm> sizes,
+        Map<String, Site> sites) {
+
+    private static final String NAME = "[a-z][a-z0-9-]{0,23}";
+    private static final Jvm NODE = new Jvm(8192, 0, false);
+    private static final Jvm SERVICE = new Jvm(768, 2, false);
+
+    /** The same on every host. */
+    record Paths(String release, String config, String data, String state, String logs) {
+        Paths {
+            release = absolute(release, "/opt/decant");
+            config = absolute(config, "/etc/decant");
+            data = absolute(data, "/srv/decant");
+            state = absolute(state, "/var/lib/decant");
+            logs = absolute(logs, "/var/log/decant");
+        }
+
+        private static String absolute(String given, String otherwise) {
+            String path = requireNonNullElse(given, otherwise);
+            require(path.matches("/[\\w./+-]*"), path + " must be an absolute path, without spaces or quotes");
+            return path;
+        }
+    }
+
+    record Site(Map<String, List<String>> rings, Fleet servers, Fleet movers) {
+        Site {
+            require(rings != null && servers != null && movers != null, "a site needs rings, servers and movers");
+        }
+    }
+
+    record Fleet(List<String> hosts, Integer perHost) {
+        Fleet {
+            perHost = requireNonNullElse(perHost, 1);
+            require(hosts != null && !hosts.isEmpty(), "servers and movers need hosts");
+            require(
+                    perHost >= 1 && perHost <= Service.Kind.MAX_PER_HOST,
+                    "perHost must be from 1 to " + Service.Kind.MAX_PER_HOST);
+        }
+    }
+
+    TopologyFile {
+        require(name != null && catalogRing != null, "give a name and a catalogRing");
+        require(placements != null && !placements.isEmpty(), "give placements, each with its ring");
+        require(sites != null && !sites.isEmpty(), "give sites");
+        lease = requireNonNullElse(lease, Duration.ofSeconds(10));
+        paths = requireNonNullElse(paths, new Paths(null, null, null, null, null));
+        sizes = requireNonNullElse(sizes, Map.of());
+    }
+
+    static TopologyFile read(Path file) {
+        YAMLMapper yaml = YAMLMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+        try {
+            TopologyFile read = Json.read(Json.write(yaml.readTree(Files.readString(file))), TopologyFile.class);
+            read.check();
+            return read;
+        } catch (JsonProcessingException e) {
+            throw new ClusterException(file + ": " + e.getOriginalMessage().strip());
+        } catch (IllegalArgumentException e) {
+            throw new ClusterException(file.toString(), e);
+        } catch (IOException e) {
+            throw new ClusterException("cannot read " + file);
+        }
+    }
+
+    private void check() {
+        List<String> rings = ringNames();
+        Stream.of(List.of(name), rings, placements.keySet(), sites.keySet())
+                .flatMap(Collection::stream)
+                .forEach(word -> require(word != null && word.matches(NAME), "the name " + word + " must match " + NAME));
+        sites.forEach((site, parts) -> require(
+                parts != null && parts.rings().keySet().equals(Set.copyOf(rings)),
+                "site " + site + " must have hosts for exactly the rings " + rings));
+        sizes.keySet().forEach(key -> require(
+                rings.contains(key) != (key.equals("server") || key.equals("mover")),
+                "sizes has " + key + ", which is not one of " + rings + ", server and mover"));
+        Topology topology = topology();
+        requireDistinct(topology.rings().stream().flatMap(ring -> ring.nodes().stream()).map(Ring.Node::address));
+        requireDistinct(topology.services().stream().map(service -> service.address() + ":" + service.port()));
+    }
+
+    private static void requireDistinct(Stream<String> places) {
+        Set<String> seen = new HashSet<>();
+        places.forEach(place -> require(seen.add(place), place + " is listed twice"));
+    }
+
+    Topology topology() {
+        List<Service> services = new ArrayList<>();
+        sites.forEach((site, parts) -> {
+            services.addAll(services(Service.Kind.SERVER, site, parts.servers()));
+            services.addAll(services(Service.Kind.MOVER, site, parts.movers()));
+        });
+        List<Ring> rings = ringNames().stream().map(this::ring).toList();
+        return new Topology(name, List.copyOf(sites.keySet()), rings, placements, catalogRing, services, lease);
+    }
+
+    private List<String> ringNames() {
+        return Stream.concat(placements.values().stream(), Stream.of(catalogRing)).distinct().toList();
+    }
+
+    private Ring ring(String ring) {
+        List<Ring.Node> nodes = new ArrayList<>();
+        sites.forEach((site, parts) -> {
+            List<String> hosts = Hosts.expand(requireNonNullElse(parts.rings().get(ring), List.of()));
+            require(!hosts.isEmpty(), "ring " + ring + " has no host in site " + site);
+            for (int n = 0; n < hosts.size(); n++) {
+                nodes.add(new Ring.Node(site + "-" + ring + "-" + (n + 1), site, hosts.get(n)));
+            }
+        });
+        return new Ring(ring, nodes);
+    }
+
+    private static List<Service> services(Service.Kind kind, String site, Fleet fleet) {
+        List<Service> services = new ArrayList<>();
+        for (String host : Hosts.expand(fleet.hosts())) {
+            for (int n = 0; n < fleet.perHost(); n++) {
+                services.add(new Service(kind, site + "-" + kind + "-" + (services.size() + 1), site, host, kind.port(n)));
+            }
+        }
+        return services;
+    }
+
+    Jvm sizeOf(Ring ring) {
+        return sizes.getOrDefault(ring.name(), NODE);
+    }
+
+    Jvm sizeOf(Service service) {
+        return sizes.getOrDefault(service.kind().toString(), SERVICE);
+    }
+
+    static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new IllegalArgumentException(otherwise);
+        }
+    }
+}

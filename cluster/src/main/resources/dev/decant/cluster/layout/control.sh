@@ -1,0 +1,68 @@
+#!/usr/bin/env bash
+# Runs this host's Decant processes without systemd. Written by `decant deploy render`.
+#
+#   control start|stop|status|wait [--founding] [storage|server|mover|NAME]
+#
+# status fails unless each process listens; wait waits up to 10 minutes for that.
+# --founding is for a ring's very first start and no other: it tells a node that its empty disk lacks nothing.
+set -euo pipefail
+
+processes='${processes}'
+verb=${1:-}
+shift || true
+founding=
+if [ "${1:-}" = --founding ]; then founding=$1; shift; fi
+only=${1:-}
+
+pid() { cat "${state}/$name.pid" 2>/dev/null; }
+running() { grep -qaF "@${config}/$name/java.args" "/proc/$(pid)/cmdline" 2>/dev/null; }
+listening() { (exec 3<>"/dev/tcp/${host}/$port") 2>/dev/null; }
+
+start() {
+  running && return
+  mkdir -p "${state}" "${logs}"
+  local flag=
+  [ "$role" = storage ] && flag=$founding
+  set -m
+  MALLOC_ARENA_MAX=4 nohup "${JAVA_HOME:+$JAVA_HOME/bin/}java" "@${config}/$name/java.args" $flag \
+    </dev/null >>"${logs}/$name.log" 2>&1 &
+  echo $! >"${state}/$name.pid"
+  set +m
+}
+
+signal() { if running; then kill "$(pid)"; fi; }
+
+await_end() {
+  for _ in $(seq 1200); do running || return 0; sleep 0.1; done
+  kill -KILL "$(pid)"
+}
+
+await_port() {
+  until listening || ((SECONDS > 600)); do
+    sleep 0.5
+    running || break
+  done
+}
+
+failed=0
+report() {
+  local now=listening
+  if ! running; then now="dead, see ${logs}/$name.log"; elif ! listening; then now=starting; fi
+  [ "$now" = listening ] || failed=1
+  echo "$name $now"
+}
+
+each() {
+  while read -r name role port; do
+    case $only in '' | "$role" | "$name") "$1" ;; esac
+  done <<<"$processes"
+}
+
+case $verb in
+  start) each start ;;
+  stop) each signal; each await_end ;;
+  status) each report ;;
+  wait) each await_port; each report ;;
+  *) sed -n '4,7s/^# \?//p' "$0" >&2; exit 2 ;;
+esac
+exit $failed
