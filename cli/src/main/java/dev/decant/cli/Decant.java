@@ -17,6 +17,8 @@ import dev.decant.cli.verb.StatusVerb;
 import dev.decant.cli.verb.TableVerbs;
 import dev.decant.cli.verb.TokenVerbs;
 import dev.decant.cluster.ClusterCommand;
+import dev.decant.cluster.deploy.DeployCommand;
+import dev.decant.lab.demo.DemoCommand;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Arrays;
@@ -49,7 +51,9 @@ import picocli.CommandLine.ScopeType;
             RepairVerbs.class,
             TokenVerbs.class,
             AuditVerb.class,
+            DemoCommand.class,
             ClusterCommand.class,
+            DeployCommand.class,
             Lab.class,
             Completion.class,
             HelpCommand.class,

@@ -31,7 +31,7 @@ final class Blueprint {
     Blueprint(Folder folder, Shape shape) throws IOException {
         this.folder = folder;
         this.shape = shape;
-        this.sizing = Sizing.ofThisMachine(shape);
+        this.sizing = new Sizing(shape, Machine.ofThisProcess());
         this.topology = new Seating(shape, Addresses.draw(new SecureRandom())).topology();
         this.credentials = Credentials.keptIn(folder.secrets(), shape.secure());
     }
@@ -65,7 +65,7 @@ final class Blueprint {
             for (Ring.Node node : ring.nodes()) {
                 Launch launch = rigged(node.name(), node.address(), classPath);
                 new NodeFiles(topology, credentials, ring, node, folder.data(node.name()), folder.run(node.name()))
-                        .render(sizing.node(), launch)
+                        .render(sizing.node(), launch, Jars.heapMeter())
                         .writeTo(launch.folder());
             }
         }

@@ -68,7 +68,7 @@ public record ClusterFile(
                 members);
     }
 
-    static ClusterFile read(Path file) {
+    public static ClusterFile read(Path file) {
         try {
             return JSON.readValue(Files.readAllBytes(file), ClusterFile.class);
         } catch (NoSuchFileException e) {

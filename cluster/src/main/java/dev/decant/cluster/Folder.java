@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Where a local cluster keeps what. A data folder holds data alone, since a checker may empty or replace it. */
-record Folder(Path root) {
+public record Folder(Path root) {
     private static final List<String> PARTS =
             List.of("cluster.json", "switchboard", "secrets", "lib", "conf", "data", "run", "logs");
 
-    Folder {
+    public Folder {
         root = root.toAbsolutePath().normalize();
     }
 
@@ -67,7 +67,7 @@ record Folder(Path root) {
         PARTS.forEach(part -> delete(root.resolve(part)));
     }
 
-    static void delete(Path tree) {
+    public static void delete(Path tree) {
         if (!Files.exists(tree)) {
             return;
         }

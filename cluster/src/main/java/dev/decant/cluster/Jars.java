@@ -15,7 +15,7 @@ public final class Jars {
     private Jars() {}
 
     /** Whatever this process runs on, which includes the server. */
-    public static List<Path> ofDecant() {
+    static List<Path> ofDecant() {
         return Stream.of(System.getProperty("java.class.path").split(":"))
                 .filter(entry -> !entry.isEmpty())
                 .map(entry -> Path.of(entry).toAbsolutePath().normalize())
@@ -23,7 +23,7 @@ public final class Jars {
     }
 
     /** Cassandra's jars, then the few of ours that run beside them. */
-    public static List<Path> ofNode() throws IOException {
+    static List<Path> ofNode() throws IOException {
         Path beside = ofCluster().getParent();
         if (Files.isDirectory(beside.resolve("node"))) {
             return in(beside.resolve("node"));
@@ -34,6 +34,13 @@ public final class Jars {
             jars.addAll(in(project.resolve(module).resolve("target")));
         }
         return jars;
+    }
+
+    public static Path heapMeter() throws IOException {
+        return ofNode().stream()
+                .filter(jar -> jar.getFileName().toString().startsWith("jamm-"))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Where this very class comes from. */

@@ -183,6 +183,9 @@ public final class Shape {
         requireWithin("--movers", movers, 0, Addresses.MAX_PER_SITE);
         requireWithin("a site's processes", (storageNodes() + serversAndMovers()) / sites, 1, Addresses.MAX_PER_SITE);
         requireWithin("the lease in seconds", lease.toSeconds(), 1, 3600);
+        if (nodeHeapMiB != 0) {
+            requireWithin("--node-heap", nodeHeapMiB, 192, 31 * 1024);
+        }
         checkDelay(delay);
     }
 

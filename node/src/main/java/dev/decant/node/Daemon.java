@@ -1,7 +1,5 @@
 package dev.decant.node;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.cassandra.gms.Gossiper;
 import org.apache.cassandra.service.CassandraDaemon;
@@ -17,7 +15,7 @@ final class Daemon {
     }
 
     /** Replays the commit log and joins gossip. Clients are not yet served. */
-    static Daemon joinRing(NodeConfig config) throws IOException {
+    static Daemon joinRing(NodeConfig config) {
         configure(config.folder());
         CassandraDaemon cassandra = new CassandraDaemon(true);
         cassandra.activate();
@@ -25,15 +23,13 @@ final class Daemon {
     }
 
     /** Cassandra reads these once, as its classes load: nothing may touch one of them earlier. */
-    private static void configure(Path folder) throws IOException {
+    private static void configure(Path folder) {
         System.setProperty(
                 "cassandra.config", folder.resolve("cassandra.yaml").toUri().toString());
         System.setProperty(
                 "cassandra-rackdc.properties",
                 folder.resolve("cassandra-rackdc.properties").toUri().toString());
-        System.setProperty(
-                "cassandra.triggers_dir",
-                Files.createDirectories(folder.resolve("triggers")).toString());
+        System.setProperty("cassandra.triggers_dir", folder.toString());
         System.setProperty("cassandra-foreground", "true");
         System.setProperty("cassandra.start_native_transport", "false");
         // Tokens are assigned beforehand and nothing bootstraps, so there is no change of the ring to wait out.

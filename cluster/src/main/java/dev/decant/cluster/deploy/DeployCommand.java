@@ -26,19 +26,27 @@ public final class DeployCommand {
     @Command(description = "Write each host's configuration, systemd units and control script. It touches no host.")
     void render(
             @Parameters(paramLabel = "TOPOLOGY", description = "The topology file.") Path source,
-            @Option(names = "--out", required = true, paramLabel = "DIR", description = "Keep it: it holds the secrets.")
+            @Option(
+                            names = "--out",
+                            required = true,
+                            paramLabel = "DIR",
+                            description = "Keep it: it holds the secrets.")
                     Path out) {
         TopologyFile file = TopologyFile.read(source);
         Topology topology = file.topology();
         topology.rings().forEach(this::warnIfSmall);
         try {
             int hosts = new Rendering(file, out).write();
-            int nodes = topology.rings().stream().mapToInt(ring -> ring.nodes().size()).sum();
+            int nodes = topology.rings().stream()
+                    .mapToInt(ring -> ring.nodes().size())
+                    .sum();
             PrintWriter result = spec.commandLine().getOut();
             result.printf(
                     "%,d hosts, with %,d storage nodes and %,d API servers and movers%n",
                     hosts, nodes, topology.services().size());
-            result.printf("  %s goes to %s on that host%n", out.resolve("hosts/HOST"), file.paths().config());
+            result.printf(
+                    "  %s goes to %s on that host%n",
+                    out.resolve("hosts/HOST"), file.paths().config());
             result.printf("  %s is the first operator's token%n", out.resolve("secrets/token"));
         } catch (IOException e) {
             throw new ClusterException("cannot write " + out, e);
@@ -48,9 +56,11 @@ public final class DeployCommand {
     private void warnIfSmall(Ring ring) {
         for (String site : ring.sites()) {
             if (ring.nodesIn(site).size() < REPLICAS) {
-                spec.commandLine().getErr().printf(
-                        "warning: ring %s has fewer than %d nodes in %s, so one failure there stops it%n",
-                        ring.name(), REPLICAS, site);
+                spec.commandLine()
+                        .getErr()
+                        .printf(
+                                "warning: ring %s has fewer than %d nodes in %s, so one failure there stops it%n",
+                                ring.name(), REPLICAS, site);
             }
         }
     }

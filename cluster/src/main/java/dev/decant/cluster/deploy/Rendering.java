@@ -3,6 +3,7 @@ package dev.decant.cluster.deploy;
 import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.ClusterFile;
 import dev.decant.cluster.Folder;
+import dev.decant.cluster.Jars;
 import dev.decant.cluster.Member;
 import dev.decant.cluster.layout.Credentials;
 import dev.decant.cluster.layout.Launch;
@@ -32,6 +33,7 @@ final class Rendering {
     private final Topology topology;
     private final Credentials credentials;
     private final Path out;
+    private final Path heapMeter = Jars.heapMeter().getFileName();
     /** For each host's control script: the name, role and port of its processes. */
     private final Map<String, List<String>> processesByHost = new LinkedHashMap<>();
 
@@ -68,8 +70,9 @@ final class Rendering {
             Map<String, List<String>> after = nodesByRing(listing);
             nodesByRing(ClusterFile.read(listed)).forEach((ring, before) -> {
                 if (!before.equals(after.getOrDefault(ring, before))) {
-                    throw new ClusterException("ring " + ring + " had other nodes when " + out + " was rendered. Add a new"
-                            + " ring and move its tables there; or, if it never ran, render into a new folder");
+                    throw new ClusterException(
+                            "ring " + ring + " had other nodes when " + out + " was rendered. Add a new"
+                                    + " ring and move its tables there; or, if it never ran, render into a new folder");
                 }
             });
             Folder.delete(out.resolve("hosts"));
@@ -87,16 +90,17 @@ final class Rendering {
 
     private void writeNode(Ring ring, Ring.Node node) throws IOException {
         Path jars = Path.of(paths.release(), "lib", "node");
-        Launch launch = launch(node.name(), List.of(jars.resolve("*"), jars.resolve("jamm.jar")));
+        Launch launch = launch(node.name(), List.of(jars.resolve("*")));
         Path data = Path.of(paths.data(), node.name());
         ProcessFiles files = new NodeFiles(topology, credentials, ring, node, data, Path.of(paths.state(), node.name()))
-                .render(file.sizeOf(ring), launch);
+                .render(file.sizeOf(ring), launch, jars.resolve(heapMeter));
         place(files, node.address(), node.name(), "storage", Ring.CQL_PORT);
     }
 
     private void writeService(Service service) throws IOException {
         Launch launch = launch(service.name(), List.of(Path.of(paths.release(), "lib", "*")));
-        ProcessFiles files = new ServiceFiles(topology, credentials, service).render(file.sizeOf(service), launch, MAIN);
+        ProcessFiles files =
+                new ServiceFiles(topology, credentials, service).render(file.sizeOf(service), launch, MAIN);
         place(files, service.address(), service.name(), service.kind().toString(), service.port());
     }
 

@@ -86,7 +86,9 @@ record TopologyFile(
     }
 
     static TopologyFile read(Path file) {
-        YAMLMapper yaml = YAMLMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+        YAMLMapper yaml = YAMLMapper.builder()
+                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .build();
         try {
             TopologyFile read = Json.read(Json.write(yaml.readTree(Files.readString(file))), TopologyFile.class);
             read.check();
@@ -104,15 +106,18 @@ record TopologyFile(
         List<String> rings = ringNames();
         Stream.of(List.of(name), rings, placements.keySet(), sites.keySet())
                 .flatMap(Collection::stream)
-                .forEach(word -> require(word != null && word.matches(NAME), "the name " + word + " must match " + NAME));
+                .forEach(word ->
+                        require(word != null && word.matches(NAME), "the name " + word + " must match " + NAME));
         sites.forEach((site, parts) -> require(
                 parts != null && parts.rings().keySet().equals(Set.copyOf(rings)),
                 "site " + site + " must have hosts for exactly the rings " + rings));
-        sizes.keySet().forEach(key -> require(
-                rings.contains(key) != (key.equals("server") || key.equals("mover")),
-                "sizes has " + key + ", which is not one of " + rings + ", server and mover"));
+        sizes.keySet()
+                .forEach(key -> require(
+                        rings.contains(key) != (key.equals("server") || key.equals("mover")),
+                        "sizes has " + key + ", which is not one of " + rings + ", server and mover"));
         Topology topology = topology();
-        requireDistinct(topology.rings().stream().flatMap(ring -> ring.nodes().stream()).map(Ring.Node::address));
+        requireDistinct(
+                topology.rings().stream().flatMap(ring -> ring.nodes().stream()).map(Ring.Node::address));
         requireDistinct(topology.services().stream().map(service -> service.address() + ":" + service.port()));
     }
 
@@ -128,11 +133,13 @@ record TopologyFile(
             services.addAll(services(Service.Kind.MOVER, site, parts.movers()));
         });
         List<Ring> rings = ringNames().stream().map(this::ring).toList();
-        return new Topology(name, List.copyOf(sites.keySet()), rings, placements, catalogRing, services, lease);
+        return new Topology(name, List.copyOf(sites.keySet()), rings, placements, catalogRing, services, lease, true);
     }
 
     private List<String> ringNames() {
-        return Stream.concat(placements.values().stream(), Stream.of(catalogRing)).distinct().toList();
+        return Stream.concat(placements.values().stream(), Stream.of(catalogRing))
+                .distinct()
+                .toList();
     }
 
     private Ring ring(String ring) {
@@ -151,7 +158,8 @@ record TopologyFile(
         List<Service> services = new ArrayList<>();
         for (String host : Hosts.expand(fleet.hosts())) {
             for (int n = 0; n < fleet.perHost(); n++) {
-                services.add(new Service(kind, site + "-" + kind + "-" + (services.size() + 1), site, host, kind.port(n)));
+                services.add(
+                        new Service(kind, site + "-" + kind + "-" + (services.size() + 1), site, host, kind.port(n)));
             }
         }
         return services;

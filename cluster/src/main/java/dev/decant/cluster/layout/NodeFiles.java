@@ -20,7 +20,8 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
 
     private static final int MAX_COMMIT_LOG_MIB = 8192;
 
-    public ProcessFiles render(Jvm jvm, Launch launch) throws IOException {
+    /** @param heapMeter the jamm jar, which Cassandra needs as an agent */
+    public ProcessFiles render(Jvm jvm, Launch launch, Path heapMeter) throws IOException {
         ProcessFiles files = new ProcessFiles();
         String yaml = cassandraYaml(jvm);
         if (credentials.secure()) {
@@ -29,7 +30,7 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
         }
         List<String> options = new ArrayList<>(jvm.options());
         options.addAll(new Template("cassandra.args").text().lines().toList());
-        options.add("-javaagent:" + heapMeter(launch.classPath()));
+        options.add("-javaagent:" + heapMeter);
         return files.add("cassandra.yaml", yaml)
                 .add("cassandra-rackdc.properties", "dc=" + node.site() + "\nrack=rack1\n")
                 .add("node.properties", nodeProperties())
@@ -75,12 +76,5 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
 
     private static String addresses(List<Ring.Node> nodes) {
         return nodes.stream().map(Ring.Node::address).collect(Collectors.joining(","));
-    }
-
-    private static Path heapMeter(List<Path> classPath) {
-        return classPath.stream()
-                .filter(jar -> jar.getFileName().toString().startsWith("jamm-"))
-                .findFirst()
-                .orElseThrow();
     }
 }

@@ -1,0 +1,48 @@
+package dev.decant.lab.demo;
+
+import dev.decant.cluster.Folder;
+import dev.decant.cluster.LocalCluster;
+import dev.decant.cluster.Machine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "demo",
+        description = "Start four sites on this machine, move a table under traffic, check every answer, and clean up.")
+public final class DemoCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--small", description = "One replica in each site, even where the machine has room for three.")
+    private boolean small;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Machine machine = Machine.ofThisProcess();
+        Scale scale = small ? Scale.SMALL : Scale.of(machine);
+        Narrator narrator = new Narrator(spec.commandLine().getOut());
+        narrator.chapter("Starting four sites, 80 ms apart, on %s", machine);
+        if (scale == Scale.SMALL) {
+            narrator.detail("with 1 replica in each site to fit this machine, where a real cluster has 3");
+        }
+        Path dir = Files.createTempDirectory("decant-demo");
+        boolean passed = false;
+        try (LocalCluster cluster = LocalCluster.up(dir, scale.shape(), step -> narrator.detail("%s", step))) {
+            passed = new Story(cluster, scale, narrator).tell();
+        } finally {
+            if (passed) {
+                Folder.delete(dir);
+                narrator.chapter("Every promise held. All processes and files are gone.");
+            } else {
+                narrator.chapter("The demo failed. Its logs and history are in %s", dir);
+            }
+        }
+        return passed ? 0 : 1;
+    }
+}

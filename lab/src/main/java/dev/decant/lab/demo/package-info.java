@@ -1,0 +1,2 @@
+/** {@code decant demo}: one live move on a real cluster, told as it happens. */
+package dev.decant.lab.demo;
