@@ -1,0 +1,124 @@
+package dev.decant.bulk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.core.port.Unavailable;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class ComparisonTest {
+    private static final List<Key> KEYS =
+            IntStream.range(0, 200).mapToObj(n -> Key.of("key-" + n)).toList();
+    private static final Key KEY = KEYS.get(7);
+    private static final Span JUST_THAT_KEY = new Span(KEY.hash(), KEY.hash() + 1);
+    private static final Version OLD = new Version(1, 5);
+    private static final Version NEW = new Version(1, -5);
+
+    private FakeRing source = new FakeRing(3, 2);
+    private FakeRing target = new FakeRing(3, 8);
+
+    @Property(tries = 60)
+    void whatIsNotDoubtedIsOnAQuorumOfTheTarget(@ForAll long seed) {
+        Random random = new Random(seed);
+        source = new FakeRing(3 + random.nextInt(4), 1 << random.nextInt(5));
+        target = new FakeRing(3 + random.nextInt(4), 1 << random.nextInt(5));
+        for (FakeRing ring : List.of(source, target)) {
+            for (Key key : KEYS) {
+                boolean disturbed = random.nextInt(20) == 0;
+                for (int replica = 0; replica < 3; replica++) {
+                    if (!disturbed || random.nextBoolean()) {
+                        ring.put(key, disturbed && random.nextBoolean() ? NEW : OLD, replica);
+                    }
+                }
+            }
+            ring.down.add(random.nextInt(8));
+        }
+
+        List<Span> doubts = doubts();
+        for (Key key : KEYS) {
+            for (Version version : List.of(OLD, NEW)) {
+                if (source.replicasWith(key, version) >= 2 && doubts.stream().noneMatch(d -> d.contains(key.hash()))) {
+                    assertThat(target.replicasWith(key, version)).isGreaterThanOrEqualTo(2);
+                }
+            }
+        }
+    }
+
+    @Example
+    void aTargetThatIsAheadOrHasOneEmptyReplicaLeavesNoDoubt() {
+        KEYS.forEach(key -> source.put(key, OLD, 0, 1, 2));
+        KEYS.forEach(key -> target.put(key, OLD, 0, 2));
+        target.put(KEY, NEW, 0);
+        target.put(Key.of("written since"), NEW, 0, 1, 2);
+
+        assertThat(doubts()).isEmpty();
+    }
+
+    @Example
+    void aMissedWriteIsDoubtedAlone() {
+        copyAll();
+        source.put(KEY, NEW, 1, 2);
+        target.put(KEY, NEW, 1);
+
+        assertThat(doubts()).containsExactly(JUST_THAT_KEY);
+    }
+
+    @Example
+    void aWriteThatIsStillOnItsWayToTheTargetIsNotDoubted() {
+        copyAll();
+        source.put(KEY, NEW, 0, 1, 2);
+        int[] listings = {0};
+        target.afterListing = () -> {
+            if (++listings[0] == 3) {
+                target.put(KEY, NEW, 0, 1);
+            }
+        };
+
+        assertThat(doubts()).isEmpty();
+        assertThat(listings[0]).isEqualTo(6);
+    }
+
+    @Example
+    void whileANodeIsJoiningAQuorumIsNotEnough() {
+        copyAll();
+        source.put(KEY, NEW, 0, 1, 2);
+        target.put(KEY, NEW, 0, 1);
+        target.joining = List.of(FakeRing.address(9));
+
+        assertThat(doubts()).containsExactly(JUST_THAT_KEY);
+    }
+
+    @Example
+    void oneReplicaProvesNothing() {
+        copyAll();
+        for (FakeRing ring : List.of(source, target)) {
+            ring.down.addAll(List.of(0, 2));
+            assertThatThrownBy(this::doubts).isInstanceOf(Unavailable.class).hasMessageContaining("is down");
+            ring.down.clear();
+        }
+    }
+
+    private void copyAll() {
+        KEYS.forEach(key -> source.put(key, OLD, 0, 1, 2));
+        KEYS.forEach(key -> target.put(key, OLD, 0, 1, 2));
+    }
+
+    private List<Span> doubts() {
+        List<Span> doubts = new ArrayList<>();
+        for (Span rest = Span.ALL; !rest.isEmpty(); ) {
+            Reach reach = Reach.of(source.ring(), source.storage, target.ring(), target.storage, rest, 300_000);
+            doubts.addAll(new Comparison(reach).run().doubts());
+            rest = rest.startingAt(reach.span().to());
+        }
+        return doubts;
+    }
+}

@@ -1,0 +1,114 @@
+package dev.decant.bulk;
+
+import dev.decant.bulk.BulkNode.Digest;
+import dev.decant.bulk.BulkNode.Sample;
+import dev.decant.bulk.BulkNode.Stamp;
+import dev.decant.bulk.BulkNode.Tally;
+import dev.decant.bulk.wire.Address;
+import dev.decant.core.port.Unavailable;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import dev.decant.core.row.Version;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** One site's nodes of a ring that holds one storage, three replicas of each shard, in memory. */
+final class FakeRing {
+    final Storage storage;
+    final Set<Integer> down = new HashSet<>();
+    List<Address> joining = List.of();
+
+    /** Runs once a node has listed versions. */
+    Runnable afterListing = () -> {};
+
+    private final List<TreeMap<Key, Version>> nodes = new ArrayList<>();
+
+    FakeRing(int size, int shards) {
+        storage = new Storage("0".repeat(32), "placement", shards);
+        IntStream.range(0, size).forEach(node -> nodes.add(new TreeMap<>()));
+    }
+
+    /** Writes to the key's first, second or third replica. */
+    void put(Key key, Version version, int... replicas) {
+        for (int replica : replicas) {
+            nodes.get(node(storage.shardOf(key.hash()), replica))
+                    .merge(key, version, (old, given) -> old.compareTo(given) > 0 ? old : given);
+        }
+    }
+
+    long replicasWith(Key key, Version atLeast) {
+        return nodes.stream()
+                .filter(rows -> rows.containsKey(key) && rows.get(key).compareTo(atLeast) >= 0)
+                .count();
+    }
+
+    Ring ring() {
+        List<Address> all =
+                IntStream.range(0, nodes.size()).mapToObj(FakeRing::address).toList();
+        return new Ring("keyspace", all, new Nodes(this::dial), Runnable::run);
+    }
+
+    private int node(int shard, int replica) {
+        return (shard + replica) % nodes.size();
+    }
+
+    static Address address(int node) {
+        return new Address("node", node);
+    }
+
+    private BulkNode dial(Address address) {
+        return (BulkNode) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {BulkNode.class}, (proxy, method, arguments) -> {
+                    if (down.contains(address.port())) {
+                        throw new Unavailable(address + " is down");
+                    }
+                    return switch (method.getName()) {
+                        case "locate" -> layout((Span) arguments[1]);
+                        case "sample" -> new Sample(new Tally(200, 0), ((Span) arguments[1]).to());
+                        case "digest" ->
+                            list(address, arguments[1]).stream()
+                                    .map(FakeRing::digest)
+                                    .toList();
+                        default -> {
+                            List<List<Stamp>> stamps = list(address, arguments[1]);
+                            afterListing.run();
+                            yield stamps;
+                        }
+                    };
+                });
+    }
+
+    private Layout layout(Span span) {
+        List<Layout.Run> runs = new ArrayList<>();
+        for (Span shard : Spans.byShard(List.of(span), storage)) {
+            List<Address> replicas = IntStream.range(0, 3)
+                    .mapToObj(replica -> address(node(storage.shardOf(shard.from()), replica)))
+                    .toList();
+            runs.add(new Layout.Run(shard, new Holders(replicas, 2, joining)));
+        }
+        return new Layout(runs);
+    }
+
+    private List<List<Stamp>> list(Address node, Object buckets) {
+        return ((List<?>) buckets)
+                .stream()
+                        .map(Span.class::cast)
+                        .map(bucket ->
+                                nodes.get(node.port()).subMap(new Key(bucket.from(), ""), new Key(bucket.to(), "")))
+                        .map(rows -> rows.entrySet().stream()
+                                .map(row -> new Stamp(row.getKey(), row.getValue()))
+                                .toList())
+                        .toList();
+    }
+
+    private static Digest digest(List<Stamp> rows) {
+        long sum = rows.isEmpty() ? 0 : Key.of(rows.toString()).hash();
+        return new Digest(new Tally(rows.size(), 0), sum);
+    }
+}
