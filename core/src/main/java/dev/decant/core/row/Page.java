@@ -4,6 +4,13 @@ import java.util.List;
 
 /** In key order, every row from the start of the span that was asked for up to the hash {@code end}, exclusive. */
 public record Page(List<Row> rows, long end) {
+    /** The part of this page below that hash. */
+    public Page before(long hash) {
+        return hash >= end
+                ? this
+                : new Page(rows.stream().filter(row -> row.key().hash() < hash).toList(), hash);
+    }
+
     public long bytes() {
         long bytes = 0;
         for (Row row : rows) {

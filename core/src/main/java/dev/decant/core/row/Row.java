@@ -1,7 +1,9 @@
 package dev.decant.core.row;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -65,6 +67,21 @@ public record Row(Key key, long micros, byte[] cell) {
 
     public boolean isNewerThan(Row other) {
         return version().compareTo(other.version()) > 0;
+    }
+
+    /** Those of the wanted rows that are missing from the others, or older there. Both lists are in key order. */
+    public static List<Row> lackingIn(List<Row> had, List<Row> wanted) {
+        List<Row> lacking = new ArrayList<>();
+        int next = 0;
+        for (Row row : wanted) {
+            while (next < had.size() && had.get(next).key.compareTo(row.key) < 0) {
+                next++;
+            }
+            if (next == had.size() || !had.get(next).key.equals(row.key) || row.isNewerThan(had.get(next))) {
+                lacking.add(row);
+            }
+        }
+        return lacking;
     }
 
     public boolean isDeletion() {

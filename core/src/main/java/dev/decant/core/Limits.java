@@ -1,0 +1,188 @@
+package dev.decant.core;
+
+import java.time.Duration;
+
+/** Every bound and period of the protocol, in one place. The simulator overrides some, so that rare paths run. */
+public interface Limits {
+    Limits STANDARD = new Limits() {};
+
+    // Leases
+
+    default Duration heartbeat() {
+        return Duration.ofMillis(500);
+    }
+
+    /** A server that could not read the bulletin for this long distrusts its whole cache. */
+    default Duration longLapse() {
+        return Duration.ofSeconds(60);
+    }
+
+    /** How long announcements, and the rows of runs that have gone quiet, are kept. Far longer than a long lapse. */
+    default Duration logKeep() {
+        return Duration.ofMinutes(10);
+    }
+
+    /** A server further behind one log than this flushes its cache instead of reading on. */
+    default int logBacklog() {
+        return 256;
+    }
+
+    default int tablesPerAnnouncement() {
+        return 1024;
+    }
+
+    // Requests
+
+    default int cachedTables() {
+        return 200_000;
+    }
+
+    /** How often a request starts over because its lease or its view did not stand. */
+    default int requestAttempts() {
+        return 8;
+    }
+
+    /** How long a request waits for a lease that has lapsed. */
+    default Duration leaseWait() {
+        return Duration.ofSeconds(2);
+    }
+
+    /** Only the latest mirrors get writes. A rollback to an older one has more to sweep. */
+    default int mirrorsPerTable() {
+        return 3;
+    }
+
+    /** Mirror writes on their way to one placement. More are dropped. */
+    default long mirrorBytes() {
+        return 4 << 20;
+    }
+
+    default long scanBytes() {
+        return 4 << 20;
+    }
+
+    // Pages
+
+    default int sheetPageLines() {
+        return 1000;
+    }
+
+    /** Before anything is known of a table's rows. Even the largest documents must fit one answer of the store. */
+    default int firstPageRows() {
+        return 12;
+    }
+
+    default int pageRows() {
+        return 1024;
+    }
+
+    default long pageBytes() {
+        return 1 << 20;
+    }
+
+    /** What one call to the bulk port covers. */
+    default long stretchBytes() {
+        return 16 << 20;
+    }
+
+    /** A table is cut into slices of about this size, each with its own checkpoint. */
+    default long sliceBytes() {
+        return 64 << 20;
+    }
+
+    /** A table of this many slices is shared with the site's other movers. */
+    default int slicesToShare() {
+        return 16;
+    }
+
+    // Movers
+
+    /** Pages or stretches that one mover has in flight. */
+    default int lanes() {
+        return 4;
+    }
+
+    /** Moves toward one placement that one mover lets out of the queue. This also caps the tables at COPIED. */
+    default int movesAtOnce() {
+        return 32;
+    }
+
+    /** Tables that one mover works on at the same time. */
+    default int turnsAtOnce() {
+        return 512;
+    }
+
+    /** Calls that one process has in flight for facts, so that a batch cannot flood the catalog's ring. */
+    default int catalogCalls() {
+        return 16;
+    }
+
+    default Duration newsPollBusy() {
+        return Duration.ofMillis(20);
+    }
+
+    default Duration newsPollIdle() {
+        return Duration.ofMillis(100);
+    }
+
+    default Duration agendaPoll() {
+        return Duration.ofSeconds(10);
+    }
+
+    /** A mover that has been silent this long gets no share of the work. */
+    default Duration moverSilence() {
+        return Duration.ofSeconds(3);
+    }
+
+    /** A waiting or failed table is looked at again after this long, then ever less often. */
+    default Duration firstRetry() {
+        return Duration.ofMillis(250);
+    }
+
+    default Duration lastRetry() {
+        return Duration.ofSeconds(16);
+    }
+
+    /** A step that other sites have not confirmed after this long is sent to them again. */
+    default Duration sendAgainAfter() {
+        return Duration.ofSeconds(3);
+    }
+
+    /** How often a mover looks at a table that waits for an operator, for its turn, or for time to pass. */
+    default Duration slowPoll() {
+        return Duration.ofSeconds(60);
+    }
+
+    /** How recently the destination must have answered in every site for a target to join the live set. */
+    default Duration lately() {
+        return Duration.ofSeconds(2);
+    }
+
+    default Duration secondPurgeAfter() {
+        return Duration.ofMinutes(10);
+    }
+
+    default int scannedTablesPerSecond() {
+        return 50;
+    }
+
+    /** The rest between two scans of the whole catalog, and between two routine repairs of a table. */
+    default Duration roundRest() {
+        return Duration.ofSeconds(30);
+    }
+
+    // Repair
+
+    default long routineRepairBytesPerSecond() {
+        return 256 << 10;
+    }
+
+    default long urgentRepairBytesPerSecond() {
+        return 16 << 20;
+    }
+
+    /** A repair that an operator asked for fails when one table has not succeeded for this long. */
+    default Duration repairPatience() {
+        return Duration.ofHours(1);
+    }
+}

@@ -1,0 +1,27 @@
+package dev.decant.core;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Who a process is.
+ *
+ * @param sites every site, in the same order in every process
+ * @param name unique in its site, and the same after a restart
+ * @param placements those that take new storages at the moment
+ */
+public record Settings(
+        String site,
+        List<String> sites,
+        String name,
+        Duration lease,
+        Supplier<List<String>> placements,
+        Limits limits) {
+    public Settings {
+        sites = List.copyOf(sites);
+        if (!sites.contains(site)) {
+            throw new IllegalArgumentException("site " + site + " is not one of " + sites);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package dev.decant.core.catalog;
+
+import dev.decant.core.Event;
+import dev.decant.core.Limits;
+import dev.decant.core.flow.Gate;
+import dev.decant.core.flow.Sheets;
+import dev.decant.core.port.Line;
+import dev.decant.core.port.Ports;
+import dev.decant.core.port.Sheet;
+import dev.decant.core.port.Unavailable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Each table's facts, as one sheet of the ledger. */
+public final class Catalog {
+    private final Ports ports;
+    private final Limits limits;
+    private final Gate calls;
+
+    /** Calls to other sites hang during a cut, so they must not share a gate with those that a site needs to serve. */
+    private final Gate farCalls;
+
+    public Catalog(Ports ports, Limits limits) {
+        this.ports = ports;
+        this.limits = limits;
+        this.calls = new Gate(limits::catalogCalls);
+        this.farCalls = new Gate(() -> 4 * limits.catalogCalls());
+    }
+
+    public static Sheet sheetOf(String table) {
+        return Sheet.everywhere("facts/" + table);
+    }
+
+    /**
+     * What this site's quorum knows. Pages go from the lowest rank up: facts are pruned only below a finished order, so
+     * whatever a slow load misses at the bottom, it meets that order further on.
+     */
+    public CompletableFuture<Facts> load(String table) {
+        return calls.pass(() -> read(table, (from, limit) -> ports.ledger().read(sheetOf(table), from, limit)));
+    }
+
+    /** What any site's quorum knows. Afterwards all of them know it. */
+    public CompletableFuture<Facts> settle(String table) {
+        return farCalls.pass(() -> read(table, (from, limit) -> ports.ledger().settle(sheetOf(table), from, limit)));
+    }
+
+    public CompletableFuture<Void> record(String table, List<? extends Fact> facts) {
+        List<Line> lines = facts.stream().map(Fact::toLine).toList();
+        return calls.pass(() -> ports.ledger().write(sheetOf(table), lines));
+    }
+
+    /** Forgets the orders from the start of a life up to this rank, exclusive. Should any come back, it outranks them. */
+    public CompletableFuture<Void> prune(String table, int fromLife, Rank below) {
+        return calls.pass(() -> ports.ledger().erase(sheetOf(table), Rank.lifeKey(fromLife), below.key(), Fact.STAMP));
+    }
+
+    private CompletableFuture<Facts> read(String table, Sheets.Pages pages) {
+        return Sheets.all(pages, limits.sheetPageLines()).thenApply(lines -> {
+            List<Fact> facts = new ArrayList<>(lines.size());
+            for (Line line : lines) {
+                try {
+                    Fact.of(line).ifPresent(facts::add);
+                } catch (Unavailable damaged) {
+                    ports.witness().saw(Event.FACT_UNREADABLE, table, line.key());
+                    throw new Unavailable("fact " + line.key() + " of table " + table + " is damaged", damaged);
+                }
+            }
+            return Facts.of(table, facts);
+        });
+    }
+}

@@ -1,0 +1,92 @@
+package dev.decant.core.catalog;
+
+import dev.decant.core.flow.Wire;
+import dev.decant.core.port.Line;
+import java.util.HexFormat;
+import java.util.Optional;
+
+/**
+ * Something true of one order, for good. A site may hold any subset of a table's facts, so a step carries its whole
+ * order. The other facts can only let a step be written, and count for nothing until their order is known.
+ *
+ * <p>A fact's line has the key {@code rank | kind | detail}, so that a table's facts sort by rank.
+ */
+public sealed interface Fact {
+    /** Facts never change, so all have one stamp. */
+    long STAMP = 1;
+
+    Rank rank();
+
+    Line toLine();
+
+    /** The order has reached this step. The same bytes whoever writes it, so that replicas have nothing to settle. */
+    record Reached(Order order, Step step) implements Fact {
+        @Override
+        public Rank rank() {
+            return order.rank();
+        }
+
+        @Override
+        public Line toLine() {
+            return line(rank(), "s" + step.ordinal(), order.write(Wire.out()));
+        }
+    }
+
+    /** The site has done all that this step asks of it. */
+    record Confirmed(Rank rank, Step step, String site, long micros, Tally tally) implements Fact {
+        @Override
+        public Line toLine() {
+            return line(
+                    rank, "c" + step.ordinal() + site, tally.write(Wire.out().number(micros)));
+        }
+    }
+
+    /** An operator has let a held move go on. */
+    record Released(Rank rank) implements Fact {
+        @Override
+        public Line toLine() {
+            return line(rank, "r", Wire.out());
+        }
+    }
+
+    /** Operators have paused or resumed the order this many times: an odd count means paused. */
+    record Toggled(Rank rank, int count) implements Fact {
+        @Override
+        public Line toLine() {
+            return line(rank, "t" + HexFormat.of().toHexDigits(count), Wire.out());
+        }
+    }
+
+    private static Line line(Rank rank, String detail, Wire.Out value) {
+        return new Line(rank.key() + detail, STAMP, value.seal());
+    }
+
+    /** Empty for a line that is no fact of any kind known here. A damaged fact fails: it might be a promotion. */
+    static Optional<Fact> of(Line line) {
+        String key = line.key();
+        int kindAt = Rank.KEY_LENGTH;
+        if (key.length() <= kindAt || !isHex(key, kindAt) || "scrt".indexOf(key.charAt(kindAt)) < 0) {
+            return Optional.empty();
+        }
+        Rank rank = new Rank(key.substring(0, kindAt));
+        return Optional.of(Wire.read(line.value(), in -> switch (key.charAt(kindAt)) {
+            case 's' -> new Reached(Order.read(rank, in), stepIn(key));
+            case 'c' -> new Confirmed(rank, stepIn(key), key.substring(kindAt + 2), in.number(), Tally.read(in));
+            case 't' -> new Toggled(rank, HexFormat.fromHexDigits(key, kindAt + 1, key.length()));
+            default -> new Released(rank);
+        }));
+    }
+
+    private static Step stepIn(String key) {
+        return Step.values()[key.charAt(Rank.KEY_LENGTH + 1) - '0'];
+    }
+
+    private static boolean isHex(String text, int length) {
+        for (int i = 0; i < length; i++) {
+            if (!HexFormat.isHexDigit(text.charAt(i))) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,115 @@
+package dev.decant.core.catalog;
+
+import dev.decant.core.Safeguard;
+import dev.decant.core.row.Storage;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The merge: what the facts of one life of a table's name mean, from its creation to its deletion.
+ *
+ * <pre>
+ * primary  = target of the highest-ranked order that reached PROMOTED
+ * live set = the primary, and the target of every order above it that reached COPIED, superseded or not
+ * mirrors  = the other storages that are not dropped
+ * </pre>
+ *
+ * @param orders at least one, the highest-ranked first
+ */
+public record Life(List<Standing> orders) {
+    public int number() {
+        return top().rank().life();
+    }
+
+    /** The only order that movers drive. */
+    public Standing top() {
+        return orders.get(0);
+    }
+
+    public boolean isDeleted() {
+        return top().order().isDeletion();
+    }
+
+    public Optional<Storage> primary() {
+        return highest(Step.PROMOTED).flatMap(promoted -> promoted.order().target());
+    }
+
+    /** The orders whose targets are live: the primary's first. Empty while there is no primary. */
+    public List<Standing> liveOrders() {
+        Optional<Standing> promoted =
+                highest(Step.PROMOTED).filter(it -> !it.order().isDeletion());
+        if (promoted.isEmpty()) {
+            return List.of();
+        }
+        // A superseded order may have been promoted in a write that failed, and that only some servers have seen.
+        // Those write to its target alone, so everybody else has to keep reading it.
+        Stream<Standing> joining = orders.stream()
+                .filter(it -> it.rank().isAbove(promoted.get().rank()) && it.reached(Step.COPIED))
+                .filter(it ->
+                        Safeguard.KEEP_SUPERSEDED_LIVE.holds() || it.rank().equals(top().rank()));
+        return Stream.concat(promoted.stream(), joining).toList();
+    }
+
+    public View view() {
+        List<Storage> live = targets(liveOrders().stream()).toList();
+        if (live.isEmpty()) {
+            return View.NONE;
+        }
+        List<Storage> mirrors = targets(orders.stream().filter(it -> it.reached(Step.CREATED)))
+                .filter(storage -> !live.contains(storage) && !isRetired(storage, Step.DROPPED))
+                .toList();
+        return new View(number(), live, mirrors);
+    }
+
+    /** Whether an order that has reached this step retires the storage. */
+    public boolean isRetired(Storage storage, Step step) {
+        return orders.stream().anyMatch(it -> it.reached(step) && it.order().retires(storage));
+    }
+
+    /** The storages that may still take up disk space in some site, the latest first. */
+    public List<Storage> storages(List<String> sites) {
+        List<Standing> purged =
+                orders.stream().filter(it -> it.isPurgedIn(sites)).toList();
+        return orders.stream()
+                .flatMap(it -> Stream.concat(it.order().target().stream(), it.order().from().stream()))
+                .distinct()
+                .filter(storage -> purged.stream().noneMatch(it -> it.order().retires(storage)))
+                .toList();
+    }
+
+    /** What this life was before the order. Empty if nothing is known of that. */
+    public Optional<Life> below(Rank rank) {
+        List<Standing> lower =
+                orders.stream().filter(it -> rank.isAbove(it.rank())).toList();
+        return lower.isEmpty() ? Optional.empty() : Optional.of(new Life(lower));
+    }
+
+    public Optional<Storage> primaryBelow(Rank rank) {
+        return below(rank).flatMap(Life::primary);
+    }
+
+    /** Whether the order came too late: its target is retired, and may be purged at any moment. */
+    public boolean isVoid(Order order) {
+        Optional<Standing> expiry = below(order.rank()).flatMap(lower -> lower.highest(Step.EXPIRED));
+        return expiry.isPresent()
+                && order.target().filter(expiry.get().order()::retires).isPresent()
+                && !order.target().equals(primaryBelow(order.rank()));
+    }
+
+    /** A deleted table as it last was, for as long as its storages are retained. */
+    public Optional<Life> retained() {
+        List<Standing> moves =
+                orders.stream().filter(it -> !it.order().isDeletion()).toList();
+        boolean expired = orders.stream().anyMatch(it -> it.order().isDeletion() && it.reached(Step.EXPIRED));
+        return !isDeleted() || expired || moves.isEmpty() ? Optional.empty() : Optional.of(new Life(moves));
+    }
+
+    private Optional<Standing> highest(Step step) {
+        return orders.stream().filter(it -> it.reached(step)).findFirst();
+    }
+
+    private static Stream<Storage> targets(Stream<Standing> orders) {
+        return orders.flatMap(it -> it.order().target().stream()).distinct();
+    }
+}

@@ -1,0 +1,85 @@
+package dev.decant.core.catalog;
+
+import dev.decant.core.flow.Async;
+import dev.decant.core.flow.Wire;
+import dev.decant.core.port.Line;
+import dev.decant.core.port.Ports;
+import dev.decant.core.port.Sheet;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * "Look at this table now", for the movers of every site. Each process keeps one line with the tables that it lately
+ * wrote facts about. It travels through the store like the facts, so it needs no connection between sites, and it may
+ * be lost: movers also look by themselves, only later.
+ */
+public final class News {
+    private static final Sheet SHEET = Sheet.everywhere("news").keptFor(Duration.ofSeconds(10));
+    private static final Duration GATHER = Duration.ofMillis(15);
+    private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final int TABLES_PER_LINE = 256;
+    private static final int WRITERS = 2048;
+
+    private record Item(String table, long nanos) {}
+
+    private final Ports ports;
+    private final String run;
+    private final Deque<Item> recent = new ArrayDeque<>();
+    private final Map<String, Long> heard = new LinkedHashMap<>(16, 0.75f, true);
+    private long told;
+    private long written;
+    private boolean writing;
+
+    public News(Ports ports, String run) {
+        this.ports = ports;
+        this.run = run;
+    }
+
+    public void tell(String table) {
+        long now = ports.loop().nanos();
+        recent.add(new Item(table, now));
+        told++;
+        while (recent.size() > TABLES_PER_LINE || now - recent.element().nanos() > FRESH_NANOS) {
+            recent.remove();
+        }
+        if (!writing) {
+            writing = true;
+            Async.repeatWhile(() -> written < told, this::write).whenComplete((ended, failure) -> writing = false);
+        }
+    }
+
+    private CompletableFuture<Void> write() {
+        written = told;
+        byte[] tables =
+                Wire.out().list(recent, (out, item) -> out.text(item.table())).seal();
+        return Async.bestEffort(ports.ledger().write(SHEET, List.of(new Line(run, written, tables))))
+                .thenCompose(sent -> Async.sleep(ports.loop(), GATHER));
+    }
+
+    /** Passes on what other processes have told since the last call. False if some of that was missed. */
+    public CompletableFuture<Boolean> listen(Consumer<String> listener) {
+        return ports.ledger().read(SHEET, "", WRITERS).thenApply(lines -> {
+            boolean complete = true;
+            for (Line line : lines) {
+                long unheard = line.stamp() - heard.getOrDefault(line.key(), 0L);
+                if (unheard > 0 && !line.key().equals(run)) {
+                    heard.put(line.key(), line.stamp());
+                    List<String> tables = Wire.read(line.value(), in -> in.list(Wire.In::text));
+                    complete &= unheard <= tables.size();
+                    tables.subList((int) Math.max(0, tables.size() - unheard), tables.size())
+                            .forEach(listener);
+                }
+            }
+            while (heard.size() > WRITERS) {
+                heard.remove(heard.keySet().iterator().next());
+            }
+            return complete;
+        });
+    }
+}

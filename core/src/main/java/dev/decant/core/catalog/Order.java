@@ -1,0 +1,87 @@
+package dev.decant.core.catalog;
+
+import dev.decant.core.flow.Wire;
+import dev.decant.core.row.Storage;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * "This table should live in that storage."
+ *
+ * @param from the primary as the order's writer knew it, for display: the protocol asks the facts
+ * @param target absent for a deletion
+ */
+public record Order(
+        Rank rank, Kind kind, Optional<Storage> from, Optional<Storage> target, Terms terms, Origin origin) {
+    /** Why the order was given. Stored by position: add only at the end. */
+    public enum Kind {
+        CREATION,
+        MOVE,
+        CANCEL,
+        ROLLBACK,
+        /** Stands in for a cancel or rollback that came too late. */
+        REPLACEMENT,
+        DELETION
+    }
+
+    /**
+     * What the operator asked for. These only delay steps.
+     *
+     * @param priority the greater leaves the queue first
+     * @param batch the batch that the order is part of, or empty
+     */
+    public record Terms(Duration retain, boolean hold, int priority, String batch) {
+        public static Terms retaining(Duration retain) {
+            return new Terms(retain, false, 0, "");
+        }
+    }
+
+    /**
+     * Where the order came from.
+     *
+     * @param site its home: the site that lets it out of the queue, purges first and tidies up
+     * @param idempotencyKey a digest of the request's key, or empty
+     */
+    public record Origin(String site, String by, long micros, String idempotencyKey) {}
+
+    public String moveId() {
+        return rank.moveId();
+    }
+
+    public boolean isDeletion() {
+        return kind == Kind.DELETION;
+    }
+
+    public boolean targets(Storage storage) {
+        return target.isPresent() && target.get().equals(storage);
+    }
+
+    /** Whether this order gives the storage up, once it has expired. */
+    public boolean retires(Storage storage) {
+        return rank.isAboveMakerOf(storage) && !targets(storage);
+    }
+
+    Wire.Out write(Wire.Out out) {
+        return out.number(kind.ordinal())
+                .optional(from, Wire.Out::storage)
+                .optional(target, Wire.Out::storage)
+                .number(terms.retain.toMillis())
+                .flag(terms.hold)
+                .number(terms.priority)
+                .text(terms.batch)
+                .text(origin.site)
+                .text(origin.by)
+                .number(origin.micros)
+                .text(origin.idempotencyKey);
+    }
+
+    static Order read(Rank rank, Wire.In in) {
+        return new Order(
+                rank,
+                Kind.values()[in.integer()],
+                in.optional(Wire.In::storage),
+                in.optional(Wire.In::storage),
+                new Terms(Duration.ofMillis(in.number()), in.flag(), in.integer(), in.text()),
+                new Origin(in.text(), in.text(), in.number(), in.text()));
+    }
+}

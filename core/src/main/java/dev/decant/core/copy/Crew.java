@@ -1,0 +1,114 @@
+package dev.decant.core.copy;
+
+import dev.decant.core.Limits;
+import dev.decant.core.flow.Routine;
+import dev.decant.core.flow.Wire;
+import dev.decant.core.lease.Runs;
+import dev.decant.core.port.Ports;
+import dev.decant.core.port.Sheet;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * The movers of this site, and the passes that they want help with. They share work by rendezvous hashing, which only
+ * saves effort: nothing goes wrong while they disagree about who is there.
+ */
+public final class Crew {
+    private final Limits limits;
+    private final String run;
+    private final Runs runs;
+    private final Routine heartbeats;
+    private final Set<Pass> offered = new LinkedHashSet<>();
+    private final List<Runnable> listeners = new ArrayList<>();
+    private List<String> members = List.of();
+    private List<Pass> wanted = List.of();
+    private long counter;
+
+    public Crew(Ports ports, Limits limits, String run) {
+        this.limits = limits;
+        this.run = run;
+        this.runs = new Runs(ports, limits, Sheet.ofSite("crew"));
+        this.heartbeats = new Routine(ports, limits::heartbeat, this::beat);
+    }
+
+    public Routine routine() {
+        return heartbeats;
+    }
+
+    /** Lets the others take over at once. */
+    public CompletableFuture<Void> leave() {
+        return runs.erase(run, counter);
+    }
+
+    /** False for everything until this mover has seen who else is there. */
+    public boolean owns(String work) {
+        String owner = null;
+        long best = Long.MIN_VALUE;
+        for (String member : members) {
+            long score = mix(((long) member.hashCode() << 32) + work.hashCode());
+            if (score >= best) {
+                best = score;
+                owner = member;
+            }
+        }
+        return Runs.nameOf(run).equals(owner);
+    }
+
+    public void onChange(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    void offer(Pass pass) {
+        offered.add(pass);
+        heartbeats.hurry();
+    }
+
+    void withdraw(Pass pass) {
+        offered.remove(pass);
+    }
+
+    /** What the other movers offer. */
+    List<Pass> wanted() {
+        return wanted;
+    }
+
+    private CompletableFuture<?> beat() {
+        byte[] value = Wire.out().list(offered, (out, pass) -> pass.write(out)).seal();
+        return runs.write(run, ++counter, value)
+                .thenCompose(written -> runs.read())
+                .thenCompose(seen -> {
+                    meet(seen.stream()
+                            .filter(it -> it.still().compareTo(limits.moverSilence()) < 0
+                                    && !it.line().key().equals(run))
+                            .toList());
+                    return runs.eraseDead(seen);
+                });
+    }
+
+    private void meet(List<Runs.Seen> others) {
+        wanted = others.stream()
+                .flatMap(it -> Wire.read(it.line().value(), in -> in.list(Pass::read)).stream())
+                .toList();
+        List<String> now = Stream.concat(
+                        Stream.of(run), others.stream().map(it -> it.line().key()))
+                .map(Runs::nameOf)
+                .distinct()
+                .sorted()
+                .toList();
+        if (!now.equals(members)) {
+            members = now;
+            listeners.forEach(Runnable::run);
+        }
+    }
+
+    /** The finalizer of SplitMix64. */
+    private static long mix(long seed) {
+        long bits = (seed ^ (seed >>> 30)) * 0xbf58476d1ce4e5b9L;
+        bits = (bits ^ (bits >>> 27)) * 0x94d049bb133111ebL;
+        return bits ^ (bits >>> 31);
+    }
+}

@@ -1,0 +1,176 @@
+package dev.decant.core.copy;
+
+import dev.decant.core.Event;
+import dev.decant.core.Limits;
+import dev.decant.core.Settings;
+import dev.decant.core.catalog.Tally;
+import dev.decant.core.copy.Checkpoints.Checkpoint;
+import dev.decant.core.flow.Async;
+import dev.decant.core.flow.Routine;
+import dev.decant.core.port.Bulk.Stretch;
+import dev.decant.core.port.Ports;
+import dev.decant.core.port.Unavailable;
+import dev.decant.core.row.Span;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Runs passes. The first stretch tells a table's size, as hashes are uniform. A small table ends there, having written
+ * nothing but its rows. A larger one is cut into slices with checkpoints, and a huge one is offered to the crew.
+ */
+public final class Passes {
+    private static final int MAX_SLICES = 1024;
+
+    private final Ports ports;
+    private final Limits limits;
+    private final Crew crew;
+    private final Pace pace;
+    private final Checkpoints checkpoints;
+    private final Set<Pass> helped = new HashSet<>();
+
+    public Passes(Ports ports, Settings settings, Crew crew, Pace pace) {
+        this.ports = ports;
+        this.limits = settings.limits();
+        this.crew = crew;
+        this.pace = pace;
+        this.checkpoints = new Checkpoints(ports, settings);
+    }
+
+    /** Done when the whole span is, whoever did it. Fails once it is no longer wanted. */
+    public CompletableFuture<Tally> run(Pass pass, BooleanSupplier wanted) {
+        return checkpoints
+                .slicesOf(pass)
+                .thenCompose(begun -> {
+                    begun.ifPresent(slices -> ports.witness().saw(Event.PASS_RESUMED, pass.subject(), pass.label()));
+                    return begun.map(slices -> runSlices(pass, slices, wanted)).orElseGet(() -> begin(pass, wanted));
+                })
+                .thenApply(tally -> {
+                    if (pass.kind() != Pass.Kind.SETTLE) {
+                        ports.witness().saw(Event.PASS_DONE, pass.subject(), pass.label() + ": " + tally);
+                    }
+                    return tally;
+                });
+    }
+
+    /** Does this mover's slices of the passes that others offer. */
+    public Routine helping() {
+        return new Routine(ports, limits::heartbeat, () -> {
+            helped.retainAll(crew.wanted());
+            crew.wanted().stream().filter(helped::add).toList().forEach(this::help);
+            return Async.done();
+        });
+    }
+
+    public Optional<String> obstacle() {
+        return pace.isThrottling() ? Optional.of("its turn: the copy is throttled") : Optional.empty();
+    }
+
+    private CompletableFuture<Tally> begin(Pass pass, BooleanSupplier wanted) {
+        Walker walker = new Walker(ports, limits, pass);
+        Checkpoint[] at = {checkpoints.start(pass, 1, 0)};
+        BooleanSupplier tooEarlyToTell =
+                () -> at[0].next() < pass.span().to() && at[0].tally().bytes() < limits.pageBytes();
+        return Async.repeatWhile(
+                        tooEarlyToTell,
+                        () -> advance(walker, at[0], pass.span(), wanted).thenAccept(next -> at[0] = next))
+                .thenCompose(sampled -> at[0].next() == pass.span().to()
+                        ? CompletableFuture.completedFuture(at[0].tally())
+                        : cut(pass, at[0], wanted));
+    }
+
+    /** The sample becomes the start of the first slice, so no slice is smaller than it. */
+    private CompletableFuture<Tally> cut(Pass pass, Checkpoint sample, BooleanSupplier wanted) {
+        double samples = sample.share() / sample.tally().covered();
+        double wantedSlices = Math.ceil(samples * sample.tally().bytes() / limits.sliceBytes());
+        int slices = (int) Math.max(1, Math.min(Math.min(wantedSlices, samples - 1), MAX_SLICES));
+        Checkpoint first = checkpoints.start(pass, slices, 0).advance(sample.next(), sample.tally());
+        return checkpoints.save(pass, first).thenCompose(saved -> runSlices(pass, slices, wanted));
+    }
+
+    /** Its own slices first, then the others' from the far end, so that it never depends on a helper. */
+    private CompletableFuture<Tally> runSlices(Pass pass, int slices, BooleanSupplier wanted) {
+        boolean shared = slices >= limits.slicesToShare() && pass.kind() != Pass.Kind.SETTLE;
+        List<Integer> order = new ArrayList<>(shared ? own(pass, slices) : all(slices));
+        if (shared) {
+            all(slices).stream()
+                    .map(i -> slices - 1 - i)
+                    .filter(i -> !isOwn(pass, i))
+                    .forEach(order::add);
+            ports.witness().saw(Event.PASS_SHARED, pass.subject(), slices + " slices");
+            crew.offer(pass);
+        }
+        Tally[] total = {Tally.NONE};
+        return Async.forEach(
+                        order,
+                        pace.lanes(),
+                        index -> runSlice(pass, slices, index, wanted)
+                                .thenAccept(tally -> total[0] = total[0].plus(tally)))
+                .whenComplete((ended, failure) -> crew.withdraw(pass))
+                .thenApply(ended -> total[0]);
+    }
+
+    /** A helper that fails just stops: the owner comes to the same slice, and tells the operator why. */
+    private void help(Pass pass) {
+        BooleanSupplier wanted = () -> crew.wanted().contains(pass);
+        checkpoints
+                .slicesOf(pass)
+                .thenCompose(begun -> begun.map(slices -> Async.forEach(
+                                own(pass, slices), pace.lanes(), index -> runSlice(pass, slices, index, wanted)))
+                        .orElse(Async.done()))
+                .exceptionally(failure -> {
+                    Routine.reportIfBug(ports, pass.subject(), failure);
+                    return null;
+                });
+    }
+
+    private CompletableFuture<Tally> runSlice(Pass pass, int slices, int index, BooleanSupplier wanted) {
+        Span slice = pass.slice(index, slices);
+        Walker walker = new Walker(ports, limits, pass);
+        return checkpoints.of(pass, slices, index).thenCompose(start -> {
+            Checkpoint[] at = {start};
+            return Async.repeatWhile(
+                            () -> at[0].next() < slice.to(),
+                            () -> advance(walker, at[0], slice, wanted).thenCompose(next -> {
+                                at[0] = next;
+                                return Async.bestEffort(checkpoints.save(pass, next));
+                            }))
+                    .thenApply(ended -> at[0].tally());
+        });
+    }
+
+    private CompletableFuture<Checkpoint> advance(Walker walker, Checkpoint at, Span span, BooleanSupplier wanted) {
+        Span rest = span.startingAt(at.next());
+        return pace.run(() -> wanted.getAsBoolean()
+                        ? walker.next(rest)
+                        : CompletableFuture.<Stretch>failedFuture(new Unavailable("the pass is no longer wanted")))
+                .thenApply(done -> {
+                    if (done.end() <= rest.from() || done.end() > rest.to()) {
+                        throw new IllegalStateException("a stretch of " + rest + " ended at " + done.end());
+                    }
+                    return at.advance(
+                            done.end(),
+                            new Tally(
+                                    done.rows(),
+                                    done.bytes(),
+                                    rest.endingAt(done.end()).fraction()));
+                });
+    }
+
+    private List<Integer> own(Pass pass, int slices) {
+        return all(slices).stream().filter(index -> isOwn(pass, index)).toList();
+    }
+
+    private boolean isOwn(Pass pass, int index) {
+        return crew.owns(pass.job() + "/" + index);
+    }
+
+    private static List<Integer> all(int slices) {
+        return IntStream.range(0, slices).boxed().toList();
+    }
+}

@@ -1,0 +1,147 @@
+package dev.decant.core.copy;
+
+import dev.decant.core.Event;
+import dev.decant.core.Limits;
+import dev.decant.core.Safeguard;
+import dev.decant.core.flow.Async;
+import dev.decant.core.flow.PageSize;
+import dev.decant.core.port.Bulk.Stretch;
+import dev.decant.core.port.Ports;
+import dev.decant.core.row.CorruptRow;
+import dev.decant.core.row.Page;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Does the next stretch of a pass: through the bulk port where it can, and page by page where it cannot. */
+final class Walker {
+    /** After the bulk port has failed, this many pages go without it. */
+    private static final int PAGES_WITHOUT_BULK = 16;
+
+    private static final int DOUBTS_AT_ONCE = 8;
+
+    private final Ports ports;
+    private final Limits limits;
+    private final Pass pass;
+    private final PageSize size;
+    private int pagesWithoutBulk;
+
+    Walker(Ports ports, Limits limits, Pass pass) {
+        this.ports = ports;
+        this.limits = limits;
+        this.pass = pass;
+        this.size = new PageSize(limits, ports.witness());
+    }
+
+    CompletableFuture<Stretch> next(Span rest) {
+        boolean bulk = pagesWithoutBulk-- <= 0
+                && ports.bulk().serves(pass.from().placement())
+                && ports.bulk().serves(pass.to().placement());
+        return switch (pass.kind()) {
+            case LOAD -> bulk ? load(rest) : copyPage(rest);
+            case COPY -> copyPage(rest);
+            case SWEEP -> bulk ? compare(rest) : sweepPage(rest);
+            case SETTLE ->
+                size.read(rows -> ports.rows().settle(pass.from(), rest, rows)).thenApply(Walker::stretchOf);
+        };
+    }
+
+    /**
+     * A load reads one replica, and a quorum may well have the row intact. But a load that is refused, as by a full
+     * destination, must not come in by the other door.
+     */
+    private CompletableFuture<Stretch> load(Span rest) {
+        return ports.bulk()
+                .load(pass.from(), pass.to(), rest, limits.stretchBytes())
+                .exceptionallyCompose(failure -> Async.cause(failure) instanceof CorruptRow
+                        ? withoutBulk(rest, failure)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Stretch> compare(Span rest) {
+        return ports.bulk()
+                .compare(pass.from(), pass.to(), rest, limits.stretchBytes())
+                .handle((stretch, failure) -> failure == null ? settleDoubts(stretch) : withoutBulk(rest, failure))
+                .thenCompose(stretch -> stretch);
+    }
+
+    private CompletableFuture<Stretch> withoutBulk(Span rest, Throwable why) {
+        ports.witness()
+                .saw(
+                        Event.BULK_FELL_BACK,
+                        pass.subject(),
+                        String.valueOf(Async.cause(why).getMessage()));
+        pagesWithoutBulk = PAGES_WITHOUT_BULK;
+        return next(rest);
+    }
+
+    private CompletableFuture<Stretch> settleDoubts(Stretch stretch) {
+        List<Span> doubts = Safeguard.SWEEP_DOUBTS.holds() ? stretch.doubts() : List.of();
+        return Async.forEach(doubts, DOUBTS_AT_ONCE, this::sweepAll).thenApply(swept -> stretch);
+    }
+
+    private CompletableFuture<Void> sweepAll(Span span) {
+        Span[] rest = {span};
+        return Async.repeatWhile(
+                () -> !rest[0].isEmpty(),
+                () -> sweepPage(rest[0]).thenAccept(stretch -> rest[0] = span.startingAt(stretch.end())));
+    }
+
+    private CompletableFuture<Stretch> copyPage(Span rest) {
+        return sourcePage(rest).thenCompose(page -> write(page.rows()).thenApply(written -> stretchOf(page)));
+    }
+
+    /** Two sorted streams side by side. The source is read first: a write that it shows is then not missed in vain. */
+    private CompletableFuture<Stretch> sweepPage(Span rest) {
+        return sourcePage(rest)
+                .thenCompose(source -> targetRows(rest.endingAt(source.end()))
+                        .thenCompose(target -> {
+                            List<Row> lacking = Row.lackingIn(target, source.rows());
+                            // Whatever is not about to be replaced is about to be promoted.
+                            target.stream()
+                                    .filter(row -> !row.isIntact()
+                                            && lacking.stream()
+                                                    .noneMatch(it -> it.key().equals(row.key())))
+                                    .forEach(row -> CorruptRow.check(pass.to(), row));
+                            if (!lacking.isEmpty()) {
+                                ports.witness().saw(Event.SWEEP_FOUND_ROWS, pass.subject(), lacking.size() + " rows");
+                            }
+                            return write(lacking);
+                        })
+                        .thenApply(written -> stretchOf(source)));
+    }
+
+    private CompletableFuture<Page> sourcePage(Span rest) {
+        return size.read(rows -> ports.rows().scan(pass.from(), rest, rows)).thenApply(page -> {
+            page.rows().forEach(row -> CorruptRow.check(pass.from(), row));
+            return page;
+        });
+    }
+
+    private CompletableFuture<List<Row>> targetRows(Span span) {
+        List<Row> found = new ArrayList<>();
+        Span[] rest = {span};
+        return Async.repeatWhile(
+                        () -> !rest[0].isEmpty(),
+                        () -> size.read(rows -> ports.rows().scan(pass.to(), rest[0], rows))
+                                .thenAccept(page -> {
+                                    found.addAll(page.rows());
+                                    rest[0] = span.startingAt(page.end());
+                                }))
+                .thenApply(ended -> found);
+    }
+
+    /** Deletion markers go along: without them, an older document that arrives late would come back to life. */
+    private CompletableFuture<Void> write(List<Row> rows) {
+        List<Row> carried = Safeguard.KEEP_DELETION_MARKERS.holds()
+                ? rows
+                : rows.stream().filter(row -> !row.isDeletion()).toList();
+        return carried.isEmpty() ? Async.done() : ports.rows().write(pass.to(), carried);
+    }
+
+    private static Stretch stretchOf(Page page) {
+        return new Stretch(page.end(), page.rows().size(), page.bytes(), List.of());
+    }
+}

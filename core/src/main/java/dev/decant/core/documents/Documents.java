@@ -1,0 +1,172 @@
+package dev.decant.core.documents;
+
+import dev.decant.core.Limits;
+import dev.decant.core.Refusal;
+import dev.decant.core.Safeguard;
+import dev.decant.core.catalog.Catalog;
+import dev.decant.core.catalog.Life;
+import dev.decant.core.catalog.View;
+import dev.decant.core.flow.Async;
+import dev.decant.core.flow.PageSize;
+import dev.decant.core.lease.Lease;
+import dev.decant.core.lease.ViewCache;
+import dev.decant.core.port.Ports;
+import dev.decant.core.port.Unavailable;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Page;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/** What clients do with a table. A {@link Refusal} changed nothing; after any other failure a write may yet land. */
+public final class Documents {
+    /** Bounds the work for one page of a scan, where most rows are deletion markers or most shards are empty. */
+    private static final int STORE_PAGES_PER_SCAN = 6;
+
+    /** A write that has its version, in one life of the table. */
+    private record Write(int life, Row row) {}
+
+    private final Ports ports;
+    private final Limits limits;
+    private final Catalog catalog;
+    private final Guard guard;
+    private final Mirrors mirrors;
+
+    public Documents(Ports ports, Limits limits, Catalog catalog, Lease lease, ViewCache cache) {
+        this.ports = ports;
+        this.limits = limits;
+        this.catalog = catalog;
+        this.guard = new Guard(lease, cache, limits, ports.witness());
+        this.mirrors = new Mirrors(ports, limits);
+    }
+
+    /** Empty if there is no such document, or it has been deleted. */
+    public CompletableFuture<Optional<Row>> get(String table, Key key) {
+        return guard.run(table, view -> live(view).read(key))
+                .thenApply(found -> found.filter(row -> !row.isDeletion()));
+    }
+
+    public CompletableFuture<Version> put(String table, Key key, byte[] document) {
+        return write(table, key, version -> Row.document(key, version, document));
+    }
+
+    public CompletableFuture<Version> delete(String table, Key key) {
+        return write(table, key, version -> Row.deletion(key, version));
+    }
+
+    /** The first documents of a span. The scan goes on at the page's end, on any server and in any later storage. */
+    public CompletableFuture<Page> scan(String table, Span span, int limit) {
+        return guard.run(table, view -> fill(live(view), span, limit));
+    }
+
+    /** Like {@link #scan}, in the table of that name that was deleted last, for as long as it is retained. */
+    public CompletableFuture<Page> scanDeleted(String table, Span span, int limit) {
+        return retained(table)
+                .thenCompose(view -> fill(live(view), span, limit)
+                        // Nothing is purged before this site knows of the expiry, so a second look shows that the page
+                        // is whole.
+                        .thenCompose(page -> retained(table).thenApply(after -> {
+                            if (!after.equals(view)) {
+                                throw new Unavailable("the facts of deleted table " + table + " changed");
+                            }
+                            return page;
+                        })));
+    }
+
+    /** The version is chosen once. A write that took a new one when it repeats could be read, replaced, and return. */
+    private CompletableFuture<Version> write(String table, Key key, Function<Version, Row> row) {
+        return guard.run(
+                        table,
+                        Safeguard.CHECK_AFTER_VERSION_READ.holds(),
+                        view -> nextVersion(view, key).thenApply(version -> new Write(view.life(), row.apply(version))))
+                .thenCompose(write -> store(table, write));
+    }
+
+    /** Above what is there, so that a slow clock cannot hide this write behind an earlier one. */
+    private CompletableFuture<Version> nextVersion(View view, Key key) {
+        return live(view).newest(key).thenApply(newest -> {
+            long above = newest.filter(row -> Safeguard.VERSION_READ.holds())
+                    .map(row -> row.micros() + 1)
+                    .orElse(1L);
+            return new Version(
+                    Math.max(above, ports.loop().wallMicros()),
+                    ports.loop().random().nextLong());
+        });
+    }
+
+    private CompletableFuture<Version> store(String table, Write write) {
+        return guard.run(
+                        table,
+                        view -> view.life() == write.life()
+                                ? live(view).write(write.row()).thenApply(written -> view)
+                                : CompletableFuture.<View>failedFuture(Refusal.noTable(table)))
+                .handle((view, failure) -> {
+                    if (failure != null) {
+                        // By now the row may have been stored, so this is no refusal.
+                        Throwable cause = Async.cause(failure);
+                        throw cause instanceof Refusal
+                                ? new Unavailable("table " + table + " was deleted during the write")
+                                : new CompletionException(cause);
+                    }
+                    mirrors.offer(table, view.mirrors(), write.row());
+                    return write.row().version();
+                });
+    }
+
+    private CompletableFuture<Page> fill(LiveSet live, Span span, int limit) {
+        PageSize size = new PageSize(limits, ports.witness());
+        List<Row> documents = new ArrayList<>();
+        var scan = new Object() {
+            Span rest = span;
+            long bytes;
+            int pages;
+        };
+        return Async.repeatWhile(
+                        () -> !scan.rest.isEmpty()
+                                && documents.size() < limit
+                                && scan.bytes < limits.scanBytes()
+                                && scan.pages++ < STORE_PAGES_PER_SCAN,
+                        () -> size.read(rows -> live.scan(scan.rest, Math.min(rows, limit - documents.size() + 1)))
+                                .thenAccept(page -> {
+                                    page.rows().stream()
+                                            .filter(row -> !row.isDeletion())
+                                            .forEach(documents::add);
+                                    scan.bytes += page.bytes();
+                                    scan.rest = scan.rest.startingAt(page.end());
+                                }))
+                .thenApply(filled -> atMost(limit, new Page(documents, scan.rest.from())));
+    }
+
+    /** A page ends between two hashes, so the rows of its first hash stay together whatever the limit. */
+    private static Page atMost(int limit, Page page) {
+        if (page.rows().size() <= limit) {
+            return page;
+        }
+        long first = page.rows().get(0).key().hash();
+        return page.before(Math.max(first + 1, page.rows().get(limit).key().hash()));
+    }
+
+    private CompletableFuture<View> retained(String table) {
+        return catalog.load(table)
+                .thenApply(facts -> facts.lives().stream()
+                        .filter(Life::isDeleted)
+                        .findFirst()
+                        .flatMap(Life::retained)
+                        .map(Life::view)
+                        .filter(view -> !view.live().isEmpty())
+                        .orElseThrow(() -> new Refusal(
+                                Refusal.Kind.NOT_FOUND,
+                                "table-not-found",
+                                "no deleted table " + table + " is retained")));
+    }
+
+    private LiveSet live(View view) {
+        return new LiveSet(ports, view.live());
+    }
+}

@@ -1,0 +1,99 @@
+package dev.decant.core.documents;
+
+import dev.decant.core.Event;
+import dev.decant.core.Limits;
+import dev.decant.core.Refusal;
+import dev.decant.core.Safeguard;
+import dev.decant.core.catalog.View;
+import dev.decant.core.flow.Async;
+import dev.decant.core.lease.Lease;
+import dev.decant.core.lease.ViewCache;
+import dev.decant.core.port.Unavailable;
+import dev.decant.core.port.Witness;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Runs storage calls by a table's view, again and again until the lease and the view still stand <em>after</em> the
+ * calls have returned. A check before them proves nothing: the process may pause right after it, through a whole move.
+ */
+final class Guard {
+    private final Lease lease;
+    private final ViewCache cache;
+    private final Limits limits;
+    private final Witness witness;
+
+    Guard(Lease lease, ViewCache cache, Limits limits, Witness witness) {
+        this.lease = lease;
+        this.cache = cache;
+        this.limits = limits;
+        this.witness = witness;
+    }
+
+    <T> CompletableFuture<T> run(String table, Function<View, CompletableFuture<T>> calls) {
+        return run(table, true, calls);
+    }
+
+    <T> CompletableFuture<T> run(String table, boolean checked, Function<View, CompletableFuture<T>> calls) {
+        Request<T> request = new Request<>(table, checked, calls);
+        request.attempt();
+        return request.answer;
+    }
+
+    private final class Request<T> {
+        final CompletableFuture<T> answer = new CompletableFuture<>();
+        final String table;
+        final boolean checked;
+        final Function<View, CompletableFuture<T>> calls;
+        int attempts;
+
+        Request(String table, boolean checked, Function<View, CompletableFuture<T>> calls) {
+            this.table = table;
+            this.checked = checked;
+            this.calls = calls;
+        }
+
+        void attempt() {
+            if (++attempts > limits.requestAttempts()) {
+                answer.completeExceptionally(new Unavailable("the facts of table " + table + " keep changing"));
+            } else if (!lease.holds()) {
+                then(lease.renewal(), renewed -> attempt());
+            } else {
+                ViewCache.Entry entry = cache.entry(table);
+                then(entry.view(), view -> use(entry, view));
+            }
+        }
+
+        void use(ViewCache.Entry entry, View view) {
+            if (!view.live().isEmpty()) {
+                Async.call(() -> calls.apply(view)).whenComplete((result, failure) -> check(entry, result, failure));
+            } else if (attempts == 1) {
+                // The load that this request joined may have begun before the request did.
+                attempt();
+            } else {
+                answer.completeExceptionally(Refusal.noTable(table));
+            }
+        }
+
+        void check(ViewCache.Entry entry, T result, Throwable failure) {
+            boolean leaseStands = lease.holds() || !Safeguard.CHECK_LEASE_AFTER.holds();
+            boolean viewStands = !entry.isStale() || !Safeguard.CHECK_VIEW_AFTER.holds();
+            if (checked && !(leaseStands && viewStands)) {
+                witness.saw(Event.REQUEST_REPEATED, table, leaseStands ? "view" : "lease");
+                attempt();
+            } else if (failure != null) {
+                answer.completeExceptionally(Async.cause(failure));
+            } else {
+                answer.complete(result);
+            }
+        }
+
+        <V> void then(CompletableFuture<V> step, Consumer<V> next) {
+            step.thenAccept(next).exceptionally(failure -> {
+                answer.completeExceptionally(Async.cause(failure));
+                return null;
+            });
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package dev.decant.core.documents;
+
+import dev.decant.core.Event;
+import dev.decant.core.Limits;
+import dev.decant.core.port.Ports;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Storage;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Writes to storages outside the live set. No client waits for one, and the sweep makes up for those dropped. */
+final class Mirrors {
+    private static final long SHUN_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** What a write holds in memory besides its row, roughly. */
+    private static final int OVERHEAD_BYTES = 8 << 10;
+
+    private static final class Destination {
+        long bytesInFlight;
+        boolean failed;
+        long failedAt;
+    }
+
+    private final Ports ports;
+    private final Limits limits;
+    private final Map<String, Destination> byPlacement = new HashMap<>();
+
+    Mirrors(Ports ports, Limits limits) {
+        this.ports = ports;
+        this.limits = limits;
+    }
+
+    void offer(String table, List<Storage> mirrors, Row row) {
+        for (int i = 0; i < Math.min(mirrors.size(), limits.mirrorsPerTable()); i++) {
+            offer(table, mirrors.get(i), row);
+        }
+    }
+
+    private void offer(String table, Storage mirror, Row row) {
+        Destination to = byPlacement.computeIfAbsent(mirror.placement(), placement -> new Destination());
+        boolean shunned = to.failed && ports.loop().nanos() - to.failedAt < SHUN_NANOS;
+        if (shunned || to.bytesInFlight >= limits.mirrorBytes()) {
+            ports.witness().saw(Event.MIRROR_WRITE_DROPPED, table, mirror.placement());
+            return;
+        }
+        int bytes = row.bytes() + OVERHEAD_BYTES;
+        to.bytesInFlight += bytes;
+        ports.rows().write(mirror, List.of(row)).whenComplete((written, failure) -> {
+            to.bytesInFlight -= bytes;
+            to.failed = failure != null;
+            to.failedAt = ports.loop().nanos();
+        });
+    }
+}

@@ -1,0 +1,60 @@
+package dev.decant.core.move;
+
+import dev.decant.core.Event;
+import dev.decant.core.Safeguard;
+import dev.decant.core.catalog.Facts;
+import dev.decant.core.lease.Handshake;
+import dev.decant.core.port.Witness;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Announces any change in a table's view, not only the steps of the order that is being driven. Otherwise a promotion
+ * that surfaces under a held move would leave servers with a cached view and those with a fresh one disagreeing.
+ */
+public final class Announcer {
+    private final Handshake handshake;
+    private final Witness witness;
+
+    /** A digest of the view last announced, for each table that this mover has looked at. */
+    private final Map<String, Integer> announced = new HashMap<>();
+
+    public Announcer(Handshake handshake, Witness witness) {
+        this.handshake = handshake;
+        this.witness = witness;
+    }
+
+    CompletableFuture<Void> flush(Facts facts) {
+        announced.put(facts.table(), digest(facts));
+        return handshake.flush(facts.table());
+    }
+
+    /** A mover that has just started knows that a finished order's view has been announced, and nothing else. */
+    void notice(Facts facts, boolean finished) {
+        int digest = digest(facts);
+        Integer before = facts.lives().isEmpty() ? null : announced.put(facts.table(), digest);
+        if ((before == null ? !finished : before != digest) && Safeguard.ANNOUNCE_ANY_CHANGE.holds()) {
+            if (before != null) {
+                witness.saw(
+                        Event.CHANGE_SURFACED,
+                        facts.table(),
+                        facts.view().live().toString());
+            }
+            handshake.flush(facts.table());
+        }
+    }
+
+    Optional<String> obstacle() {
+        List<String> servers = handshake.awaited();
+        return servers.isEmpty()
+                ? Optional.empty()
+                : Optional.of("an answer from server " + String.join(", ", servers) + ", or the end of its lease");
+    }
+
+    private static int digest(Facts facts) {
+        return List.of(facts.liveRanks(), facts.view().mirrors()).toString().hashCode();
+    }
+}

@@ -1,0 +1,119 @@
+package dev.decant.core.move;
+
+import dev.decant.core.Event;
+import dev.decant.core.Safeguard;
+import dev.decant.core.Settings;
+import dev.decant.core.copy.Crew;
+import dev.decant.core.flow.Async;
+import dev.decant.core.flow.Routine;
+import dev.decant.core.flow.Wire;
+import dev.decant.core.port.Line;
+import dev.decant.core.port.Ports;
+import dev.decant.core.port.Sheet;
+import dev.decant.core.port.Unavailable;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Deletes a retired storage, and once more later for writes that were still on their way. The tombstone goes just above
+ * the newest row: one at the greatest timestamp would make reads of other tables open every file.
+ */
+public final class Purge {
+    /** Storages that await their second purge, by the time at which it is due. */
+    private static final Sheet GRAVES = Sheet.ofSite("graves");
+
+    private static final long MARGIN_MICROS = 1_000_000;
+    private static final int ROUNDS = 16;
+    private static final int GRAVES_PER_VISIT = 256;
+
+    private final Ports ports;
+    private final Settings settings;
+    private final Crew crew;
+    private final Routine visits;
+
+    public Purge(Ports ports, Settings settings, Crew crew) {
+        this.ports = ports;
+        this.settings = settings;
+        this.crew = crew;
+        this.visits = new Routine(ports, settings.limits()::roundRest, this::visitGraves);
+    }
+
+    public Routine routine() {
+        return visits;
+    }
+
+    /** The first site writes tombstones unasked, for the rows that no quorum shows. The others only if they see rows. */
+    CompletableFuture<Void> purge(String subject, Storage storage, boolean first) {
+        long due =
+                ports.loop().wallMicros() + settings.limits().secondPurgeAfter().toMillis() * 1000;
+        Line grave = new Line(
+                HexFormat.of().toHexDigits(due) + storage.id(),
+                1,
+                Wire.out().storage(storage).seal());
+        return (first ? bury(storage, 0) : Async.done())
+                .thenCompose(buried -> empty(storage, 0))
+                .thenCompose(found -> ports.ledger().write(GRAVES, List.of(grave)))
+                .thenRun(() -> ports.witness().saw(Event.STORAGE_PURGED, subject, storage.toString()));
+    }
+
+    /** Reads back until nothing shows, and says whether anything did. */
+    private CompletableFuture<Boolean> empty(Storage storage, int round) {
+        return newestShowing(storage, Span.ALL).thenCompose(newest -> {
+            if (newest.isEmpty()) {
+                return reclaim(storage).thenApply(asked -> round > 0);
+            }
+            if (round == ROUNDS) {
+                throw new Unavailable("rows to stop appearing in retired storage " + storage);
+            }
+            return bury(storage, newest.getAsLong()).thenCompose(buried -> empty(storage, round + 1));
+        });
+    }
+
+    private CompletableFuture<Void> bury(Storage storage, long newest) {
+        return ports.rows().purge(storage, Math.max(newest, ports.loop().wallMicros()) + MARGIN_MICROS);
+    }
+
+    private CompletableFuture<OptionalLong> newestShowing(Storage storage, Span span) {
+        return ports.rows()
+                .scan(storage, span, settings.limits().firstPageRows())
+                .thenCompose(page -> page.rows().isEmpty() && page.end() < span.to()
+                        ? newestShowing(storage, span.startingAt(page.end()))
+                        : CompletableFuture.completedFuture(
+                                page.rows().stream().mapToLong(Row::micros).max()));
+    }
+
+    private CompletableFuture<Void> reclaim(Storage storage) {
+        return ports.bulk().serves(storage.placement())
+                ? Async.bestEffort(ports.bulk().reclaim(storage))
+                : Async.done();
+    }
+
+    private CompletableFuture<Void> visitGraves() {
+        String now = HexFormat.of().toHexDigits(ports.loop().wallMicros());
+        return ports.ledger().read(GRAVES, "", GRAVES_PER_VISIT).thenCompose(graves -> {
+            List<Line> due = graves.stream()
+                    .filter(grave -> grave.key().compareTo(now) < 0 && crew.owns(grave.key()))
+                    .toList();
+            return Async.forEach(due, 1, grave -> Async.bestEffort(purgeAgain(grave)));
+        });
+    }
+
+    private CompletableFuture<Void> purgeAgain(Line grave) {
+        Storage storage = Wire.read(grave.value(), Wire.In::storage);
+        boolean gone = !settings.placements().get().contains(storage.placement());
+        CompletableFuture<Boolean> found =
+                Safeguard.PURGE_AGAIN.holds() ? empty(storage, 0) : CompletableFuture.completedFuture(false);
+        return (gone ? found.exceptionally(failure -> false) : found).thenCompose(stragglers -> {
+            if (stragglers) {
+                ports.witness().saw(Event.STRAGGLERS_PURGED, "", storage.toString());
+            }
+            visits.hurry();
+            return ports.ledger().erase(GRAVES, grave.key(), grave.key(), grave.stamp());
+        });
+    }
+}

@@ -1,0 +1,201 @@
+package dev.decant.core.move;
+
+import dev.decant.core.Event;
+import dev.decant.core.Safeguard;
+import dev.decant.core.Settings;
+import dev.decant.core.catalog.Books;
+import dev.decant.core.catalog.Fact;
+import dev.decant.core.catalog.Facts;
+import dev.decant.core.catalog.Life;
+import dev.decant.core.catalog.Order;
+import dev.decant.core.catalog.Step;
+import dev.decant.core.catalog.Tally;
+import dev.decant.core.copy.Pass;
+import dev.decant.core.copy.Passes;
+import dev.decant.core.flow.Async;
+import dev.decant.core.port.Ports;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * How one site confirms a step, using only its own quorum: write the step, shake hands, look again, do the step's work,
+ * and write the confirmation.
+ */
+public final class Steps {
+    private static final CompletableFuture<Tally> NO_WORK = CompletableFuture.completedFuture(Tally.NONE);
+
+    private final Ports ports;
+    private final Settings settings;
+    private final Books books;
+    private final Announcer announcer;
+    private final Passes passes;
+    private final Purge purge;
+    private final Destinations destinations;
+
+    public Steps(Ports ports, Settings settings, Books books, Announcer announcer, Passes passes, Purge purge) {
+        this.ports = ports;
+        this.settings = settings;
+        this.books = books;
+        this.announcer = announcer;
+        this.passes = passes;
+        this.purge = purge;
+        this.destinations = new Destinations(ports, settings.limits());
+    }
+
+    CompletableFuture<Void> confirm(Turn turn, Step step) {
+        Fact.Reached reached = new Fact.Reached(turn.order(), step);
+        Facts known = turn.facts().with(reached);
+        return mayReach(turn, step)
+                .thenCompose(allowed -> reach(turn, step))
+                .thenCompose(written -> shakeHands(turn, step, known))
+                // After the write, never before: a cancel and an expiry each write and then read, so one sees the
+                // other. And after the handshake, so that the sweep starts from a primary as new as any server's.
+                .thenCompose(flushed -> lookAgain(known))
+                .thenCompose(facts -> finish(turn, step, facts));
+    }
+
+    CompletableFuture<Void> reach(Turn turn, Step step) {
+        Fact.Reached reached = new Fact.Reached(turn.order(), step);
+        if (turn.life().top().reached(step)) {
+            return books.catalog().record(turn.table(), List.of(reached));
+        }
+        return books.clerk()
+                .record(turn.table(), reached)
+                .thenRun(() -> ports.witness().saw(Event.STEP_REACHED, turn.subject(), step.toString()));
+    }
+
+    /** From COPIED on, clients need the target. It must not join while its ring is down in any site. */
+    private CompletableFuture<Void> mayReach(Turn turn, Step step) {
+        Optional<Storage> joining =
+                turn.order().target().filter(target -> source(turn.life()).isPresent());
+        if (step != Step.COPIED || turn.life().top().reached(step) || joining.isEmpty()) {
+            return Async.done();
+        }
+        return destinations.answeredLately(joining.get());
+    }
+
+    private CompletableFuture<Void> shakeHands(Turn turn, Step step, Facts known) {
+        // These change nothing that servers go by. An expiry is a matter between movers alone.
+        if (step == Step.MIRRORING || step == Step.EXPIRED || step == Step.PURGED) {
+            return Async.done();
+        }
+        turn.mayWaitFor(announcer::obstacle);
+        CompletableFuture<Void> flushed = announcer.flush(known);
+        return Safeguard.HANDSHAKE.holds() ? flushed : Async.done();
+    }
+
+    private CompletableFuture<Facts> lookAgain(Facts known) {
+        return Safeguard.LOOK_AGAIN.holds()
+                ? books.catalog().load(known.table())
+                : CompletableFuture.completedFuture(known);
+    }
+
+    private CompletableFuture<Void> finish(Turn turn, Step step, Facts facts) {
+        Order order = turn.order();
+        if (!facts.isDriven(order.rank())) {
+            ports.witness().saw(Event.HIGHER_ORDER_SEEN, turn.subject(), step.toString());
+            return Async.done();
+        }
+        Life life = facts.lifeOf(order.rank()).orElseThrow();
+        if (step == Step.CREATED && life.isVoid(order) && Safeguard.VOID_CHECK.holds()) {
+            return replace(turn, life);
+        }
+        turn.mayWaitFor(passes::obstacle);
+        return work(turn, step, life).thenCompose(tally -> {
+            Fact confirmed = new Fact.Confirmed(
+                    order.rank(), step, settings.site(), ports.loop().wallMicros(), tally);
+            return books.clerk()
+                    .record(turn.table(), confirmed)
+                    .thenRun(() -> ports.witness().saw(Event.STEP_CONFIRMED, turn.subject(), step.toString()));
+        });
+    }
+
+    private CompletableFuture<Tally> work(Turn turn, Step step, Life life) {
+        return switch (step) {
+            case MIRRORING -> source(life).map(from -> copy(turn, from)).orElse(NO_WORK);
+            case COPIED -> source(life).map(from -> sweep(turn, from)).orElse(NO_WORK);
+            case PURGED -> purge(turn, life).thenApply(purged -> Tally.NONE);
+            default -> NO_WORK;
+        };
+    }
+
+    /** The primary, unless it is the target already, as after an early cancel: that works with the destination dead. */
+    private static Optional<Storage> source(Life life) {
+        return life.primary().filter(primary -> !life.top().order().targets(primary));
+    }
+
+    private CompletableFuture<Tally> copy(Turn turn, Storage from) {
+        Storage to = turn.order().target().orElseThrow();
+        // Asked now, the answer is there by the time a short copy ends.
+        Async.bestEffort(destinations.answeredLately(to));
+        if (!turn.order().rank().made(to)) {
+            // A rollback's target has been a mirror all along, and lacks little.
+            return run(turn, Step.MIRRORING, Pass.Kind.SWEEP, from, Span.ALL);
+        }
+        if (ports.bulk().serves(from.placement()) && ports.bulk().serves(to.placement())) {
+            return run(turn, Step.MIRRORING, Pass.Kind.LOAD, from, Span.ALL);
+        }
+        // These writes reach every site, so each site copies only its share.
+        Span share = Span.slice(
+                settings.sites().indexOf(settings.site()), settings.sites().size());
+        return run(turn, Step.MIRRORING, Pass.Kind.COPY, from, share);
+    }
+
+    private CompletableFuture<Tally> sweep(Turn turn, Storage from) {
+        boolean sweeps = Safeguard.SWEEP_EVERY_SITE.holds() || settings.sites().indexOf(settings.site()) == 0;
+        return sweeps ? run(turn, Step.COPIED, Pass.Kind.SWEEP, from, Span.ALL) : NO_WORK;
+    }
+
+    private CompletableFuture<Tally> run(Turn turn, Step step, Pass.Kind kind, Storage from, Span span) {
+        Order order = turn.order();
+        Pass pass = new Pass(
+                turn.table(),
+                order.moveId(),
+                step.toString(),
+                kind,
+                from,
+                order.target().orElseThrow(),
+                span);
+        return passes.run(pass, turn::isWanted);
+    }
+
+    private CompletableFuture<Void> purge(Turn turn, Life life) {
+        boolean first = new Planner(settings.site(), settings.sites()).isHome(life.top());
+        List<Storage> retired = life.storages(settings.sites()).stream()
+                .filter(turn.order()::retires)
+                .toList();
+        return Async.forEach(retired, 1, storage -> purge.purge(turn.subject(), storage, first));
+    }
+
+    /**
+     * The void order's target may be gone, but the order outranks the expiry and would stop all work on the table. Its
+     * replacement says "stay where you are", and ranks just above it so as never to undo an operator's later order.
+     */
+    private CompletableFuture<Void> replace(Turn turn, Life life) {
+        Order late = turn.order();
+        ports.witness().saw(Event.ORDER_VOID, turn.subject(), "its target has expired");
+        Optional<Storage> primary = life.primaryBelow(late.rank());
+        Order replacement = new Order(
+                Safeguard.REPLACEMENT_RANK.holds()
+                        ? late.rank().justAbove(ports.loop().random().nextInt())
+                        : late.rank().next(ports.loop()),
+                Order.Kind.REPLACEMENT,
+                primary,
+                primary,
+                Order.Terms.retaining(Duration.ZERO),
+                new Order.Origin(settings.site(), settings.name(), ports.loop().wallMicros(), ""));
+        return books.clerk().place(turn.table(), new Fact.Reached(replacement, Step.CREATED));
+    }
+
+    /** The last confirmations may not have reached every site, and nobody would send them once the agenda is clear. */
+    CompletableFuture<Void> close(Turn turn) {
+        return books.catalog()
+                .settle(turn.table())
+                .thenCompose(facts -> books.clerk().prune(facts, turn.order(), settings.sites()))
+                .thenCompose(pruned -> books.indexes().leave(turn.table(), turn.order()));
+    }
+}

@@ -1,0 +1,120 @@
+package dev.decant.core.repair;
+
+import dev.decant.core.Limits;
+import dev.decant.core.Refusal;
+import dev.decant.core.catalog.Catalog;
+import dev.decant.core.catalog.Rank;
+import dev.decant.core.flow.Async;
+import dev.decant.core.flow.Sheets;
+import dev.decant.core.flow.Wire;
+import dev.decant.core.port.Line;
+import dev.decant.core.port.Ports;
+import dev.decant.core.port.Sheet;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Repairs as an operator meets them. A mover of the site where one was asked for carries it out. */
+public final class Repairs {
+    /** Its position is its line's stamp, so a repair that any mover has finished is done. */
+    public enum State {
+        RUNNING,
+        FAILED,
+        DONE;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /**
+     * A repair that has not ended.
+     *
+     * @param tables sorted; absent for all
+     * @param from the tables before this name are done
+     */
+    record Open(String id, long stamp, Optional<List<String>> tables, String from) {
+        Line toLine() {
+            return new Line(
+                    id,
+                    stamp,
+                    Wire.out()
+                            .optional(tables, (out, names) -> out.list(names, Wire.Out::text))
+                            .text(from)
+                            .seal());
+        }
+
+        static Open of(Line line) {
+            return Wire.read(
+                    line.value(),
+                    in -> new Open(line.key(), line.stamp(), in.optional(it -> it.list(Wire.In::text)), in.text()));
+        }
+    }
+
+    static final Sheet OPEN = Sheet.ofSite("repairs");
+    static final Sheet STATES = Sheet.everywhere("repair-states").keptFor(Duration.ofDays(90));
+
+    private final Ports ports;
+    private final Limits limits;
+    private final Catalog catalog;
+
+    public Repairs(Ports ports, Limits limits, Catalog catalog) {
+        this.ports = ports;
+        this.limits = limits;
+        this.catalog = catalog;
+    }
+
+    /** Of all tables if none are named. Gives the repair's id. */
+    public CompletableFuture<String> start(Optional<List<String>> tables) {
+        Open open = new Open(
+                Rank.newId(ports.loop()),
+                1,
+                tables.map(names -> names.stream().distinct().sorted().toList()),
+                "");
+        return Async.forEach(
+                        open.tables().orElse(List.of()),
+                        limits.catalogCalls(),
+                        table -> catalog.load(table)
+                                .thenApply(facts -> facts.current().orElseThrow(() -> Refusal.noTable(table))))
+                .thenCompose(known -> ports.ledger().write(STATES, List.of(lineOf(open.id(), State.RUNNING))))
+                .thenCompose(written -> ports.ledger().write(OPEN, List.of(open.toLine())))
+                .thenApply(written -> open.id());
+    }
+
+    /** Asks the other sites too unless it is known here to have ended, as it may be running there. */
+    public CompletableFuture<State> status(String id) {
+        if (!Rank.isId(id)) {
+            return CompletableFuture.failedFuture(unknown(id));
+        }
+        return Sheets.line(ports, STATES, id)
+                .thenCompose(here ->
+                        here.filter(line -> stateOf(line) != State.RUNNING).isPresent()
+                                ? CompletableFuture.completedFuture(here)
+                                : Sheets.line((from, limit) -> ports.ledger().settle(STATES, from, limit), id)
+                                        .exceptionally(cutOff -> here))
+                .thenApply(line -> stateOf(line.orElseThrow(() -> unknown(id))));
+    }
+
+    /** For each placement that has been repaired throughout: all sites have what was acknowledged before that time. */
+    public CompletableFuture<Map<String, Instant>> agreement() {
+        return Sheets.all(ports, Agreement.SHEET, limits.sheetPageLines())
+                .thenApply(lines -> Agreement.of(lines).upTo());
+    }
+
+    static Line lineOf(String id, State state) {
+        return new Line(id, state.ordinal() + 1, new byte[0]);
+    }
+
+    private static State stateOf(Line line) {
+        return State.values()[(int) line.stamp() - 1];
+    }
+
+    private static Refusal unknown(String id) {
+        return new Refusal(Refusal.Kind.NOT_FOUND, "repair-not-found", "there is no repair " + id);
+    }
+}

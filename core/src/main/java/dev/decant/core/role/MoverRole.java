@@ -1,0 +1,87 @@
+package dev.decant.core.role;
+
+import dev.decant.core.Limits;
+import dev.decant.core.Settings;
+import dev.decant.core.catalog.Books;
+import dev.decant.core.catalog.Catalog;
+import dev.decant.core.copy.Crew;
+import dev.decant.core.copy.Pace;
+import dev.decant.core.copy.Passes;
+import dev.decant.core.flow.Routine;
+import dev.decant.core.lease.Handshake;
+import dev.decant.core.lease.Runs;
+import dev.decant.core.move.Announcer;
+import dev.decant.core.move.Lookout;
+import dev.decant.core.move.Mover;
+import dev.decant.core.move.Purge;
+import dev.decant.core.move.Steps;
+import dev.decant.core.port.Ports;
+import dev.decant.core.repair.ContinuousRepair;
+import dev.decant.core.repair.RequestedRepairs;
+import dev.decant.core.repair.TableRepair;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One run of a mover. It drives moves and repairs, and may die at any moment. */
+public final class MoverRole {
+    /** A repair's page spends its time on the way to other sites, so it takes many to keep the stores busy. */
+    private static final int URGENT_REPAIR_LANES = 16;
+
+    private final Ports ports;
+    private final Settings settings;
+    private final Crew crew;
+    private final Mover mover;
+    private final ContinuousRepair continuousRepair;
+    private final List<Routine> routines = new ArrayList<>();
+
+    public MoverRole(Ports ports, Settings settings) {
+        this.ports = ports;
+        this.settings = settings;
+        Limits limits = settings.limits();
+        String run = Runs.newRun(ports, settings.name());
+        Books books = Books.open(ports, limits, run);
+        crew = new Crew(ports, limits, run);
+
+        Handshake handshake = new Handshake(ports, limits, run);
+        Announcer announcer = new Announcer(handshake, ports.witness());
+        Passes passes = new Passes(ports, settings, crew, new Pace(ports.loop(), limits::lanes, () -> Pace.UNLIMITED));
+        Purge purge = new Purge(ports, settings, crew);
+        Steps steps = new Steps(ports, settings, books, announcer, passes, purge);
+        mover = new Mover(ports, settings, books, crew, announcer, steps);
+
+        Catalog forRepairs = new Catalog(ports, limits);
+        TableRepair routine = tableRepair(forRepairs, 1, limits.routineRepairBytesPerSecond());
+        TableRepair urgent = tableRepair(forRepairs, URGENT_REPAIR_LANES, limits.urgentRepairBytesPerSecond());
+        continuousRepair = new ContinuousRepair(ports, settings, forRepairs, crew, routine, urgent);
+
+        routines.add(crew.routine());
+        routines.addAll(handshake.routines());
+        routines.addAll(new Lookout(ports, limits, mover, books.news(), crew).routines());
+        routines.add(passes.helping());
+        routines.add(purge.routine());
+        routines.add(continuousRepair.routine());
+        routines.add(new RequestedRepairs(ports, limits, forRepairs, crew, urgent).routine());
+    }
+
+    public void start() {
+        routines.forEach(Routine::start);
+    }
+
+    /** Leaves the crew, so that the other movers take over at once. */
+    public CompletableFuture<Void> stop() {
+        routines.forEach(Routine::stop);
+        mover.stop();
+        return crew.leave();
+    }
+
+    /** For when a storage node has come back: the writes that it still owed to other sites may be lost. */
+    public void suspectLoss() {
+        continuousRepair.suspectLoss();
+    }
+
+    private TableRepair tableRepair(Catalog catalog, int lanes, long bytesPerSecond) {
+        Pace pace = new Pace(ports.loop(), () -> lanes, () -> bytesPerSecond);
+        return new TableRepair(catalog, new Passes(ports, settings, crew, pace), ports.witness());
+    }
+}

@@ -1,0 +1,73 @@
+package dev.decant.core.role;
+
+import dev.decant.core.Limits;
+import dev.decant.core.Settings;
+import dev.decant.core.catalog.Books;
+import dev.decant.core.catalog.Catalog;
+import dev.decant.core.documents.Documents;
+import dev.decant.core.lease.Lease;
+import dev.decant.core.lease.Runs;
+import dev.decant.core.lease.ViewCache;
+import dev.decant.core.port.Ports;
+import dev.decant.core.repair.Repairs;
+import dev.decant.core.tables.Desk;
+import dev.decant.core.tables.Moves;
+import dev.decant.core.tables.Tables;
+import java.util.concurrent.CompletableFuture;
+
+/** One run of an API server. It keeps no state but a cache of the catalog, held under a lease. */
+public final class ServerRole {
+    private final ViewCache cache;
+    private final Lease lease;
+    private final Documents documents;
+    private final Tables tables;
+    private final Moves moves;
+    private final Repairs repairs;
+
+    public ServerRole(Ports ports, Settings settings) {
+        Limits limits = settings.limits();
+        String run = Runs.newRun(ports, settings.name());
+        Books books = Books.open(ports, limits, run);
+        // A catalog of its own, so that a client's request never queues behind an operator's listing.
+        cache = new ViewCache(new Catalog(ports, limits), limits, ports.witness());
+        lease = new Lease(ports, settings, run, cache);
+        documents = new Documents(ports, limits, books.catalog(), lease, cache);
+        Desk desk = new Desk(ports.loop(), settings, books, cache);
+        tables = new Tables(ports, settings, desk);
+        moves = new Moves(ports, settings, books, desk);
+        repairs = new Repairs(ports, limits, books.catalog());
+    }
+
+    public void start() {
+        lease.start();
+    }
+
+    public boolean isReady() {
+        return lease.holds();
+    }
+
+    /** Gives up the lease, so that no handshake waits for this server. Requests still under way will fail. */
+    public CompletableFuture<Void> stop() {
+        return lease.giveUp();
+    }
+
+    public int cachedTables() {
+        return cache.size();
+    }
+
+    public Documents documents() {
+        return documents;
+    }
+
+    public Tables tables() {
+        return tables;
+    }
+
+    public Moves moves() {
+        return moves;
+    }
+
+    public Repairs repairs() {
+        return repairs;
+    }
+}

@@ -1,0 +1,82 @@
+package dev.decant.core.tables;
+
+import dev.decant.core.Refusal;
+import dev.decant.core.Settings;
+import dev.decant.core.catalog.Books;
+import dev.decant.core.catalog.Fact;
+import dev.decant.core.catalog.Facts;
+import dev.decant.core.catalog.Order;
+import dev.decant.core.catalog.Step;
+import dev.decant.core.flow.Async;
+import dev.decant.core.lease.ViewCache;
+import dev.decant.core.port.Loop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Where one server takes orders: one at a time for each table, each on fresh facts. */
+public final class Desk {
+    public static final int MAX_SHARDS = 65_536;
+
+    private final Loop loop;
+    private final Settings settings;
+    private final Books books;
+    private final ViewCache cache;
+    private final Map<String, CompletableFuture<Void>> last = new HashMap<>();
+
+    public Desk(Loop loop, Settings settings, Books books, ViewCache cache) {
+        this.loop = loop;
+        this.settings = settings;
+        this.books = books;
+        this.cache = cache;
+    }
+
+    CompletableFuture<Facts> look(String table) {
+        return books.catalog().load(table).thenApply(this::noticed);
+    }
+
+    /** Only spares this server's own clients a race. Orders from other servers are settled by rank. */
+    <T> CompletableFuture<T> change(String table, Function<Facts, CompletableFuture<T>> change) {
+        CompletableFuture<T> result = last.getOrDefault(table, Async.done())
+                .thenCompose(free -> look(table))
+                .thenCompose(change);
+        CompletableFuture<Void> ended = Async.bestEffort(result);
+        last.put(table, ended);
+        ended.thenRun(() -> last.remove(table, ended));
+        return result;
+    }
+
+    CompletableFuture<Facts> place(Facts facts, Order order, Step first) {
+        Fact.Reached fact = new Fact.Reached(order, first);
+        return books.clerk().place(facts.table(), fact).thenApply(placed -> noticed(facts.with(fact)));
+    }
+
+    CompletableFuture<Facts> record(Facts facts, Fact fact) {
+        return books.clerk().record(facts.table(), fact).thenApply(recorded -> facts.with(fact));
+    }
+
+    Order.Origin origin(String by, String idempotencyKey) {
+        return new Order.Origin(settings.site(), by, loop.wallMicros(), idempotencyKey);
+    }
+
+    void checkShape(String placement, int shards) {
+        List<String> placements = settings.placements().get();
+        if (!placements.contains(placement)) {
+            throw new Refusal(
+                    Refusal.Kind.INVALID,
+                    "unknown-placement",
+                    "placement must be one of: " + String.join(", ", placements));
+        }
+        if (shards < 1 || shards > MAX_SHARDS || Integer.bitCount(shards) != 1) {
+            throw new Refusal(
+                    Refusal.Kind.INVALID, "invalid-shards", "shards must be a power of two from 1 to " + MAX_SHARDS);
+        }
+    }
+
+    private Facts noticed(Facts facts) {
+        cache.noticed(facts);
+        return facts;
+    }
+}

@@ -1,0 +1,147 @@
+package dev.decant.core.tables;
+
+import dev.decant.core.Refusal;
+import dev.decant.core.Settings;
+import dev.decant.core.catalog.Fact;
+import dev.decant.core.catalog.Facts;
+import dev.decant.core.catalog.Life;
+import dev.decant.core.catalog.Standing;
+import dev.decant.core.catalog.Step;
+import dev.decant.core.catalog.Tally;
+import dev.decant.core.copy.Checkpoints;
+import dev.decant.core.copy.Checkpoints.Checkpoint;
+import dev.decant.core.move.Action;
+import dev.decant.core.move.Notes;
+import dev.decant.core.move.Planner;
+import dev.decant.core.port.Ports;
+import dev.decant.core.row.Storage;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Tells operators what the facts mean, by the same planner that the movers follow. */
+final class Statuses {
+    private final Ports ports;
+    private final List<String> sites;
+    private final Planner planner;
+    private final Notes notes;
+    private final Checkpoints checkpoints;
+
+    Statuses(Ports ports, Settings settings) {
+        this.ports = ports;
+        this.sites = settings.sites();
+        this.planner = new Planner(settings.site(), sites);
+        this.notes = new Notes(ports, settings);
+        this.checkpoints = new Checkpoints(ports, settings);
+    }
+
+    CompletableFuture<TableStatus> ofTable(Facts facts) {
+        Life life = facts.current().orElseThrow(() -> Refusal.noTable(facts.table()));
+        CompletableFuture<Optional<MoveStatus>> move = from(facts, life.top()).isPresent()
+                ? ofMove(facts, life.top()).thenApply(Optional::of)
+                : CompletableFuture.completedFuture(Optional.empty());
+        return move.thenApply(latest -> new TableStatus(facts.table(), life.primary(), life.storages(sites), latest));
+    }
+
+    /** The movers' notes and checkpoints only add detail, so a status does without them if it must. */
+    CompletableFuture<MoveStatus> ofMove(Facts facts, Standing move) {
+        boolean active = facts.isDriven(move.rank()) && move.reached(Step.CREATED) && !move.isPurgedIn(sites);
+        CompletableFuture<List<String>> noted = active
+                ? notes.about(move).exceptionally(failure -> List.of())
+                : CompletableFuture.completedFuture(List.of());
+        CompletableFuture<List<Checkpoint>> copying = move.step() == Step.MIRRORING
+                ? checkpoints
+                        .everywhere(move.order().moveId(), Step.MIRRORING.toString())
+                        .exceptionally(failure -> List.of())
+                : CompletableFuture.completedFuture(List.of());
+        return noted.thenCombine(copying, (obstacles, slices) -> ofMove(facts, move, obstacles, slices));
+    }
+
+    MoveStatus ofMove(Facts facts, Standing move, List<String> obstacles, List<Checkpoint> slices) {
+        boolean purged = move.isPurgedIn(sites);
+        boolean driven = facts.isDriven(move.rank());
+        Storage from = from(facts, move).orElseThrow();
+        return new MoveStatus(
+                facts.table(),
+                move.order(),
+                from,
+                move.step() == Step.PURGED && !purged ? Step.DROPPED : move.step(),
+                !driven && !purged,
+                driven && !purged && move.isPaused(),
+                isUndoable(facts, move, from),
+                driven ? waitingFor(facts.lifeOf(move.rank()).orElseThrow(), obstacles) : Optional.empty(),
+                progress(move, slices),
+                move.confirmations());
+    }
+
+    /** The storage that was primary before the order. Empty if the order is no move. */
+    static Optional<Storage> from(Facts facts, Standing move) {
+        return facts.lifeOf(move.rank())
+                .flatMap(life -> life.primaryBelow(move.rank()))
+                .or(move.order()::from)
+                .filter(from -> !move.order().isDeletion());
+    }
+
+    static boolean isUndoable(Facts facts, Standing move, Storage from) {
+        return facts.current()
+                .filter(life -> life.number() == move.rank().life() && !life.isRetired(from, Step.EXPIRED))
+                .isPresent();
+    }
+
+    private Optional<String> waitingFor(Life life, List<String> obstacles) {
+        Standing top = life.top();
+        Action action = planner.next(life, ports.loop().wallMicros());
+        if (action instanceof Action.AwaitResume) {
+            return Optional.of("an operator to resume it");
+        }
+        if (action instanceof Action.AwaitRelease) {
+            return Optional.of("an operator to promote it");
+        }
+        if (action instanceof Action.AwaitRetention retention) {
+            return Optional.of("the old copy's retention to end, at "
+                    + Instant.ofEpochSecond(retention.untilMicros() / 1_000_000));
+        }
+        if (top.step() == Step.QUEUED) {
+            return Optional.of("its turn among the moves to placement "
+                    + top.order().target().orElseThrow().placement());
+        }
+        if (!obstacles.isEmpty()) {
+            return Optional.of(String.join("; ", obstacles));
+        }
+        List<String> awaited = top.step() == Step.CONSISTENT ? List.of() : top.awaited(sites);
+        return awaited.isEmpty()
+                ? Optional.empty()
+                : Optional.of(String.join(", ", awaited) + " to " + taskOf(top.step()));
+    }
+
+    private static String taskOf(Step step) {
+        return switch (step) {
+            case MIRRORING -> "finish the copy";
+            case COPIED -> "finish the sweep";
+            case PURGED -> "finish the purge";
+            default -> "confirm \"" + step + "\"";
+        };
+    }
+
+    private MoveStatus.Progress progress(Standing move, List<Checkpoint> slices) {
+        List<Fact.Confirmed> finished = move.confirmations().stream()
+                .filter(it -> it.step() == Step.MIRRORING)
+                .toList();
+        List<String> finishedSites = finished.stream().map(Fact.Confirmed::site).toList();
+        Tally sum = Tally.NONE;
+        double share = 0;
+        for (Fact.Confirmed site : finished) {
+            sum = sum.plus(site.tally());
+            share = Math.max(share, site.tally().covered());
+        }
+        for (Checkpoint slice : slices) {
+            sum = finishedSites.contains(slice.site()) ? sum : sum.plus(slice.tally());
+            share = Math.max(share, slice.share());
+        }
+        // Where each site copies the whole table, the sum counts every row once a site.
+        long copies = Math.max(1, Math.round(share * sites.size()));
+        double fraction = move.reached(Step.COPIED) ? 1 : Math.min(1, sum.covered() / copies);
+        return new MoveStatus.Progress(sum.rows() / copies, sum.bytes() / copies, fraction);
+    }
+}

@@ -1,0 +1,13 @@
+package dev.decant.core.tables;
+
+import dev.decant.core.row.Storage;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A table as one site sees it.
+ *
+ * @param storages those not yet purged
+ * @param move the latest
+ */
+public record TableStatus(String name, Optional<Storage> primary, List<Storage> storages, Optional<MoveStatus> move) {}
