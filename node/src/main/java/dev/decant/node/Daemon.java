@@ -1,50 +1,77 @@
 package dev.decant.node;
 
-import java.nio.file.Path;
+import dev.decant.node.catchup.Disk;
+import dev.decant.node.catchup.ReadGate;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.apache.cassandra.config.Config.DiskFailurePolicy;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.gms.Gossiper;
+import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.service.CassandraDaemon;
+import org.apache.cassandra.service.StorageProxy;
+import org.apache.cassandra.utils.FBUtilities;
 
 /** Stock Cassandra inside this process. No JMX port is named, so none is opened. */
-final class Daemon {
+final class Daemon extends CassandraDaemon {
     private static final long POLL_MILLIS = 50;
 
-    private final CassandraDaemon cassandra;
+    private final Disk disk;
+    private final ReadGate gate = new ReadGate();
+    private DiskFailurePolicy configuredPolicy;
 
-    private Daemon(CassandraDaemon cassandra) {
-        this.cassandra = cassandra;
+    private Daemon(Disk disk) {
+        super(true);
+        this.disk = disk;
     }
 
-    /** Replays the commit log and joins gossip. Clients are not yet served. */
-    static Daemon joinRing(NodeConfig config) {
-        configure(config.folder());
-        CassandraDaemon cassandra = new CassandraDaemon(true);
-        cassandra.activate();
-        return new Daemon(cassandra);
+    /** Replays the commit log and joins gossip. The node takes writes, but answers neither reads nor clients. */
+    static Daemon joinRing(Disk disk) {
+        Daemon daemon = new Daemon(disk);
+        daemon.activate();
+        DatabaseDescriptor.setDiskFailurePolicy(daemon.configuredPolicy);
+        // Past this count, hints for a site that is cut off would make the node refuse its own site's writes.
+        StorageProxy.instance.setMaxHintsInProgress(Integer.MAX_VALUE);
+        return daemon;
     }
 
-    /** Cassandra reads these once, as its classes load: nothing may touch one of them earlier. */
-    private static void configure(Path folder) {
-        System.setProperty(
-                "cassandra.config", folder.resolve("cassandra.yaml").toUri().toString());
-        System.setProperty(
-                "cassandra-rackdc.properties",
-                folder.resolve("cassandra-rackdc.properties").toUri().toString());
-        System.setProperty("cassandra.triggers_dir", folder.toString());
-        System.setProperty("cassandra-foreground", "true");
-        System.setProperty("cassandra.start_native_transport", "false");
-        // Tokens are assigned beforehand and nothing bootstraps, so there is no change of the ring to wait out.
-        System.setProperty("cassandra.ring_delay_ms", "0");
-        System.setProperty("cassandra.skip_wait_for_gossip_to_settle", "0");
-        System.setProperty("cassandra.allow_unsafe_join", "true");
+    /** Cassandra's last step before it reads the disk or listens. */
+    @Override
+    public void runStartupChecks() {
+        gate.shut();
+        configuredPolicy = DatabaseDescriptor.getDiskFailurePolicy();
+        if (disk != Disk.INTACT) {
+            // Pass over the files that cannot be read: whatever they held is about to be pulled.
+            DatabaseDescriptor.setDiskFailurePolicy(DiskFailurePolicy.ignore);
+        }
+        super.runStartupChecks();
+        if (SystemKeyspace.getLocalHostId() == null) {
+            // The same on every disk, so that an emptied node is still itself to drivers, and still gets its hints.
+            String name = DatabaseDescriptor.getClusterName() + FBUtilities.getBroadcastAddressAndPort();
+            SystemKeyspace.persistLocalMetadata(() -> UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)));
+        }
     }
 
-    void awaitLiveNodes(int count) throws InterruptedException {
-        while (Gossiper.instance.getLiveTokenOwners().size() < count) {
+    void awaitAlive(List<InetAddressAndPort> peers, Duration atMost) throws InterruptedException {
+        for (long left = atMost.toMillis(); left > 0; left -= POLL_MILLIS) {
+            if (Gossiper.instance.getLiveTokenOwners().containsAll(peers)) {
+                return;
+            }
             Thread.sleep(POLL_MILLIS);
         }
     }
 
+    void openToReplicas() {
+        // Cassandra's first run of this comes some seconds later, and until then it would wait long for a silent
+        // replica.
+        SPECULATION_THRESHOLD_UPDATER.run();
+        gate.open();
+    }
+
     void openToClients() {
-        cassandra.startNativeTransport();
+        startNativeTransport();
     }
 }

@@ -1,12 +1,24 @@
 package dev.decant.node;
 
 import dev.decant.node.bulk.BulkService;
+import dev.decant.node.catchup.CatchUp;
+import dev.decant.node.catchup.Disk;
+import dev.decant.node.catchup.Pulse;
 import java.io.IOException;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.apache.cassandra.locator.InetAddressAndPort;
 
 /** One storage node: {@code NodeMain CONFIG_FOLDER [--founding]}. Its CQL port opens last, so open means ready. */
 public final class NodeMain {
+    private static final Duration A_FEW_GOSSIP_ROUNDS = Duration.ofSeconds(3);
+    private static final Duration FOR_EVER = Duration.ofMillis(Long.MAX_VALUE);
+
     private NodeMain() {}
 
     public static void main(String[] args) {
@@ -20,11 +32,37 @@ public final class NodeMain {
     }
 
     private static void start(NodeConfig config) throws IOException, InterruptedException {
-        Daemon daemon = Daemon.joinRing(config);
+        Pulse pulse = Pulse.of(config.dataDir(), config.runDir());
+        Disk disk = config.founding() && isEmpty(config.dataDir()) ? Disk.INTACT : pulse.judge();
+        Preparation.prepare(config, disk);
+        Daemon daemon = Daemon.joinRing(disk);
+
+        List<InetAddressAndPort> neighbours = resolve(config.neighbours());
+        List<InetAddressAndPort> distant = resolve(config.distant());
+        new CatchUp(disk, neighbours, distant).run();
+        pulse.start();
+        daemon.openToReplicas();
+
+        // Until it has seen its neighbours, the node could only refuse its clients.
+        daemon.awaitAlive(neighbours, config.founding() ? FOR_EVER : A_FEW_GOSSIP_ROUNDS);
         if (config.founding()) {
-            daemon.awaitLiveNodes(config.ring().size());
+            daemon.awaitAlive(distant, FOR_EVER);
         }
         BulkService.start(config.bulkPort(), config.secret(), () -> true);
         daemon.openToClients();
+    }
+
+    private static boolean isEmpty(Path folder) throws IOException {
+        try (Stream<Path> files = Files.find(folder, Integer.MAX_VALUE, (path, is) -> is.isRegularFile())) {
+            return files.findAny().isEmpty();
+        }
+    }
+
+    private static List<InetAddressAndPort> resolve(List<String> addresses) throws UnknownHostException {
+        List<InetAddressAndPort> peers = new ArrayList<>();
+        for (String address : addresses) {
+            peers.add(InetAddressAndPort.getByName(address));
+        }
+        return peers;
     }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
@@ -42,8 +43,13 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
     }
 
     private String nodeProperties() {
+        Map<Boolean, List<Ring.Node>> inThisSite = ring.nodes().stream()
+                .filter(other -> !other.equals(node))
+                .collect(Collectors.partitioningBy(other -> other.site().equals(node.site())));
         return new Template("node.properties")
-                .with("ring", addresses(ring.nodes()))
+                .with("neighbours", addresses(inThisSite.get(true)))
+                .with("distant", addresses(inThisSite.get(false)))
+                .with("data", data)
                 .with("run", run)
                 .with("bulkPort", Ring.BULK_PORT)
                 .with("secret", credentials.storageSecret())

@@ -4,7 +4,8 @@ listen_address: ${address}
 rpc_address: ${address}
 storage_port: ${internodePort}
 native_transport_port: ${cqlPort}
-endpoint_snitch: GossipingPropertyFileSnitch
+endpoint_snitch: dev.decant.node.SteeringSnitch
+dynamic_snitch: false
 seed_provider:
   - class_name: org.apache.cassandra.locator.SimpleSeedProvider
     parameters:
@@ -20,6 +21,12 @@ hints_directory: '${data}/hints'
 saved_caches_directory: '${data}/caches'
 cdc_raw_directory: '${data}/cdc'
 auto_snapshot: false
+# A node with a full or failing disk ends, so that the others pass it over at once.
+disk_failure_policy: die
+commit_failure_policy: die
+# A node that is catching up is one replica fewer, so do not hold it to the default of 24 MiB/s.
+stream_throughput_outbound: 200MiB/s
+inter_dc_stream_throughput_outbound: 100MiB/s
 
 # A write is acknowledged only once it is synced. Each waiting write holds a thread, and one sync serves all that wait.
 commitlog_sync: batch

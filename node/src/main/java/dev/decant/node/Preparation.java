@@ -1,0 +1,55 @@
+package dev.decant.node;
+
+import dev.decant.node.catchup.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/** What must be settled before any class of Cassandra loads, since they read their properties once. */
+final class Preparation {
+    private Preparation() {}
+
+    static void prepare(NodeConfig config, Disk disk) throws IOException {
+        configure(config.folder());
+        if (disk != Disk.INTACT) {
+            // A torn commit log must not stop the start: whatever it held is about to be pulled.
+            System.setProperty("cassandra.commitlog.ignorereplayerrors", "true");
+        }
+        if (disk == Disk.DAMAGED) {
+            forgetUnfinishedCompactions(config.dataDir());
+        }
+    }
+
+    private static void configure(Path folder) {
+        System.setProperty(
+                "cassandra.config", folder.resolve("cassandra.yaml").toUri().toString());
+        System.setProperty(
+                "cassandra-rackdc.properties",
+                folder.resolve("cassandra-rackdc.properties").toUri().toString());
+        System.setProperty("cassandra.triggers_dir", folder.toString());
+        System.setProperty("cassandra-foreground", "true");
+        System.setProperty("cassandra.start_native_transport", "false");
+        // Tokens are assigned beforehand and nothing bootstraps, so there is no change of the ring to wait out.
+        System.setProperty("cassandra.ring_delay_ms", "0");
+        System.setProperty("cassandra.skip_wait_for_gossip_to_settle", "0");
+        System.setProperty("cassandra.allow_unsafe_join", "true");
+        // An emptied node that misses the schema at its first try would otherwise wait a minute for the next.
+        System.setProperty("cassandra.schema_pull_interval_ms", "1000");
+    }
+
+    /**
+     * In a copy of a running node, the log of a compaction may disagree with the files, and Cassandra then refuses to
+     * start. Without the log it keeps both the old files and the whole new ones, which only repeats rows.
+     */
+    private static void forgetUnfinishedCompactions(Path dataDir) throws IOException {
+        try (Stream<Path> logs = Files.find(
+                dataDir,
+                Integer.MAX_VALUE,
+                (path, attributes) -> path.getFileName().toString().matches(".*_txn_.*\\.log"))) {
+            for (Path log : logs.toList()) {
+                Files.delete(log);
+            }
+        }
+    }
+}

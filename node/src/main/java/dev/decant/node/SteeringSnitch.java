@@ -1,0 +1,73 @@
+package dev.decant.node;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.cassandra.concurrent.ScheduledExecutors;
+import org.apache.cassandra.gms.Gossiper;
+import org.apache.cassandra.locator.GossipingPropertyFileSnitch;
+import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.locator.Replica;
+import org.apache.cassandra.locator.ReplicaCollection;
+import org.apache.cassandra.net.MessagingService;
+import org.apache.cassandra.net.Verb;
+
+/**
+ * Sends reads past a replica that has stopped answering them, whether it is paused, dead or catching up. It knows within
+ * milliseconds, where gossip takes about 20 seconds and the dynamic snitch learns nothing before a read has timed out.
+ */
+public final class SteeringSnitch extends GossipingPropertyFileSnitch {
+    private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long PROBE_MILLIS = 250;
+
+    /** When each replica was sent the first read since its last answer. */
+    private final Map<InetAddressAndPort, Long> owingSince = new ConcurrentHashMap<>();
+
+    @Override
+    public void gossiperStarting() {
+        super.gossiperStarting();
+        MessagingService.instance().outboundSink.add((message, to) -> {
+            if (message.verb() == Verb.READ_REQ) {
+                owingSince.computeIfAbsent(to, unused -> System.nanoTime());
+            }
+            return true;
+        });
+        MessagingService.instance().inboundSink.add(message -> {
+            if (message.verb() == Verb.READ_RSP) {
+                owingSince.remove(message.from());
+            }
+            return true;
+        });
+        ScheduledExecutors.scheduledFastTasks.scheduleWithFixedDelay(
+                this::probeTheSilent, PROBE_MILLIS, PROBE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** A silent replica gets no more of the clients' reads, so it needs others to prove itself with. */
+    private void probeTheSilent() {
+        long now = System.nanoTime();
+        owingSince.forEach((replica, since) -> {
+            if (now - since > TimeUnit.MILLISECONDS.toNanos(PROBE_MILLIS) && Gossiper.instance.isAlive(replica)) {
+                Peers.answersReads(replica);
+            }
+        });
+    }
+
+    @Override
+    public <C extends ReplicaCollection<? extends C>> C sortedByProximity(InetAddressAndPort self, C replicas) {
+        // A snapshot, since a sort fails if the order changes under it.
+        Map<InetAddressAndPort, Long> silence = new HashMap<>();
+        long now = System.nanoTime();
+        owingSince.forEach((replica, since) -> {
+            if (now - since > PATIENCE_NANOS) {
+                silence.put(replica, now - since);
+            }
+        });
+        C nearestFirst = super.sortedByProximity(self, replicas);
+        return silence.isEmpty()
+                ? nearestFirst
+                : nearestFirst.sorted(
+                        Comparator.comparingLong((Replica replica) -> silence.getOrDefault(replica.endpoint(), 0L)));
+    }
+}

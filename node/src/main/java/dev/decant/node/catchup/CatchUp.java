@@ -1,0 +1,131 @@
+package dev.decant.node.catchup;
+
+import dev.decant.node.Peers;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.gms.Gossiper;
+import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.schema.Schema;
+import org.apache.cassandra.service.StorageService;
+import org.apache.cassandra.utils.NoSpamLogger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gets back every write that this node may have acknowledged and forgotten.
+ *
+ * <p>Such a write is on one more replica of this site, and nobody knows which, so the node pulls from <em>all</em> its
+ * neighbours. That is enough unless the other replica forgot it too. So a damaged node beside a neighbour that is itself
+ * behind, like a node with no neighbour, pulls from the other sites as well. Nodes that merely lost their power never
+ * wait for another site.
+ */
+public final class CatchUp {
+    private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+    private static final NoSpamLogger NOW_AND_THEN = NoSpamLogger.getLogger(LOG, 10, TimeUnit.SECONDS);
+    private static final Duration PAUSE = Duration.ofMillis(250);
+
+    private final Disk disk;
+    private final List<InetAddressAndPort> neighbours;
+    private final List<InetAddressAndPort> distant;
+    private int missedDeadlines;
+
+    /** Neighbours are the other nodes of this site; the distant are those of all other sites. */
+    public CatchUp(Disk disk, List<InetAddressAndPort> neighbours, List<InetAddressAndPort> distant) {
+        this.disk = disk;
+        this.neighbours = neighbours;
+        this.distant = distant;
+    }
+
+    /** Returns when the node may answer reads, however long that takes. The log says what it waits for. */
+    public void run() throws InterruptedException {
+        if (disk == Disk.INTACT) {
+            return;
+        }
+        LOG.warn("The disk is {}: answering no reads until this node has caught up", disk);
+        outwaitWritesInFlight();
+        while (!attempt()) {
+            Thread.sleep(PAUSE.toMillis());
+        }
+        LOG.info("Caught up");
+    }
+
+    /** The last run may have acknowledged a write that has yet to reach its other replica, and so would not be pulled. */
+    private static void outwaitWritesInFlight() throws InterruptedException {
+        long uptime = ManagementFactory.getRuntimeMXBean().getUptime();
+        Thread.sleep(Math.max(0, DatabaseDescriptor.getWriteRpcTimeout(TimeUnit.MILLISECONDS) - uptime));
+    }
+
+    private boolean attempt() throws InterruptedException {
+        if (!areAlive(neighbours)) {
+            return false;
+        }
+        // Asked before the pull: a neighbour that catches up during it may not yet have had everything to give.
+        boolean siteSuffices = !neighbours.isEmpty()
+                && (disk == Disk.UNPROVEN || all(neighbours, "answer reads", Peers::answersReads));
+        if (siteSuffices) {
+            return shareSchema(neighbours) && pullFrom(neighbours);
+        }
+        return areAlive(distant)
+                && shareSchema(distant)
+                && shareSchema(neighbours)
+                && pullFrom(neighbours)
+                && pullFrom(distant);
+    }
+
+    private static boolean areAlive(List<InetAddressAndPort> peers) {
+        return all(
+                peers,
+                "be up",
+                peer -> CompletableFuture.completedFuture(
+                        Gossiper.instance.getLiveTokenOwners().contains(peer)));
+    }
+
+    /** An emptied node gets the schema by gossip. Until then it has no keyspace, and would find nothing to pull. */
+    private static boolean shareSchema(List<InetAddressAndPort> peers) {
+        return all(peers, "have the same schema", peer -> Peers.hasSchema(peer, Schema.instance.getVersion()));
+    }
+
+    private static boolean all(
+            List<InetAddressAndPort> peers, String what, Function<InetAddressAndPort, CompletableFuture<Boolean>> ask) {
+        List<CompletableFuture<Boolean>> answers = peers.stream().map(ask).toList();
+        List<InetAddressAndPort> lacking = peers.stream()
+                .filter(peer -> !answers.get(peers.indexOf(peer)).join())
+                .toList();
+        if (!lacking.isEmpty()) {
+            NOW_AND_THEN.info("Catching up: would like {} to " + what, lacking);
+        }
+        return lacking.isEmpty();
+    }
+
+    private boolean pullFrom(List<InetAddressAndPort> peers) throws InterruptedException {
+        for (InetAddressAndPort peer : peers) {
+            for (String keyspace : Schema.instance.getUserKeyspaces()) {
+                if (!succeeds(new Pull(peer, keyspace))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private boolean succeeds(Pull pull) throws InterruptedException {
+        try {
+            pull.run(missedDeadlines);
+            return true;
+        } catch (ExecutionException failure) {
+            LOG.warn("Catching up: {} failed, and will be tried again: {}", pull, failure.getMessage());
+        } catch (TimeoutException late) {
+            LOG.warn("Catching up: {} took too long, and will be tried again", pull);
+            StorageService.instance.forceTerminateAllRepairSessions();
+            missedDeadlines++;
+        }
+        return false;
+    }
+}

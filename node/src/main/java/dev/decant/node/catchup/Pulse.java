@@ -1,0 +1,143 @@
+package dev.decant.node.catchup;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Proves that a disk is as the node left it, even after {@code kill -9}, so that it need not be compared with its peers.
+ *
+ * <p>A node that has caught up writes the time a hundred times a second, both on its data disk and to a witness
+ * elsewhere on the machine. An older copy of the disk has an older beat than the witness. Files that were restored,
+ * edited or deleted in place have a change time, which no program can set, later than the last beat. A reboot voids the
+ * witness, since the whole machine may have been restored.
+ */
+public final class Pulse implements AutoCloseable {
+    private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+    private static final long BEAT_MILLIS = 10;
+    /** The node itself may write this long after its last beat. If it wrote later, it merely catches up in vain. */
+    private static final long SLACK_MILLIS = 50;
+
+    private record Beat(UUID boot, long nanos, long wallMillis) {
+        static final int BYTES = 4 * Long.BYTES;
+
+        static Optional<Beat> read(Path file) throws IOException {
+            if (!Files.isRegularFile(file) || Files.size(file) != BYTES) {
+                return Optional.empty();
+            }
+            ByteBuffer in = ByteBuffer.wrap(Files.readAllBytes(file));
+            return Optional.of(new Beat(new UUID(in.getLong(), in.getLong()), in.getLong(), in.getLong()));
+        }
+
+        void writeTo(ByteBuffer out) {
+            out.clear().putLong(boot.getMostSignificantBits()).putLong(boot.getLeastSignificantBits());
+            out.putLong(nanos).putLong(wallMillis);
+        }
+    }
+
+    private final Path dataDir;
+    private final Path onDisk;
+    private final Path witness;
+    private final UUID boot;
+    private final ScheduledExecutorService heart = Executors.newSingleThreadScheduledExecutor(task -> {
+        Thread thread = new Thread(task, "pulse");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    Pulse(Path dataDir, Path runDir, UUID boot) {
+        this.dataDir = dataDir;
+        this.onDisk = dataDir.resolve("pulse");
+        this.witness = runDir.resolve("pulse");
+        this.boot = boot;
+    }
+
+    /** On a system that does not name its boots, every start is a new one. */
+    public static Pulse of(Path dataDir, Path runDir) throws IOException {
+        UUID boot = Files.exists(BOOT_ID)
+                ? UUID.fromString(Files.readString(BOOT_ID).trim())
+                : UUID.randomUUID();
+        return new Pulse(dataDir, runDir, boot);
+    }
+
+    /** Call it before anything touches the disk. If the node dies before {@link #start}, the next verdict is no better. */
+    public Disk judge() throws IOException {
+        Disk verdict = verdict();
+        // The witness must not outlive this start: a disk that is put back later would lack what this run takes in.
+        if (verdict == Disk.DAMAGED) {
+            Files.deleteIfExists(onDisk);
+        }
+        Files.deleteIfExists(witness);
+        return verdict;
+    }
+
+    private Disk verdict() throws IOException {
+        Optional<Beat> kept = Beat.read(onDisk);
+        Optional<Beat> last = Beat.read(witness).filter(beat -> beat.boot().equals(boot));
+        if (kept.isEmpty() || (last.isPresent() && changedAfter(last.get().wallMillis() + SLACK_MILLIS))) {
+            return Disk.DAMAGED;
+        }
+        boolean current = last.isPresent()
+                && kept.get().boot().equals(boot)
+                && kept.get().nanos() - last.get().nanos() >= 0;
+        return current ? Disk.INTACT : Disk.UNPROVEN;
+    }
+
+    private boolean changedAfter(long millis) throws IOException {
+        try (Stream<Path> tree = Files.walk(dataDir, FileVisitOption.FOLLOW_LINKS)) {
+            for (Path path : tree.toList()) {
+                if (((FileTime) Files.getAttribute(path, "unix:ctime")).toMillis() > millis) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** From now until the process ends, the disk lacks nothing. */
+    public void start() throws IOException {
+        MappedByteBuffer kept = map(onDisk);
+        MappedByteBuffer witnessed = map(witness);
+        Runnable beat = () -> {
+            Beat now = new Beat(boot, System.nanoTime(), System.currentTimeMillis());
+            // The disk first, so that a kill between the two leaves it ahead of the witness and not behind.
+            now.writeTo(kept);
+            now.writeTo(witnessed);
+        };
+        beat.run();
+        // Were the file lost with the power, the disk would pass for an emptied one.
+        kept.force();
+        try (FileChannel folder = FileChannel.open(dataDir, READ)) {
+            folder.force(true);
+        }
+        heart.scheduleWithFixedDelay(beat, 0, BEAT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private static MappedByteBuffer map(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
+            return channel.map(FileChannel.MapMode.READ_WRITE, 0, Beat.BYTES);
+        }
+    }
+
+    /** Stops as a kill would. */
+    @Override
+    public void close() throws InterruptedException {
+        heart.shutdown();
+        heart.awaitTermination(1, TimeUnit.MINUTES);
+    }
+}

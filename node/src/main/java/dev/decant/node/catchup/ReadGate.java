@@ -1,0 +1,26 @@
+package dev.decant.node.catchup;
+
+import java.util.function.Predicate;
+import org.apache.cassandra.net.Message;
+import org.apache.cassandra.net.MessagingService;
+import org.apache.cassandra.net.Verb;
+
+/**
+ * While shut, this node answers no other node's read, of data or of a digest. It still takes writes, which it will
+ * remember, and serves repairs, so that nodes which are all behind can catch up from each other.
+ *
+ * <p>A read is dropped and not refused: a coordinator asks another replica when one is silent, but fails when one refuses.
+ */
+public final class ReadGate {
+    private final Predicate<Message<?>> allButReads =
+            message -> message.verb() != Verb.READ_REQ && message.verb() != Verb.RANGE_REQ;
+
+    /** Call it before the node listens. */
+    public void shut() {
+        MessagingService.instance().inboundSink.add(allButReads);
+    }
+
+    public void open() {
+        MessagingService.instance().inboundSink.remove(allButReads);
+    }
+}
