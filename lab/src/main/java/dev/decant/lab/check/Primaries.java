@@ -15,7 +15,7 @@ final class Primaries {
     static void check(History history, Verdict verdict) {
         Map<Integer, Sighting> agreed = new HashMap<>();
         for (Entry entry : history.entries()) {
-            if (entry instanceof Order order && order.outcome().mayLand()) {
+            if (entry instanceof Order order) {
                 agreed.remove(order.table());
             } else if (entry instanceof Sighting sighting) {
                 String table = history.cast().tables().get(sighting.table()).name();
@@ -23,15 +23,10 @@ final class Primaries {
                 if (sighting.primary().isEmpty() || !first.primary().equals(sighting.primary())) {
                     verdict.breaks(Rule.SPLIT_PRIMARY, () -> table + ": " + sighting + " after " + first);
                 }
-                if (!isAtRest(sighting)) {
+                if (!sighting.isAtRest()) {
                     verdict.breaks(Rule.UNFINISHED_MOVE, () -> table + ": " + sighting);
                 }
             }
         }
-    }
-
-    private static boolean isAtRest(Sighting sighting) {
-        boolean arrived = sighting.state().equals("purged") && sighting.target().equals(sighting.primary());
-        return sighting.storages() == 1 && (sighting.state().isEmpty() || arrived);
     }
 }

@@ -29,8 +29,8 @@ public sealed interface Entry {
     /** From {@code end} on, every site must show what any site had acknowledged by {@code start}. */
     record Settled(long start, long end) implements Entry {}
 
-    /** An operator asked for a move, a cancel or a promotion. */
-    record Order(int table, long start, Outcome outcome) implements Entry {}
+    /** An operator is about to ask for a move, a cancel or a promotion. */
+    record Order(int table, long start) implements Entry {}
 
     /**
      * How one server described a table, at a time when the table's moves had had all the time they are promised.
@@ -40,5 +40,11 @@ public sealed interface Entry {
      * @param storages how many copies were not yet purged
      */
     record Sighting(int table, String server, long start, String primary, String state, String target, int storages)
-            implements Entry {}
+            implements Entry {
+
+        /** Whether the table has one copy, and that is where its latest move, if any, sent it. */
+        public boolean isAtRest() {
+            return storages == 1 && (state.isEmpty() || (state.equals("purged") && target.equals(primary)));
+        }
+    }
 }

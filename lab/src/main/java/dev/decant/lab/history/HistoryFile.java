@@ -63,7 +63,7 @@ public final class HistoryFile {
                         in.readLong(),
                         versions.computeIfAbsent(in.readUTF(), version -> version));
             case 'S' -> new Settled(in.readLong(), in.readLong());
-            case 'O' -> new Order(in.readInt(), in.readLong(), OUTCOMES[in.readByte()]);
+            case 'O' -> new Order(in.readInt(), in.readLong());
             case 'T' ->
                 new Sighting(
                         in.readInt(),
@@ -105,7 +105,6 @@ public final class HistoryFile {
             out.writeByte('O');
             out.writeInt(order.table());
             out.writeLong(order.start());
-            out.writeByte(order.outcome().ordinal());
         } else if (entry instanceof Sighting sighting) {
             out.writeByte('T');
             out.writeInt(sighting.table());

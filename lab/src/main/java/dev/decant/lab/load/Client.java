@@ -9,6 +9,7 @@ import dev.decant.lab.history.Table;
 import dev.decant.lab.history.Verb;
 import io.vertx.core.http.HttpMethod;
 import java.io.ByteArrayOutputStream;
+import java.net.URI;
 import java.net.URLEncoder;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -40,6 +41,11 @@ public final class Client {
     }
 
     public CompletableFuture<Optional<String>> send(Op op) {
+        return send(op, Optional.empty());
+    }
+
+    /** To this server if one is named, however slow it has been. */
+    public CompletableFuture<Optional<String>> send(Op op, Optional<URI> server) {
         long request = nextId();
         long write = carriesDocument(op) ? request * 2 + 1 : 0;
         byte[] body = carriesDocument(op) ? Reviews.document(name(op), op.key(), write) : NO_BODY;
@@ -47,7 +53,7 @@ public final class Client {
                 op.verb() == Verb.GET ? HttpMethod.GET : op.verb() == Verb.DELETE ? HttpMethod.DELETE : HttpMethod.PUT;
         String path = "/v1/tables/" + name(op) + "/docs/" + escape(Reviews.key(op.key()));
         long start = recorder.now();
-        return site.call(method, path, op.verb() == Verb.BAD_PUT ? Arrays.copyOf(body, body.length - 1) : body)
+        return site.call(server, method, path, op.verb() == Verb.BAD_PUT ? Arrays.copyOf(body, body.length - 1) : body)
                 .thenApply(answer -> {
                     long end = recorder.now();
                     boolean found = op.verb() == Verb.GET && answer.ok();
@@ -68,7 +74,7 @@ public final class Client {
                 .toArray();
         byte[] body = batchBody(ops, writes);
         long start = recorder.now();
-        return site.call(HttpMethod.POST, "/v1/batch", body).thenApply(answer -> {
+        return site.call(Optional.empty(), HttpMethod.POST, "/v1/batch", body).thenApply(answer -> {
             long end = recorder.now();
             List<Listing.Item> results =
                     Listing.parse(answer.body()).map(Listing::items).orElse(List.of());

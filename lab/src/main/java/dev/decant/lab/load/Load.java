@@ -17,6 +17,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +56,7 @@ public final class Load implements AutoCloseable {
     private final List<Table> tables;
     private final Recorder recorder;
     private final List<Client> clients;
+    private final List<Moves> moves;
     private final boolean preloaded;
     private IntPredicate share = table -> true;
 
@@ -63,6 +69,7 @@ public final class Load implements AutoCloseable {
         this.tables = List.copyOf(tables);
         this.preloaded = preloaded;
         this.recorder = new Recorder(history, new Cast(target.sites(), this.tables, preloaded));
+        this.moves = IntStream.range(0, tables.size()).mapToObj(i -> new Moves(i, tables.get(i).name(), recorder)).toList();
         this.clients = target.sites().stream()
                 .map(site -> new Client(new Site(target, site), this.tables, recorder))
                 .toList();
@@ -75,6 +82,10 @@ public final class Load implements AutoCloseable {
     /** One for each site. Through {@link Client#site()} goes any other call of the API. */
     public List<Client> clients() {
         return clients;
+    }
+
+    public Moves moves(int table) {
+        return moves.get(table);
     }
 
     public Recorder recorder() {
@@ -170,7 +181,7 @@ public final class Load implements AutoCloseable {
         Settled claim = new Settled(began, began);
         audit.run();
         while (claim.end() - began < patience.toNanos() && refutes(claim)) {
-            LockSupport.parkNanos(BETWEEN_AUDITS.toNanos());
+            Persist.sleep(BETWEEN_AUDITS);
             claim = new Settled(began, recorder.now());
             audit.run();
         }
@@ -204,37 +215,46 @@ public final class Load implements AutoCloseable {
         recorder.add(new Settled(began, recorder.now()));
     }
 
-    /** Records how a few servers of each site describe each table. They must agree, and every move be purged by now. */
-    public void sightTables() {
-        for (Client client : clients) {
-            List<URI> servers = client.site().servers();
-            List<Integer> turns = IntStream.range(0, Math.min(WITNESSES, servers.size()))
-                    .boxed()
+    /** Lets held and paused moves go on, and waits until all are purged. Returns whether that happened in time. */
+    public boolean finishMoves(Duration patience) {
+        return Persist.await(patience, () -> {
+            List<Sighting> seen = sightings();
+            Map<Integer, String> primaries = new HashMap<>();
+            List<Integer> restless = seen.stream()
+                    .filter(one -> !one.isAtRest() || !one.primary().equals(primaries.computeIfAbsent(one.table(), any -> one.primary())))
+                    .map(Sighting::table)
+                    .distinct()
                     .toList();
-            forEachTable(
-                    turns,
-                    32,
-                    (turn, table) -> Persist.until(
-                            () -> sight(client.site(), servers.get((table + turn) % servers.size()), table)));
-        }
+            for (int table : restless) {
+                Site site = inTurn(ThreadLocalRandom.current().nextInt(clients.size())).site();
+                moves(table).latest(site).ifPresent(move -> moves(table).release(site, move));
+            }
+            Persist.sleep(restless.isEmpty() ? Duration.ZERO : Duration.ofMillis(300));
+            return restless.isEmpty();
+        });
     }
 
-    private CompletableFuture<Optional<String>> sight(Site site, URI server, int table) {
-        long start = recorder.now();
-        return site.call(server, "GET", path(table), "").thenApply(answer -> {
-            JsonNode seen = answer.json();
-            if (answer.ok()) {
-                recorder.add(new Sighting(
-                        table,
-                        server.toString(),
-                        start,
-                        seen.at("/primary/id").asText(),
-                        seen.at("/move/state").asText(),
-                        seen.at("/move/to/id").asText(),
-                        seen.path("storages").size()));
-            }
-            return unless(answer.ok(), answer);
-        });
+    /** Puts on record how servers describe each table. They must agree, and every move must be purged by now. */
+    public List<Sighting> sightTables() {
+        List<Sighting> seen = sightings();
+        seen.forEach(recorder::add);
+        return seen;
+    }
+
+    /** Asks a few servers of each site about each table. */
+    private List<Sighting> sightings() {
+        Queue<Sighting> seen = new ConcurrentLinkedQueue<>();
+        for (Client client : clients) {
+            List<URI> servers = client.site().servers();
+            List<Integer> turns = IntStream.range(0, Math.min(WITNESSES, servers.size())).boxed().toList();
+            forEachTable(turns, 32, (turn, table) -> Persist.until(() -> moves(table)
+                    .sight(client.site(), servers.get((table + turn) % servers.size()))
+                    .thenApply(sighting -> {
+                        sighting.ifPresent(seen::add);
+                        return sighting.isPresent() ? Optional.empty() : Optional.of(path(table) + " is not shown");
+                    })));
+        }
+        return List.copyOf(seen);
     }
 
     /** Judges all that was recorded. Unless an earlier run filled the tables, nobody else may have written to them. */

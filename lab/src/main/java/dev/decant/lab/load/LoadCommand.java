@@ -90,6 +90,9 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(names = "--moving", description = "Count the tables that this file names, such as a plan, as moving.")
     private Path moving;
 
+    @Option(names = "--operate", description = "Move, cancel and roll back the first N tables while the traffic lasts.")
+    private int operate;
+
     @Option(names = "--window", description = "Seconds in each window of statistics.")
     private int window = 10;
 
@@ -134,6 +137,7 @@ public final class LoadCommand implements Callable<Integer> {
                     "read back",
                     () -> load.settle(Duration.ofSeconds(patience), () -> load.readBack(readBack)));
             step(audit, "audited", () -> load.settle(Duration.ofSeconds(patience)));
+            step(operate > 0, "finished the moves", () -> load.finishMoves(Duration.ofSeconds(patience)));
             step(sight, "sighted", load::sightTables);
             Verdict verdict = new Checker(preload && part[1] == 1, seconds > 0 ? 10 : 0)
                     .check(load.recorder().history());
@@ -151,7 +155,8 @@ public final class LoadCommand implements Callable<Integer> {
                 : Arrays.stream(Files.readString(moving).split("[\\s,\"]+")).collect(Collectors.toSet());
         Stats total = new Stats();
         try (Writer out = Files.newBufferedWriter(windows);
-                Traffic traffic = load.start(where, searching ? Mix.SEARCHING : Mix.PLAIN, rate)) {
+                Traffic traffic = load.start(where, searching ? Mix.SEARCHING : Mix.PLAIN, rate);
+ Operators operators = new Operators(load, 0, operate, List.of("hot", "cold"), Duration.ofMillis(200), 1)) {
             traffic.moving(movingTables::contains);
             long stop = Instant.now().getEpochSecond() + seconds;
             // Windows end on whole multiples, so that those of all machines can be added up.
@@ -164,6 +169,9 @@ public final class LoadCommand implements Callable<Integer> {
                 total = total.plus(lap);
                 out.append(Window.of(end, lap).line()).append('\n').flush();
                 System.err.println(Instant.ofEpochSecond(end) + " " + lap);
+            }
+            if (operate > 0) {
+                System.out.println("promoted: " + operators.promotedByKind());
             }
         }
         System.out.println(total);

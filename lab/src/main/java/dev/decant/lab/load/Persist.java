@@ -7,17 +7,38 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** For the work around a run (creating, preloading, auditing), which is closed-loop and must get done. */
-final class Persist {
+public final class Persist {
 
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final Executor SOON = CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
 
     private Persist() {}
+
+    public static void sleep(Duration time) {
+        long until = System.nanoTime() + time.toNanos();
+        while (until - System.nanoTime() > 0) {
+            LockSupport.parkNanos(until - System.nanoTime());
+        }
+    }
+
+    /** Whether the condition came true in time. */
+    public static boolean await(Duration patience, BooleanSupplier condition) {
+        long deadline = System.nanoTime() + patience.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadline > 0) {
+                return false;
+            }
+            sleep(Duration.ofMillis(50));
+        }
+        return true;
+    }
 
     /** Repeats an attempt until it gives no reason for failing. */
     static CompletableFuture<Void> until(Supplier<CompletableFuture<Optional<String>>> attempt) {

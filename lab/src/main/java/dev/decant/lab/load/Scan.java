@@ -46,7 +46,7 @@ public final class Scan {
         String path = "/v1/tables/" + table.name() + "/docs?limit=" + limit + "&segment=" + segment + "&segments="
                 + segments + cursor.map(at -> "&cursor=" + Client.escape(at)).orElse("");
         long start = recorder.now();
-        return client.site().call(HttpMethod.GET, path, Client.NO_BODY).thenApply(answer -> {
+        return client.site().call("GET", path, "").thenApply(answer -> {
             long end = recorder.now();
             Optional<Listing> page = Listing.parse(answer.body())
                     .filter(listing -> listing.items().size() <= limit);

@@ -17,6 +17,7 @@ import io.vertx.core.http.RequestOptions;
 import java.net.URI;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -27,9 +28,9 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class Site implements AutoCloseable {
 
     /** Long, so that what a server says on waking from a pause is heard and checked. */
-    private static final long PATIENCE_MILLIS = 120_000;
+    private static final long PATIENCE_MILLIS = 180_000;
 
-    private static final int CONNECTIONS_PER_SERVER = 512;
+    private static final int CONNECTIONS_PER_SERVER = 2048;
     private static final int WAITING_PER_SERVER = 4096;
 
     /** With this many requests unanswered, a server is passed over for a less busy one. */
@@ -88,23 +89,19 @@ public final class Site implements AutoCloseable {
 
     /** Asks any server. The future never fails, and completes on this site's loop. */
     public CompletableFuture<Answer> call(String method, String path, String body) {
-        return call(HttpMethod.valueOf(method), path, body.getBytes(UTF_8));
+        return call(Optional.empty(), HttpMethod.valueOf(method), path, body.getBytes(UTF_8));
     }
 
     /** Asks this server and no other. */
-    public CompletableFuture<Answer> call(URI url, String method, String path, String body) {
-        Call call = new Call(HttpMethod.valueOf(method), path, body.getBytes(UTF_8), new CompletableFuture<>());
-        Server server = servers.stream()
-                .filter(each -> each.url.equals(url))
-                .findFirst()
-                .orElseThrow();
-        loop.runOnContext(ignored -> connect(call, server, 0));
-        return call.answer();
+    public CompletableFuture<Answer> call(URI server, String method, String path, String body) {
+        return call(Optional.of(server), HttpMethod.valueOf(method), path, body.getBytes(UTF_8));
     }
 
-    CompletableFuture<Answer> call(HttpMethod method, String path, byte[] body) {
+    CompletableFuture<Answer> call(Optional<URI> only, HttpMethod method, String path, byte[] body) {
         Call call = new Call(method, path, body, new CompletableFuture<>());
-        loop.runOnContext(ignored -> connect(call, choose(), Math.min(3, servers.size() - 1)));
+        Optional<Server> named = only.map(url -> servers.get(servers().indexOf(url)));
+        int othersToTry = only.isPresent() ? 0 : Math.min(3, servers.size() - 1);
+        loop.runOnContext(ignored -> connect(call, named.orElseGet(this::choose), othersToTry));
         return call.answer();
     }
 

@@ -162,11 +162,9 @@ class CheckerTest {
 
     @Test
     void aPrimaryChangesOnlyByAMove() {
-        assertThat(broken(at("x", "purged", 1), new Order(0, 0, UNKNOWN), at("y", "purged", 1)))
+        assertThat(broken(at("x", "purged", 1), new Order(0, 0), at("y", "purged", 1)))
                 .isEmpty();
         assertThat(broken(at("x", "purged", 1), at("y", "purged", 1))).containsExactly(Rule.SPLIT_PRIMARY);
-        assertThat(broken(at("x", "purged", 1), new Order(0, 0, REFUSED), at("y", "purged", 1)))
-                .containsExactly(Rule.SPLIT_PRIMARY);
     }
 
     @Test
@@ -214,7 +212,7 @@ class CheckerTest {
 
     @Test
     void aHistoryComesBackFromItsFile(@TempDir Path folder) {
-        History history = history(put(EAST, 0, "a"), new Settled(1, 2), new Order(0, 3, DONE), at("x", "purged", 1));
+        History history = history(put(EAST, 0, "a"), new Settled(1, 2), new Order(0, 3), at("x", "purged", 1));
         try (Recorder recorder = new Recorder(folder.resolve("history"), CAST)) {
             history.entries().forEach(recorder::add);
             assertThat(recorder.history()).isEqualTo(history);

@@ -1,0 +1,109 @@
+package dev.decant.lab.faults;
+
+import dev.decant.cluster.Member;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What can happen to a storage node's data folder. */
+public record Disk(Path path) {
+
+    private static final String FILLER = "filler";
+
+    public Disk(Member node) {
+        this(Path.of(node.dataDir()));
+    }
+
+    /** The node must be dead or paused. The copy is then what a snapshot of its volume would hold. */
+    public Path snapshot() {
+        Path copy = Path.of(path + ".old");
+        run("cp", "-a", "--sparse=always", path.toString(), copy.toString());
+        return copy;
+    }
+
+    public void empty() {
+        list(path).forEach(Disk::delete);
+    }
+
+    public void putBack(Path snapshot) {
+        empty();
+        run("cp", "-a", snapshot + "/.", path.toString());
+        delete(snapshot);
+    }
+
+    /** Returns how many bytes of hints there were. */
+    public long loseHints() {
+        List<Path> hints = list(path.resolve("hints"));
+        long bytes = hints.stream().mapToLong(file -> file.toFile().length()).sum();
+        hints.forEach(Disk::delete);
+        return bytes;
+    }
+
+    /** Takes all the space that is left, and returns how many bytes are then free. */
+    public long fill() {
+        succeeds("dd", "if=/dev/zero", "of=" + path.resolve(FILLER), "bs=1M", "oflag=append", "conv=notrunc");
+        return path.toFile().getUsableSpace();
+    }
+
+    public void makeRoom() {
+        delete(path.resolve(FILLER));
+    }
+
+    static boolean canMount(Path scratch) {
+        run("mkdir", "-p", scratch.toString());
+        boolean can = succeeds("mount", "-t", "tmpfs", "-o", "size=1m", "decant", scratch.toString());
+        unmount(scratch);
+        delete(scratch);
+        return can;
+    }
+
+    void mount() {
+        Path content = snapshot();
+        long mebibytes = Long.parseLong(run("du", "-sm", "--apparent-size", path.toString()).split("\\s")[0]);
+        empty();
+        run("mount", "-t", "tmpfs", "-o", "size=" + (mebibytes + 768) + "m", "decant", path.toString());
+        putBack(content);
+    }
+
+    static void unmount(Path path) {
+        succeeds("umount", "--lazy", path.toString());
+    }
+
+    public static void delete(Path tree) {
+        run("rm", "-rf", tree.toString());
+    }
+
+    public static List<Path> list(Path folder) {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.sorted().toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean succeeds(String... command) {
+        try {
+            run(command);
+            return true;
+        } catch (IllegalStateException failed) {
+            return false;
+        }
+    }
+
+    private static String run(String... command) {
+        try {
+            Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+            String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+            if (process.onExit().join().exitValue() != 0) {
+                throw new IOException(output);
+            }
+            return output;
+        } catch (IOException e) {
+            throw new IllegalStateException(String.join(" ", command) + ": " + e.getMessage(), e);
+        }
+    }
+}

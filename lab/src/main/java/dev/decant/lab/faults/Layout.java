@@ -1,0 +1,20 @@
+package dev.decant.lab.faults;
+
+import dev.decant.cluster.Shape;
+import java.time.Duration;
+
+/** The two clusters that scenarios run on. One with the parts of both would need 36 storage nodes. */
+public enum Layout {
+    /** One ring, with three replicas in each site. */
+    REPLICAS,
+    /** A ring for each placement and one for the catalog, with one replica in each site. */
+    RINGS;
+
+    Shape shape(Form form) {
+        Shape shape = new Shape().sites(form.of(2, 4)).servers(2).movers(2).nodeHeapMiB(form.of(384, 768));
+        if (form == Form.SHORT && !Form.SMALL_MACHINE) {
+            shape.lease(Duration.ofSeconds(4));
+        }
+        return this == REPLICAS ? shape.nodes(3).sharedRing(true) : shape.nodes(1).catalogRing(true);
+    }
+}

@@ -1,0 +1,67 @@
+package dev.decant.lab.faults;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Runs scenarios on as few clusters as it can. A cluster on which one has failed is not used again.
+ *
+ * @param dir holds the clusters, and afterwards each scenario's story and any evidence
+ * @param seed chooses the operators' and the soak's moves; real processes never repeat a run exactly
+ * @param soakMoves how many moves each soak must see promoted
+ */
+public record Programme(Form form, Path dir, long seed, int soakMoves) {
+
+    /** @param lanes how many clusters run side by side */
+    public List<Result> run(List<Scenario> scenarios, int lanes, Consumer<String> progress) {
+        Deque<Scenario> waiting = new ConcurrentLinkedDeque<>(scenarios.stream().sorted(Comparator.comparing(each -> each.layout)).toList());
+        List<CompletableFuture<List<Result>>> running = IntStream.range(0, lanes)
+                .mapToObj(lane -> CompletableFuture.supplyAsync(() -> runLane(lane, waiting, progress), task -> new Thread(task).start()))
+                .toList();
+        return running.stream().flatMap(lane -> lane.join().stream()).sorted(Comparator.comparing(Result::scenario)).toList();
+    }
+
+    /** Lanes take from the two ends of the queue, so that few of them have to change their layout. */
+    private List<Result> runLane(int lane, Deque<Scenario> waiting, Consumer<String> progress) {
+        List<Result> results = new ArrayList<>();
+        Scenario next = take(lane, waiting);
+        while (next != null) {
+            Layout layout = next.layout;
+            try (Stage stage = new Stage(dir.resolve("cluster-" + lane), layout.shape(form))) {
+                Result result;
+                do {
+                    result = runOne(next, stage, progress);
+                    progress.accept(result.toString());
+                    results.add(result);
+                    next = take(lane, waiting);
+                } while (next != null && next.layout == layout && result.status() != Result.Status.FAILED);
+            }
+        }
+        return results;
+    }
+
+    private static Scenario take(int lane, Deque<Scenario> waiting) {
+        return lane % 2 == 0 ? waiting.pollFirst() : waiting.pollLast();
+    }
+
+    private Result runOne(Scenario scenario, Stage stage, Consumer<String> progress) {
+        if (scenario.needsMount() && !Disk.canMount(dir.resolve("mount-" + scenario))) {
+            return new Result(scenario, Result.Status.SKIPPED, "it needs the right to mount a small file system", List.of(), 0, dir);
+        }
+        try {
+            return new Trial(scenario, this, stage, progress).run();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package dev.decant.lab.faults;
+
+import dev.decant.lab.faults.scenario.Crashes;
+import dev.decant.lab.faults.scenario.Destinations;
+import dev.decant.lab.faults.scenario.Disks;
+import dev.decant.lab.faults.scenario.GhostPromotion;
+import dev.decant.lab.faults.scenario.Networks;
+import dev.decant.lab.faults.scenario.Overload;
+import dev.decant.lab.faults.scenario.Sleepers;
+import dev.decant.lab.faults.scenario.Soak;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/** Every scenario, and the cluster that it needs. docs/guarantees.md says what each shows. */
+public enum Scenario {
+    GHOST_PROMOTION(Layout.REPLICAS, GhostPromotion::run),
+    STALE_SERVERS(Layout.RINGS, Sleepers::staleServers),
+    LAG(Layout.RINGS, Networks::lag),
+    LONG_LAG(Layout.RINGS, Networks::longLag),
+    KILL_EACH_STEP(Layout.REPLICAS, Crashes::atEachStep),
+    LOST_HINTS(Layout.REPLICAS, Crashes::lostHints),
+    SITE_CRASH(Layout.REPLICAS, Crashes::wholeSite),
+    WOKEN_MOVER(Layout.RINGS, Sleepers::wokenMover),
+    PAUSED_NODE(Layout.REPLICAS, Sleepers::pausedNode),
+    ROLLING_RESTART(Layout.RINGS, Crashes::rollingRestart),
+    EMPTY_DISK(Layout.REPLICAS, Disks::empty),
+    OLD_DISK(Layout.REPLICAS, Disks::old),
+    FULL_DISK(Layout.REPLICAS, Disks::full),
+    DEAD_DESTINATION(Layout.RINGS, Destinations::dead),
+    FULL_DESTINATION(Layout.RINGS, Destinations::full),
+    CUT(Layout.REPLICAS, Networks::cut),
+    FLAPPING(Layout.RINGS, Networks::flapping),
+    CLOCKS(Layout.RINGS, Networks::clocks),
+    OVERLOAD(Layout.REPLICAS, Overload::run),
+    SOAK(Layout.REPLICAS, Soak::run),
+    SOAK_RINGS(Layout.RINGS, Soak::run);
+
+    final Layout layout;
+    final Consumer<Trial> script;
+
+    Scenario(Layout layout, Consumer<Trial> script) {
+        this.layout = layout;
+        this.script = script;
+    }
+
+    /** The soaks and the long lag are only longer runs of other scenarios, and so have no short form of their own. */
+    public static List<Scenario> all(Form form) {
+        return List.of(values()).stream()
+                .filter(each -> form == Form.LONG || (each != LONG_LAG && each != SOAK && each != SOAK_RINGS))
+                .toList();
+    }
+
+    /** A table that needs a dead ring is down with it, so there the other tables stay away from the destination. */
+    List<String> placements() {
+        return this == DEAD_DESTINATION || this == FULL_DESTINATION ? List.of("hot") : List.of("hot", "cold");
+    }
+
+    boolean needsMount() {
+        return this == FULL_DISK || this == FULL_DESTINATION;
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,294 @@
+package dev.decant.lab.faults;
+
+import dev.decant.cluster.LocalCluster;
+import dev.decant.cluster.Shape;
+import dev.decant.lab.check.Verdict;
+import dev.decant.lab.history.Entry.Sighting;
+import dev.decant.lab.history.Table;
+import dev.decant.lab.load.Load;
+import dev.decant.lab.load.Mix;
+import dev.decant.lab.load.Move;
+import dev.decant.lab.load.Operators;
+import dev.decant.lab.load.Persist;
+import dev.decant.lab.load.Stats;
+import dev.decant.lab.load.Target;
+import dev.decant.lab.load.Traffic;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * One run of one scenario. It makes new tables, starts clients in every site and operators on the tables, and hands
+ * itself to the scenario. Then it ends every fault and holds the cluster to each promise.
+ */
+public final class Trial {
+
+    /** The busiest tables are the scenario's own. */
+    private static final int SUBJECTS = 2;
+
+    private static final Duration MOVES_FINISH = Duration.ofMinutes(2);
+    private static final Duration REPLICATION_SETTLES = Duration.ofMinutes(3);
+
+    private final Scenario scenario;
+    private final Programme programme;
+    private final Stage stage;
+    private final Path folder;
+    private final Consumer<String> progress;
+    private final RandomGenerator random;
+    private final List<String> story = new ArrayList<>();
+    private final List<String> failures = new ArrayList<>();
+    private final Logs logs;
+    private final Load load;
+    private final List<Subject> subjects;
+    private Traffic traffic;
+    private Operators operators;
+    private Stats total = new Stats();
+
+    Trial(Scenario scenario, Programme programme, Stage stage, Consumer<String> progress) {
+        this.scenario = scenario;
+        this.programme = programme;
+        this.stage = stage;
+        this.progress = progress;
+        this.folder = programme.dir().resolve(scenario.toString());
+        this.random = new SplittableRandom(programme.seed());
+        this.logs = new Logs(cluster());
+        Disk.delete(folder);
+        this.load = new Load(Target.read(cluster().dir().resolve("cluster.json")), tables(), folder.resolve("history.bin"));
+        this.subjects = IntStream.range(0, SUBJECTS)
+                .mapToObj(table -> new Subject(this, load.moves(table), load.clients().get(0).site()))
+                .toList();
+    }
+
+    private List<Table> tables() {
+        boolean soak = scenario == Scenario.SOAK || scenario == Scenario.SOAK_RINGS;
+        int count = SUBJECTS + form().of(Form.SMALL_MACHINE ? 4 : 8, soak ? 64 : 16);
+        int largest = form().of(600, 6_000);
+        return IntStream.range(0, count)
+                .mapToObj(i -> new Table(scenario + "-" + i, "hot", 4, 20 + largest / (i * i + 1)))
+                .toList();
+    }
+
+    Result run() throws IOException {
+        long began = System.nanoTime();
+        Verdict verdict;
+        try (load) {
+            attempt(this::play);
+            attempt(this::recover);
+            verdict = load.check();
+        }
+        failures.addAll(0, verdict.examples());
+        logs.events("invariant-broken").stream().limit(3).forEach(failures::add);
+        int moves = operators == null ? 0 : operators.promoted();
+        String summary = "%d s, %,d moves; %s; %s".formatted((System.nanoTime() - began) / 1_000_000_000, moves,
+                verdict.toString().lines().findFirst().orElseThrow(), total);
+        Result result = new Result(scenario, failures.isEmpty() ? Result.Status.PASSED : Result.Status.FAILED, summary, failures, moves, folder);
+        story.add(result.toString());
+        Files.write(folder.resolve("story.txt"), story);
+        if (failures.isEmpty()) {
+            Disk.delete(folder.resolve("history.bin"));
+        } else {
+            logs.copyTo(folder);
+        }
+        return result;
+    }
+
+    private void attempt(Runnable part) {
+        try {
+            part.run();
+        } catch (RuntimeException e) {
+            expect(false, e instanceof IllegalStateException ? e.getMessage() : e.toString());
+        }
+    }
+
+    private void play() {
+        load.createTables();
+        load.preload();
+        traffic = load.start(Mix.SEARCHING, rate());
+        Duration tick = Duration.ofMillis(Form.SMALL_MACHINE ? 400 : 200);
+        operators = new Operators(load, SUBJECTS, load.tables().size(), scenario.placements(), tick, random.nextLong());
+        await("a first move", () -> operators.promoted() > 0);
+        note("before the fault: " + lap());
+        int before = operators.promoted();
+        scenario.script.accept(this);
+        endFaults();
+        await("moves to go on", () -> operators.promoted() > before);
+    }
+
+    private void recover() {
+        endFaults();
+        if (operators == null) {
+            return;
+        }
+        operators.close();
+        note("promoted " + operators.promotedByKind());
+        long began = System.nanoTime();
+        try {
+            expect(load.finishMoves(limit(MOVES_FINISH)), "moves did not finish in time: " + unfinished());
+        } finally {
+            traffic.close();
+        }
+        note("moves finished in %.1f s; meanwhile %s".formatted((System.nanoTime() - began) / 1e9, lap()));
+        load.settle(limit(REPLICATION_SETTLES));
+        note("audited with nobody asking for a repair");
+        load.repair();
+        // A repair may bring out an order that was never answered.
+        load.finishMoves(failures.isEmpty() ? limit(MOVES_FINISH) : Duration.ZERO);
+        load.sightTables();
+        load.audit();
+        expectPurged(load.sightTables());
+    }
+
+    /** Returns when every process is ready again. */
+    public void endFaults() {
+        List<String> died = stage.diedAlone();
+        expect(died.isEmpty(), "died without being killed: " + died);
+        stage.restore();
+    }
+
+    private List<Move> unfinished() {
+        return IntStream.range(0, load.tables().size())
+                .mapToObj(table -> load.moves(table).latest(load.clients().get(0).site()))
+                .flatMap(Optional::stream)
+                .filter(move -> !move.isOver())
+                .limit(4)
+                .toList();
+    }
+
+    /** Looks into the storage nodes themselves. Writes that came late may leave rows until a second purge. */
+    private void expectPurged(List<Sighting> sightings) {
+        Set<String> retired = new HashSet<>();
+        IntStream.range(0, load.tables().size()).forEach(table -> retired.addAll(load.moves(table).storages()));
+        sightings.forEach(sighting -> retired.remove(sighting.primary()));
+        Set<String> left = new HashSet<>();
+        for (String site : sites()) {
+            for (String placement : Shape.PLACEMENTS) {
+                try (Cql cql = new Cql(stage.nodeOf(site, placement))) {
+                    cql.run("SELECT DISTINCT storage, shard FROM decant_" + placement + ".rows")
+                            .forEach(row -> left.add(HexFormat.of().formatHex(row.getByteBuffer(0).array())));
+                }
+            }
+        }
+        expect(sightings.stream().allMatch(sighting -> left.contains(sighting.primary())), "a primary has no rows in storage");
+        left.retainAll(retired);
+        note("%d of %d retired copies still have rows".formatted(left.size(), retired.size()));
+    }
+
+    public Form form() {
+        return programme.form();
+    }
+
+    public Programme programme() {
+        return programme;
+    }
+
+    public Stage stage() {
+        return stage;
+    }
+
+    public LocalCluster cluster() {
+        return stage.cluster();
+    }
+
+    public List<String> sites() {
+        return cluster().sites();
+    }
+
+    /** The site that faults befall. Subjects are moved from the first. */
+    public String lastSite() {
+        return sites().get(sites().size() - 1);
+    }
+
+    public Load load() {
+        return load;
+    }
+
+    public Traffic traffic() {
+        return traffic;
+    }
+
+    public Operators operators() {
+        return operators;
+    }
+
+    public Subject subject(int index) {
+        return subjects.get(index);
+    }
+
+    public RandomGenerator random() {
+        return random;
+    }
+
+    /** The usual requests a second. */
+    public double rate() {
+        return Form.SMALL_MACHINE ? 40 : form().of(200, 600);
+    }
+
+    /** The requests that have ended since the last lap. */
+    public Stats lap() {
+        Stats lap = traffic.lap();
+        total = total.plus(lap);
+        return lap;
+    }
+
+    /** Lets this many seconds pass, in the short or the long form. */
+    public void pass(int brief, int full) {
+        Persist.sleep(Duration.ofSeconds(form().of(brief, full)));
+    }
+
+    /** Ends the scenario as failed if the condition does not come true. */
+    public void await(String what, BooleanSupplier condition) {
+        Duration patience = limit(MOVES_FINISH);
+        if (!Persist.await(patience, condition)) {
+            throw new IllegalStateException("waited " + patience.toSeconds() + " s for " + what + "; " + unfinished());
+        }
+    }
+
+    /** Waits until one of the operators' moves is seen in this state, and says whether one was. */
+    public boolean catchMoveIn(String state) {
+        return Persist.await(Duration.ofSeconds(form().of(3, 60)), () -> operators.latest().stream().anyMatch(move -> move.state().equals(state)));
+    }
+
+    public void expect(boolean holds, String otherwise) {
+        if (!holds) {
+            failures.add(otherwise);
+            note("FAILED: " + otherwise);
+        }
+    }
+
+    /** For what depends on the machine's speed, and so is asked only of the long form. */
+    public void demand(boolean holds, String otherwise) {
+        expect(holds || form() == Form.SHORT, otherwise);
+    }
+
+    /** Expects this share of the requests to have succeeded. The short form asks only that serving went on. */
+    public void expectServed(String when, Stats stats, double share) {
+        note(when + ": " + stats);
+        double needed = form().of(Math.min(share, 0.8), share);
+        expect(stats.requests() > 0 && stats.requests() - stats.failed() >= needed * stats.requests(), "too many failed " + when + ": " + stats);
+    }
+
+    public void note(String what) {
+        String line = LocalTime.now(ZoneOffset.UTC).withNano(0) + " [%.1f s] ".formatted(load.recorder().now() / 1e9) + what;
+        story.add(line);
+        progress.accept(scenario + " " + line);
+    }
+
+    /** A promised time. The short form may run on any machine, so there it only keeps a hang from lasting for ever. */
+    private Duration limit(Duration promised) {
+        return promised.multipliedBy(form().of(Form.SMALL_MACHINE ? 4 : 2, 1));
+    }
+}

@@ -1,0 +1,108 @@
+package dev.decant.lab.faults.scenario;
+
+import dev.decant.cluster.LocalCluster;
+import dev.decant.cluster.Member;
+import dev.decant.cluster.Member.Role;
+import dev.decant.lab.faults.Cql;
+import dev.decant.lab.faults.Disk;
+import dev.decant.lab.faults.Form;
+import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.Stage;
+import dev.decant.lab.faults.Subject;
+import dev.decant.lab.faults.Trial;
+import dev.decant.lab.history.Verb;
+import dev.decant.lab.load.Client;
+import dev.decant.lab.load.Move;
+import dev.decant.lab.load.Op;
+import dev.decant.lab.load.Persist;
+import dev.decant.lab.load.Stats;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Processes that end, politely or not. */
+public final class Crashes {
+
+    private Crashes() {}
+
+    /** As moves are at each step: kill -9 of a server, both movers and a storage node of some site. */
+    public static void atEachStep(Trial trial) {
+        int turn = 0;
+        for (String step : Sleepers.STEPS) {
+            String site = trial.sites().get(turn++ % trial.sites().size());
+            List<Member> victims = new ArrayList<>(trial.cluster().processes(Role.MOVER, site));
+            victims.add(trial.cluster().processes(Role.SERVER, site).get(turn / 2 % 2));
+            // A storage node is slow to start, so the short form kills one only once.
+            if (trial.form() == Form.LONG || step.equals("copied")) {
+                victims.add(trial.stage().nodes(site, "hot").get(turn % 3));
+            }
+            trial.demand(trial.catchMoveIn(step), "no move was seen at " + step);
+            victims.parallelStream().forEach(trial.stage()::kill);
+            trial.stage().revive(victims);
+            trial.note("killed %s at %s; %s".formatted(victims.stream().map(Member::name).toList(), step, trial.lap()));
+            int before = trial.operators().promoted();
+            trial.await("moves to go on", () -> trial.form() == Form.SHORT || trial.operators().promoted() > before + 4);
+        }
+    }
+
+    /**
+     * A site is cut off for longer than the network keeps bytes, and a coordinator on each side dies with its hints.
+     * Clients then nearly stop, so that new writes do not hide the missing ones.
+     */
+    public static void lostHints(Trial trial) {
+        trial.cluster().cut(trial.lastSite());
+        trial.pass(33, 60);
+        trial.traffic().rate(2);
+        long lost = 0;
+        List<Member> coordinators = Stream.of(trial.sites().get(0), trial.lastSite()).map(site -> trial.stage().nodes(site, "hot").get(1)).toList();
+        for (Member coordinator : coordinators) {
+            trial.stage().kill(coordinator);
+            lost += new Disk(coordinator).loseHints();
+        }
+        trial.note("%,d bytes of hints are lost".formatted(lost));
+        trial.expect(lost > 0, "the coordinators had no hints to lose");
+    }
+
+    /** Every process of a site dies at once, and all are started together. The kernel's cache survives this. */
+    public static void wholeSite(Trial trial) {
+        for (int round = trial.form().of(1, 3); round > 0; round--) {
+            String site = trial.sites().get(round);
+            List<Member> victims = trial.cluster().processes().stream().filter(member -> member.site().equals(site)).toList();
+            trial.catchMoveIn("copied");
+            trial.lap();
+            victims.parallelStream().forEach(trial.stage()::kill);
+            trial.pass(2, 15);
+            trial.stage().revive(victims);
+            Stats meanwhile = trial.lap();
+            trial.expect(meanwhile.in(site).failed() > 0, "the dead site's clients noticed nothing");
+            trial.expectServed("in another site while " + site + " was down", meanwhile.in(trial.sites().get(0)), 0.999);
+            trial.pass(2, 20);
+        }
+    }
+
+    /** Each server in turn gets SIGTERM and is started again. No request may fail, and no handshake wait for a lease. */
+    public static void rollingRestart(Trial trial) {
+        Logs logs = new Logs(trial.cluster());
+        for (Member server : trial.cluster().processes(Role.SERVER)) {
+            trial.cluster().terminate(server.name());
+            trial.stage().revive(List.of(server));
+            trial.pass(1, 5);
+        }
+        trial.expectServed("through the restarts", trial.lap(), 1);
+        List<String> waits = logs.events("handshake-outwaited");
+        trial.demand(waits.isEmpty(), "a handshake waited for a lease: " + waits.stream().findFirst().orElse(""));
+    }
+}

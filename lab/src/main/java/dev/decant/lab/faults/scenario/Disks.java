@@ -1,0 +1,115 @@
+package dev.decant.lab.faults.scenario;
+
+import dev.decant.cluster.LocalCluster;
+import dev.decant.cluster.Member;
+import dev.decant.cluster.Member.Role;
+import dev.decant.lab.faults.Cql;
+import dev.decant.lab.faults.Disk;
+import dev.decant.lab.faults.Form;
+import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.Stage;
+import dev.decant.lab.faults.Subject;
+import dev.decant.lab.faults.Trial;
+import dev.decant.lab.history.Verb;
+import dev.decant.lab.load.Client;
+import dev.decant.lab.load.Move;
+import dev.decant.lab.load.Op;
+import dev.decant.lab.load.Persist;
+import dev.decant.lab.load.Stats;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Storage nodes whose disks forget, or take no more. */
+public final class Disks {
+
+    private Disks() {}
+
+    public static void empty(Trial trial) {
+        forget(trial, Disk::empty);
+    }
+
+    public static void old(Trial trial) {
+        Member node = trial.stage().nodes(trial.lastSite(), "hot").get(0);
+        trial.cluster().pause(node.name());
+        Path snapshot = new Disk(node).snapshot();
+        trial.cluster().resume(node.name());
+        trial.pass(2, 20);
+        forget(trial, disk -> disk.putBack(snapshot));
+    }
+
+    /**
+     * Writes are acknowledged by two nodes while the third is dead. One of the two then forgets them, and starts beside
+     * the third while the only node that knows is paused and the other sites are cut off. If the two formed a quorum,
+     * clients would read the past.
+     */
+    private static void forget(Trial trial, Consumer<Disk> damage) {
+        String site = trial.lastSite();
+        List<Member> nodes = trial.stage().nodes(site, "hot");
+        Member forgetful = nodes.get(0);
+        Member witness = nodes.get(1);
+        Member stale = nodes.get(2);
+
+        trial.stage().kill(stale);
+        trial.lap();
+        trial.pass(5, 30);
+        Stats missed = trial.lap().in(site).writes();
+        trial.expect(missed.requests() > missed.failed(), "the stale node missed no write");
+
+        trial.cluster().cut(site);
+        trial.stage().kill(forgetful);
+        trial.cluster().pause(witness.name());
+        new Disk(forgetful).loseHints();
+        damage.accept(new Disk(forgetful));
+        trial.cluster().start(forgetful.name());
+        trial.cluster().start(stale.name());
+        trial.pass(20, 75);
+        trial.expect(trial.cluster().isRunning(forgetful.name()), "the node did not start on that disk");
+        trial.note("without the one node that knew %d writes: %s".formatted(missed.requests() - missed.failed(), trial.lap().in(site)));
+
+        trial.endFaults();
+        trial.note("both nodes are ready");
+        // The two must now know everything by themselves.
+        trial.pass(3, 10);
+        trial.cluster().pause(witness.name());
+        trial.load().audit();
+        trial.note("audited without that node");
+    }
+
+    /** One of a site's three replicas runs out of space, and gets some back later. */
+    public static void full(Trial trial) {
+        Member node = trial.stage().nodes(trial.lastSite(), "hot").get(2);
+        Disk disk = trial.stage().smallDisk(node);
+        trial.pass(0, 20);
+        trial.lap();
+        whileFull(trial, node, disk, () -> {
+            trial.pass(8, 90);
+            trial.expectServed("with one disk full", trial.lap(), 0.999);
+        });
+    }
+
+    /** Afterwards does what an operator would: makes room, and restarts the node, which may have stopped itself. */
+    static void whileFull(Trial trial, Member node, Disk disk, Runnable meanwhile) {
+        try {
+            trial.expect(disk.fill() < 1 << 20, "the disk did not fill");
+            meanwhile.run();
+        } finally {
+            trial.note(node.name() + (trial.cluster().isRunning(node.name()) ? " still runs" : " has stopped") + " on its full disk");
+            trial.stage().kill(node);
+            disk.makeRoom();
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package dev.decant.lab.faults.scenario;
+
+import dev.decant.cluster.LocalCluster;
+import dev.decant.cluster.Member;
+import dev.decant.cluster.Member.Role;
+import dev.decant.lab.faults.Cql;
+import dev.decant.lab.faults.Disk;
+import dev.decant.lab.faults.Form;
+import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.Stage;
+import dev.decant.lab.faults.Subject;
+import dev.decant.lab.faults.Trial;
+import dev.decant.lab.history.Verb;
+import dev.decant.lab.load.Client;
+import dev.decant.lab.load.Move;
+import dev.decant.lab.load.Op;
+import dev.decant.lab.load.Persist;
+import dev.decant.lab.load.Stats;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import com.datastax.oss.driver.api.core.data.ByteUtils;
+import dev.decant.core.catalog.Catalog;
+import dev.decant.core.catalog.Fact;
+import dev.decant.core.catalog.Step;
+import dev.decant.core.port.Line;
+
+/**
+ * A promotion that reached one replica and failed, and comes out during a later move. It does so for two tables at
+ * once: under a cancel that is still on its way, and under a further move, after its target has been purged.
+ *
+ * <p>A write through Cassandra would go to every replica or leave a hint. So the facts are written to a scratch table,
+ * and its files are moved into the catalog of one dead node.
+ */
+public final class GhostPromotion {
+
+    private static final String CATALOG = "decant_catalog";
+    private static final String SCRATCH = "ghost";
+
+    private GhostPromotion() {}
+
+    public static void run(Trial trial) {
+        Subject early = trial.subject(0);
+        Subject late = trial.subject(1);
+        Move first = early.start("cold", true);
+        Move second = late.start("cold", true);
+        early.await(first, "consistent");
+        late.await(second, "consistent");
+
+        List<Member> nodes = trial.stage().nodes(trial.sites().get(0), "hot");
+        Member haunted = nodes.get(2);
+        Line ghost;
+        try (Cql cql = new Cql(nodes.get(0))) {
+            ghost = promotionOf(cql, first);
+            plant(trial, cql, haunted, Map.of(first, ghost, second, promotionOf(cql, second)));
+        }
+        late.await(late.cancel(second), "purged");
+        Move further = late.await(late.start("cold", true), "consistent");
+
+        // Another site's movers are paused, so that the cancel cannot finish before the ghost comes out.
+        List<Member> movers = trial.cluster().processes(Role.MOVER, trial.lastSite());
+        movers.forEach(mover -> trial.cluster().pause(mover.name()));
+        Move cancel = early.cancel(first);
+        trial.expect(!isIn(nodes.get(0), first, ghost), "the promotion came out before its replica was back");
+        trial.stage().revive(List.of(haunted));
+        trial.await("the promotion to come out", () -> isIn(nodes.get(0), first, ghost));
+        trial.load().repair();
+        trial.expect(isIn(trial.stage().nodes(trial.lastSite(), "hot").get(0), first, ghost), "the promotion did not reach the other sites");
+        trial.expect(!early.status(cancel).reached("promoted"), "the cancel did not wait for every site");
+        trial.note("the promotion is out in every site, under a cancel that is " + early.status(cancel).state());
+
+        // Long enough for every server to serve from the storage that the ghost promoted.
+        trial.pass(3, 25);
+        movers.forEach(mover -> trial.cluster().resume(mover.name()));
+        late.tell(further, "promote");
+        trial.expect(early.await(cancel, "purged").to().equals(first.from()), "the cancel did not go back");
+        late.await(further, "purged");
+    }
+
+    private static Line promotionOf(Cql cql, Move move) {
+        return lines(cql, move).stream()
+                .flatMap(line -> Fact.of(line).stream())
+                .filter(fact -> fact instanceof Fact.Reached && fact.rank().moveId().equals(move.id()))
+                .map(fact -> new Fact.Reached(((Fact.Reached) fact).order(), Step.PROMOTED).toLine())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static void plant(Trial trial, Cql cql, Member node, Map<Move, Line> ghosts) {
+        cql.run("CREATE KEYSPACE %s WITH replication = {'class': 'NetworkTopologyStrategy', '%s': 3}".formatted(SCRATCH, node.site()));
+        cql.run("CREATE TABLE " + SCRATCH + ".lines (sheet text, key ascii, value blob, PRIMARY KEY (sheet, key))"
+                + " WITH memtable_flush_period_in_ms = 500");
+        List<String> updates = new ArrayList<>();
+        ghosts.forEach((move, line) -> updates.add("UPDATE %s.lines USING TIMESTAMP %d SET value = %s WHERE sheet = '%s' AND key = '%s';"
+                .formatted(SCRATCH, line.stamp(), ByteUtils.toHexString(line.value()), sheet(move), line.key())));
+        trial.await("the promotions to be in a file", () -> {
+            cql.run("BEGIN UNLOGGED BATCH " + String.join(" ", updates) + " APPLY BATCH");
+            Persist.sleep(Duration.ofSeconds(2));
+            return files(node, SCRATCH).stream().anyMatch(file -> file.toString().endsWith("TOC.txt"));
+        });
+        trial.stage().kill(node);
+        Path catalog = tableFolder(node, CATALOG);
+        for (Path file : files(node, SCRATCH)) {
+            // A file's name holds its generation, which must not be one that the catalog has.
+            copy(file, catalog.resolve(file.getFileName().toString().replaceFirst("-", "-90000")));
+        }
+        trial.note("two promotions lie on " + node.name() + " alone");
+    }
+
+    private static boolean isIn(Member node, Move move, Line ghost) {
+        try (Cql cql = new Cql(node)) {
+            return lines(cql, move).stream().anyMatch(line -> line.key().equals(ghost.key()));
+        }
+    }
+
+    private static List<Line> lines(Cql cql, Move move) {
+        return cql.run("SELECT key, writetime(value), value FROM " + CATALOG + ".lines WHERE sheet = ?", sheet(move)).stream()
+                .map(row -> new Line(row.getString(0), row.getLong(1), ByteUtils.getArray(row.getByteBuffer(2))))
+                .toList();
+    }
+
+    private static String sheet(Move move) {
+        return Catalog.sheetOf(move.table()).name();
+    }
+
+    private static Path tableFolder(Member node, String keyspace) {
+        return Disk.list(Path.of(node.dataDir(), "data", keyspace)).stream()
+                .filter(folder -> folder.getFileName().toString().startsWith("lines-"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static List<Path> files(Member node, String keyspace) {
+        return Disk.list(tableFolder(node, keyspace)).stream()
+                .filter(file -> Files.isRegularFile(file) && !file.toString().endsWith(".log"))
+                .toList();
+    }
+
+    private static void copy(Path from, Path to) {
+        try {
+            Files.copy(from, to);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package dev.decant.lab.faults.scenario;
+
+import dev.decant.cluster.LocalCluster;
+import dev.decant.cluster.Member;
+import dev.decant.cluster.Member.Role;
+import dev.decant.lab.faults.Cql;
+import dev.decant.lab.faults.Disk;
+import dev.decant.lab.faults.Form;
+import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.Stage;
+import dev.decant.lab.faults.Subject;
+import dev.decant.lab.faults.Trial;
+import dev.decant.lab.history.Verb;
+import dev.decant.lab.load.Client;
+import dev.decant.lab.load.Move;
+import dev.decant.lab.load.Op;
+import dev.decant.lab.load.Persist;
+import dev.decant.lab.load.Stats;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Sites that hear each other late or never, and clocks that disagree. */
+public final class Networks {
+
+    private Networks() {}
+
+    public static void lag(Trial trial) {
+        lag(trial, Duration.ofSeconds(trial.form().of(8, 30)), trial.form().of(1, 3));
+        if (trial.form() == Form.LONG) {
+            trial.endFaults();
+            trial.lap();
+            trial.cluster().delay(Duration.ofSeconds(60));
+            trial.pass(0, 100);
+            trial.expectServed("with the catalog 30 s behind as well", trial.lap(), 0.999);
+        }
+    }
+
+    public static void longLag(Trial trial) {
+        lag(trial, Duration.ofMinutes(10), 1);
+    }
+
+    /**
+     * Documents cross between sites late while facts cross at once. So moves that retain nothing purge their source
+     * before other sites' writes to it have arrived.
+     */
+    private static void lag(Trial trial, Duration lag, int times) {
+        trial.cluster().lag("hot", lag);
+        trial.cluster().lag("cold", lag);
+        long began = System.nanoTime();
+        int before = trial.operators().promoted();
+        Subject subject = trial.subject(0);
+        subject.await(subject.start("cold", false), "purged");
+        Duration took = Duration.ofNanos(System.nanoTime() - began);
+        trial.note("a move was purged %d s into a lag of %d s".formatted(took.toSeconds(), lag.toSeconds()));
+        trial.demand(took.compareTo(lag) < 0, "the move waited for replication");
+        Persist.sleep(lag.multipliedBy(times).plus(lag.dividedBy(10)).minus(took));
+        trial.note((trial.operators().promoted() - before) + " moves were promoted during the lag");
+        trial.expectServed("during the lag", trial.lap(), 0.999);
+    }
+
+    /** A site is cut off. It serves on, and moves wait for it and say so. */
+    public static void cut(Trial trial) {
+        String site = trial.lastSite();
+        trial.pass(0, 30);
+        trial.lap();
+        trial.cluster().cut(site);
+        Subject subject = trial.subject(0);
+        Move move = subject.start("cold", false);
+        trial.pass(10, 600);
+        Move waiting = subject.await(move, "name the site that it waits for", now -> now.waitingFor().contains(site));
+        trial.note("a move is " + waiting.state() + ", and waits for: " + waiting.waitingFor());
+        trial.expect(!waiting.reached("mirroring"), "a move went on without " + site);
+        Stats during = trial.lap();
+        trial.expectServed("in the site that was cut off", during.in(site), 0.999);
+        trial.expectServed("in all sites", during, 0.999);
+
+        trial.cluster().heal();
+        long healed = System.nanoTime();
+        subject.await(move, "purged");
+        trial.note("it was purged %.1f s after healing".formatted((System.nanoTime() - healed) / 1e9));
+        trial.pass(0, 30);
+        trial.expectServed("after healing", trial.lap(), 0.999);
+    }
+
+    /** Cuts come and go, some of them one-way, some too brief for Cassandra to notice and some long enough to lose bytes. */
+    public static void flapping(Trial trial) {
+        for (int round = 0; round < trial.form().of(6, 24); round++) {
+            String cut = cutSomething(trial, round % 2 == 0);
+            int seconds = round % 12 == 10 || round % 12 == 11 ? 35 : trial.random().nextInt(1, trial.form().of(3, 8));
+            Persist.sleep(Duration.ofSeconds(seconds));
+            trial.cluster().heal();
+            trial.note(cut + " for " + seconds + " s");
+            Persist.sleep(Duration.ofMillis(trial.random().nextInt(200, trial.form().of(1500, 4000))));
+        }
+        trial.expectServed("while links flapped", trial.lap(), 0.999);
+    }
+
+    static String cutSomething(Trial trial, boolean oneWay) {
+        String site = trial.sites().get(trial.random().nextInt(trial.sites().size()));
+        if (!oneWay) {
+            trial.cluster().cut(site);
+            return site + " was cut off";
+        }
+        boolean mute = trial.random().nextBoolean();
+        for (String other : trial.sites()) {
+            trial.cluster().cutOneWay(mute ? site : other, mute ? other : site);
+        }
+        return site + (mute ? " could not be heard" : " could not hear");
+    }
+
+    /** Every server's and mover's clock is off by minutes, each differently, and jumps again and again. */
+    public static void clocks(Trial trial) {
+        int before = trial.operators().promoted();
+        for (int round = trial.form().of(3, 10); round > 0; round--) {
+            skewAll(trial);
+            trial.pass(3, 12);
+        }
+        trial.note((trial.operators().promoted() - before) + " moves were promoted meanwhile");
+        trial.expectServed("with clocks off by up to 10 minutes", trial.lap(), 0.999);
+    }
+
+    static void skewAll(Trial trial) {
+        for (Member member : trial.cluster().processes()) {
+            if (member.role() != Role.STORAGE) {
+                trial.cluster().skew(member.name(), Duration.ofSeconds(trial.random().nextInt(-600, 600)));
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package dev.decant.lab.faults.scenario;
+
+import dev.decant.cluster.LocalCluster;
+import dev.decant.cluster.Member;
+import dev.decant.cluster.Member.Role;
+import dev.decant.lab.faults.Cql;
+import dev.decant.lab.faults.Disk;
+import dev.decant.lab.faults.Form;
+import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.Stage;
+import dev.decant.lab.faults.Subject;
+import dev.decant.lab.faults.Trial;
+import dev.decant.lab.history.Verb;
+import dev.decant.lab.load.Client;
+import dev.decant.lab.load.Move;
+import dev.decant.lab.load.Op;
+import dev.decant.lab.load.Persist;
+import dev.decant.lab.load.Stats;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Three times the load that the cluster can take, and then the usual load again. */
+public final class Overload {
+
+    private static final int STEP_SECONDS = 3;
+
+    private Overload() {}
+
+    public static void run(Trial trial) {
+        trial.pass(0, 30);
+        double capacity = findCapacity(trial);
+        int seconds = trial.form().of(5, 45);
+        trial.traffic().rate(3 * capacity);
+        trial.lap();
+        trial.pass(seconds, seconds);
+        Stats crush = trial.lap();
+        trial.traffic().rate(trial.rate());
+        double served = served(crush) / seconds;
+        trial.note("offered %.0f a second, three times capacity, and served %.0f: %s".formatted(3 * capacity, served, crush));
+        trial.demand(served < 2.5 * capacity, "the cluster was not overloaded");
+        trial.demand(served > 0.3 * capacity, "under overload the cluster served less than a third of what it can");
+
+        long eased = System.nanoTime();
+        trial.await("the cluster to recover", () -> {
+            trial.pass(2, 2);
+            Stats now = trial.lap();
+            return now.requests() > 0 && now.failed() == 0 && now.millisAt(50) < 1000;
+        });
+        double recovery = (System.nanoTime() - eased) / 1e9;
+        trial.note("recovered within %.0f s".formatted(recovery));
+        trial.demand(recovery < 60, "recovery took over a minute");
+        trial.pass(2, 20);
+        trial.expectServed("after recovery", trial.lap(), 0.999);
+    }
+
+    /** Raises the rate until the cluster falls behind, and returns the most that it served in a second. */
+    private static double findCapacity(Trial trial) {
+        double best = 0;
+        double rate = trial.rate();
+        do {
+            rate *= trial.form().of(2.0, 1.3);
+            trial.traffic().rate(rate);
+            trial.lap();
+            trial.pass(STEP_SECONDS, 2 * STEP_SECONDS);
+            best = Math.max(best, served(trial.lap()) / trial.form().of(STEP_SECONDS, 2 * STEP_SECONDS));
+        } while (best > 0.7 * rate);
+        return Math.max(best, trial.rate());
+    }
+
+    private static double served(Stats stats) {
+        return stats.requests() - stats.failed();
+    }
+}

@@ -1,0 +1,141 @@
+package dev.decant.lab.faults.scenario;
+
+import dev.decant.cluster.LocalCluster;
+import dev.decant.cluster.Member;
+import dev.decant.cluster.Member.Role;
+import dev.decant.lab.faults.Cql;
+import dev.decant.lab.faults.Disk;
+import dev.decant.lab.faults.Form;
+import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.Stage;
+import dev.decant.lab.faults.Subject;
+import dev.decant.lab.faults.Trial;
+import dev.decant.lab.history.Verb;
+import dev.decant.lab.load.Client;
+import dev.decant.lab.load.Move;
+import dev.decant.lab.load.Op;
+import dev.decant.lab.load.Persist;
+import dev.decant.lab.load.Stats;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Processes that stop for a while, and then carry on with what they believed. */
+public final class Sleepers {
+
+    /** The states in which a move waits for a handshake, or for an operator between two. */
+    static final List<String> STEPS = List.of("created", "mirroring", "copied", "consistent", "promoted", "expired", "dropped");
+
+    private Sleepers() {}
+
+    /** In each site a server is paused or isolated as a move is at some step, and comes back after the purge. */
+    public static void staleServers(Trial trial) {
+        int turn = 0;
+        for (String step : trial.form().of(List.of("mirroring", "promoted"), STEPS)) {
+            List<Member> sleepers = new ArrayList<>();
+            Logs logs = new Logs(trial.cluster());
+            trial.demand(trial.catchMoveIn(step), "no move was seen at " + step);
+            List<String> states = trial.operators().latest().stream().map(Move::state).distinct().toList();
+            for (String site : trial.sites()) {
+                Member server = trial.cluster().processes(Role.SERVER, site).get(turn % 2);
+                Consumer<String> silence = (turn + sleepers.size()) % 2 == 0 ? trial.cluster()::pause : trial.cluster()::isolate;
+                silence.accept(server.name());
+                sleepers.add(server);
+            }
+            Subject subject = trial.subject(turn++ % 2);
+            subject.await(subject.start(turn % 4 < 2 ? "cold" : "hot", false), "purged");
+            trial.expect(!logs.events("handshake-outwaited").isEmpty(), "no handshake had to outwait a lease");
+
+            // These wait in the sleepers' sockets, and are the first that they see on waking.
+            List<CompletableFuture<?>> waiting = new ArrayList<>();
+            sleepers.forEach(server -> waiting.addAll(askOfEveryTable(trial, server)));
+            Persist.sleep(Duration.ofMillis(200));
+            trial.endFaults();
+            waiting.forEach(CompletableFuture::join);
+            trial.note("servers slept from moves at %s until after a purge; %s".formatted(states, trial.lap()));
+        }
+    }
+
+    private static List<CompletableFuture<?>> askOfEveryTable(Trial trial, Member server) {
+        Client client = trial.load().clients().get(trial.sites().indexOf(server.site()));
+        List<CompletableFuture<?>> answers = new ArrayList<>();
+        for (int table = 0; table < trial.load().tables().size(); table++) {
+            // The first keys are always changing. The others are not, so that no later write hides a lost one.
+            for (int key : List.of(0, 1, 18, 19)) {
+                answers.add(client.send(new Op(key % 2 == 0 ? Verb.GET : Verb.PUT, table, key), Optional.of(URI.create(server.url()))));
+            }
+        }
+        return answers;
+    }
+
+    /** A mover of each site stops in the middle of its work, and wakes when that move is long cancelled and purged. */
+    public static void wokenMover(Trial trial) {
+        int turn = 0;
+        for (String step : trial.form().of(List.of("mirroring"), List.of("mirroring", "mirroring", "copied", "copied", "consistent"))) {
+            int which = turn++ % 2;
+            List<Subject> subjects = List.of(trial.subject(0), trial.subject(1));
+            List<Move> moves = subjects.stream().map(subject -> subject.start("cold", true)).toList();
+            Move caught = subjects.get(0).await(moves.get(0), step);
+            trial.sites().forEach(site -> trial.cluster().pause(trial.cluster().processes(Role.MOVER, site).get(which).name()));
+            List<Move> cancels = List.of(subjects.get(0).cancel(moves.get(0)), subjects.get(1).cancel(moves.get(1)));
+            subjects.get(0).await(cancels.get(0), "purged");
+            subjects.get(1).await(cancels.get(1), "purged");
+            Move later = subjects.get(0).await(subjects.get(0).start("hot", false), "purged");
+            trial.endFaults();
+            trial.note("movers slept from " + caught.state() + " through a cancel, its purge and a further move");
+            trial.pass(3, 8);
+            trial.expect(subjects.get(0).status(later).isOver(), "a woken mover disturbed a finished move");
+        }
+    }
+
+    /** One storage node, which also holds the catalog, is paused and later killed. Clients should barely notice. */
+    public static void pausedNode(Trial trial) {
+        String site = trial.lastSite();
+        List<Member> nodes = trial.stage().nodes(site, "hot");
+        trial.pass(0, 90);
+        trial.lap();
+        trial.pass(2, 30);
+        Stats normal = trial.lap().in(site);
+        trial.note("normally: " + normal);
+        Logs logs = new Logs(trial.cluster());
+
+        trial.cluster().pause(nodes.get(0).name());
+        expectBarelyNoticed(trial, site, "paused", normal);
+        trial.cluster().resume(nodes.get(0).name());
+        trial.pass(3, 20);
+        trial.expectServed("as the node woke", trial.lap(), 1);
+
+        trial.stage().kill(nodes.get(1));
+        expectBarelyNoticed(trial, site, "dead", normal);
+        trial.demand(logs.events("lease-lapsed").isEmpty(), "losing one catalog node cost a lease");
+        trial.endFaults();
+        trial.expectServed("as the node came back", trial.lap(), 1);
+    }
+
+    private static void expectBarelyNoticed(Trial trial, String site, String how, Stats normal) {
+        // Requests are counted as they end, so the rest also shows any that began in the first seconds and hung.
+        trial.pass(2, 2);
+        Stats first = trial.lap().in(site);
+        trial.pass(4, 30);
+        Stats all = first.plus(trial.lap().in(site));
+        trial.note("the first 2 s with a node " + how + ": " + first);
+        trial.expectServed("with a node " + how, all, 1);
+        for (Stats stats : List.of(first, all)) {
+            trial.demand(stats.reads().millisAt(99) <= 3 * normal.reads().millisAt(99) && stats.writes().millisAt(99) <= 3 * normal.writes().millisAt(99),
+                    "with a node %s, p99 was over 3 times normal: %s against %s".formatted(how, stats, normal));
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The faults themselves. Each fails its trial if what it meant to happen did not. */
+package dev.decant.lab.faults.scenario;
