@@ -2,6 +2,7 @@ package dev.decant.cli;
 
 import dev.decant.lab.bench.Bench;
 import dev.decant.lab.check.CheckCommand;
+import dev.decant.lab.faults.FaultsCommand;
 import dev.decant.lab.load.LoadCommand;
 import dev.decant.lab.load.ReportCommand;
 import picocli.CommandLine.Command;
@@ -14,6 +15,7 @@ import picocli.CommandLine.HelpCommand;
         subcommands = {
             HelpCommand.class,
             Bench.class,
+            FaultsCommand.class,
             LoadCommand.class,
             CheckCommand.class,
             ReportCommand.class,

@@ -232,7 +232,14 @@ public final class LocalCluster implements AutoCloseable {
         switchboard.cut(file.siteNumber(from), file.siteNumber(to));
     }
 
-    /** Ends every cut and isolation. */
+    /** All that this ring sends between sites arrives so much later. Other rings are not held up. */
+    public void lag(String ring, Duration oneWay) {
+        processes(Role.STORAGE).stream()
+                .filter(node -> node.ring().equals(ring))
+                .forEach(node -> switchboard.lag(Addresses.process(node.address()), oneWay));
+    }
+
+    /** Ends every cut, isolation and lag. */
     public void heal() {
         switchboard.heal();
     }

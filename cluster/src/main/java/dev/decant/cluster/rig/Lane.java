@@ -34,6 +34,7 @@ final class Lane extends ChannelInboundHandlerAdapter {
     private final AtomicLong allLanes;
     private final int fromSite;
     private final int toSite;
+    private final int node;
     private final Queue<Parcel> parcels = new ArrayDeque<>();
     private Channel source;
     private Channel sink;
@@ -41,11 +42,12 @@ final class Lane extends ChannelInboundHandlerAdapter {
     private long lastOpenAt;
     private boolean waking;
 
-    Lane(Switchboard switchboard, AtomicLong allLanes, int fromSite, int toSite) {
+    Lane(Switchboard switchboard, AtomicLong allLanes, int fromSite, int toSite, int node) {
         this.switchboard = switchboard;
         this.allLanes = allLanes;
         this.fromSite = fromSite;
         this.toSite = toSite;
+        this.node = node;
     }
 
     /** A source that never connected is closed already, so its refusal travels like any other end. */
@@ -86,7 +88,7 @@ final class Lane extends ChannelInboundHandlerAdapter {
         long wait = LOOK_NANOS;
         if (!switchboard.isCut(fromSite, toSite)) {
             lastOpenAt = now;
-            wait = Math.min(wait, deliverSentBefore(now - switchboard.oneWayNanos()));
+            wait = Math.min(wait, deliverSentBefore(now - switchboard.oneWayNanos(node)));
         } else if (now - lastOpenAt > GIVE_UP_NANOS) {
             giveUp();
         }

@@ -65,8 +65,9 @@ public final class Link implements AutoCloseable {
     private void relay(SocketChannel caller) {
         InetAddress from = caller.remoteAddress().getAddress();
         InetAddress to = caller.localAddress().getAddress();
-        Lane there = new Lane(switchboard, bytesInFlight, Addresses.site(from), Addresses.site(to));
-        Lane back = new Lane(switchboard, bytesInFlight, Addresses.site(to), Addresses.site(from));
+        int node = Addresses.process(to.getHostAddress());
+        Lane there = new Lane(switchboard, bytesInFlight, Addresses.site(from), Addresses.site(to), node);
+        Lane back = new Lane(switchboard, bytesInFlight, Addresses.site(to), Addresses.site(from), node);
         var connecting = new Bootstrap()
                 .group(caller.eventLoop())
                 .channel(NioSocketChannel.class)

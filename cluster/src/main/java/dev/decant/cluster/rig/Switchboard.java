@@ -23,7 +23,8 @@ public final class Switchboard {
     private static final int ROUND_TRIP = 0;
     private static final int CUT = ROUND_TRIP + 1;
     private static final int ISOLATED = CUT + PAIRS;
-    private static final int SKEW = ISOLATED + Addresses.MAX_PROCESSES;
+    private static final int LAG = ISOLATED + Addresses.MAX_PROCESSES;
+    private static final int SKEW = LAG + Addresses.MAX_PROCESSES;
     private static final int BYTES = SKEW + Addresses.MAX_PROCESSES;
     private static final int SLOTS = BYTES + PAIRS;
 
@@ -42,8 +43,13 @@ public final class Switchboard {
         set(ROUND_TRIP, roundTrip.toNanos());
     }
 
-    long oneWayNanos() {
-        return get(ROUND_TRIP) / 2;
+    public void lag(int node, Duration oneWay) {
+        set(LAG + node, oneWay.toNanos());
+    }
+
+    /** For a connection that another site has opened to this node. */
+    long oneWayNanos(int node) {
+        return get(ROUND_TRIP) / 2 + get(LAG + node);
     }
 
     public void cut(int fromSite, int toSite) {
@@ -62,7 +68,7 @@ public final class Switchboard {
         return get(ISOLATED + process) != 0;
     }
 
-    /** Ends every cut and isolation. */
+    /** Ends every cut, isolation and lag. */
     public void heal() {
         for (int slot = CUT; slot < SKEW; slot++) {
             set(slot, 0);

@@ -17,7 +17,8 @@ public final class Cql implements AutoCloseable {
     private final CqlSession session;
 
     public Cql(Member node) {
-        session = Sessions.builder(node.site(), RingConfig.plain(List.of(node.cql())), Wiring.OWN).build();
+        session = Sessions.builder(node.site(), RingConfig.plain(List.of(node.cql())), Wiring.OWN)
+                .build();
     }
 
     /** At the site's quorum. */

@@ -63,7 +63,8 @@ public record Disk(Path path) {
 
     void mount() {
         Path content = snapshot();
-        long mebibytes = Long.parseLong(run("du", "-sm", "--apparent-size", path.toString()).split("\\s")[0]);
+        long mebibytes = Long.parseLong(
+                run("du", "-sm", "--apparent-size", path.toString()).split("\\s")[0]);
         empty();
         run("mount", "-t", "tmpfs", "-o", "size=" + (mebibytes + 768) + "m", "decant", path.toString());
         putBack(content);
@@ -96,7 +97,8 @@ public record Disk(Path path) {
 
     private static String run(String... command) {
         try {
-            Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+            Process process =
+                    new ProcessBuilder(command).redirectErrorStream(true).start();
             String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
             if (process.onExit().join().exitValue() != 0) {
                 throw new IOException(output);

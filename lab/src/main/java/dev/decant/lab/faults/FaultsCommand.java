@@ -20,10 +20,16 @@ import picocli.CommandLine.Parameters;
         })
 public final class FaultsCommand implements Callable<Integer> {
 
-    @Parameters(arity = "1..*", paramLabel = "SCENARIO", completionCandidates = Names.class, description = "One of: ${COMPLETION-CANDIDATES}.")
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "SCENARIO",
+            completionCandidates = Names.class,
+            description = "One of: ${COMPLETION-CANDIDATES}.")
     private List<String> names;
 
-    @Option(names = "--short", description = "The form that `mvn verify` runs: two sites, brief faults, no time limits.")
+    @Option(
+            names = "--short",
+            description = "The form that `mvn verify` runs: two sites, brief faults, no time limits.")
     private boolean brief;
 
     @Option(names = "--dir", description = "Where the clusters run, and the evidence stays.")
@@ -41,20 +47,31 @@ public final class FaultsCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         Form form = brief ? Form.SHORT : Form.LONG;
-        List<Scenario> scenarios = names.stream().flatMap(name -> named(name, form).stream()).distinct().toList();
-        List<Result> results = new Programme(form, dir.toAbsolutePath(), seed, moves).run(scenarios, lanes, System.err::println);
+        List<Scenario> scenarios = names.stream()
+                .flatMap(name -> named(name, form).stream())
+                .distinct()
+                .toList();
+        List<Result> results =
+                new Programme(form, dir.toAbsolutePath(), seed, moves).run(scenarios, lanes, System.err::println);
         results.forEach(System.out::println);
-        long passed = results.stream().filter(result -> result.status() == Result.Status.PASSED).count();
-        System.out.printf("%d of %d scenarios passed, with %,d moves%n", passed, results.size(), results.stream().mapToInt(Result::moves).sum());
+        long passed = results.stream()
+                .filter(result -> result.status() == Result.Status.PASSED)
+                .count();
+        System.out.printf(
+                "%d of %d scenarios passed, with %,d moves%n",
+                passed, results.size(), results.stream().mapToInt(Result::moves).sum());
         return results.stream().anyMatch(result -> result.status() == Result.Status.FAILED) ? 1 : 0;
     }
 
     private static List<Scenario> named(String name, Form form) {
         List<Scenario> found = name.equals("all")
                 ? Scenario.all(form)
-                : Stream.of(Scenario.values()).filter(each -> each.toString().equals(name)).toList();
+                : Stream.of(Scenario.values())
+                        .filter(each -> each.toString().equals(name))
+                        .toList();
         if (found.isEmpty()) {
-            throw new IllegalArgumentException("there is no scenario " + name + "; choose from " + String.join(", ", new Names()));
+            throw new IllegalArgumentException(
+                    "there is no scenario " + name + "; choose from " + String.join(", ", new Names()));
         }
         return found;
     }
@@ -62,7 +79,8 @@ public final class FaultsCommand implements Callable<Integer> {
     static final class Names implements Iterable<String> {
         @Override
         public Iterator<String> iterator() {
-            return Stream.concat(Stream.of("all"), Stream.of(Scenario.values()).map(Scenario::toString)).iterator();
+            return Stream.concat(Stream.of("all"), Stream.of(Scenario.values()).map(Scenario::toString))
+                    .iterator();
         }
     }
 }

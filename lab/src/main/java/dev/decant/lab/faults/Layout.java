@@ -15,6 +15,8 @@ public enum Layout {
         if (form == Form.SHORT && !Form.SMALL_MACHINE) {
             shape.lease(Duration.ofSeconds(4));
         }
-        return this == REPLICAS ? shape.nodes(3).sharedRing(true) : shape.nodes(1).catalogRing(true);
+        return this == REPLICAS
+                ? shape.nodes(3).sharedRing(true)
+                : shape.nodes(1).catalogRing(true);
     }
 }

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
@@ -24,11 +23,17 @@ public record Programme(Form form, Path dir, long seed, int soakMoves) {
 
     /** @param lanes how many clusters run side by side */
     public List<Result> run(List<Scenario> scenarios, int lanes, Consumer<String> progress) {
-        Deque<Scenario> waiting = new ConcurrentLinkedDeque<>(scenarios.stream().sorted(Comparator.comparing(each -> each.layout)).toList());
+        Deque<Scenario> waiting = new ConcurrentLinkedDeque<>(scenarios.stream()
+                .sorted(Comparator.comparing(each -> each.layout))
+                .toList());
         List<CompletableFuture<List<Result>>> running = IntStream.range(0, lanes)
-                .mapToObj(lane -> CompletableFuture.supplyAsync(() -> runLane(lane, waiting, progress), task -> new Thread(task).start()))
+                .mapToObj(lane -> CompletableFuture.supplyAsync(
+                        () -> runLane(lane, waiting, progress), task -> new Thread(task).start()))
                 .toList();
-        return running.stream().flatMap(lane -> lane.join().stream()).sorted(Comparator.comparing(Result::scenario)).toList();
+        return running.stream()
+                .flatMap(lane -> lane.join().stream())
+                .sorted(Comparator.comparing(Result::scenario))
+                .toList();
     }
 
     /** Lanes take from the two ends of the queue, so that few of them have to change their layout. */
@@ -56,7 +61,13 @@ public record Programme(Form form, Path dir, long seed, int soakMoves) {
 
     private Result runOne(Scenario scenario, Stage stage, Consumer<String> progress) {
         if (scenario.needsMount() && !Disk.canMount(dir.resolve("mount-" + scenario))) {
-            return new Result(scenario, Result.Status.SKIPPED, "it needs the right to mount a small file system", List.of(), 0, dir);
+            return new Result(
+                    scenario,
+                    Result.Status.SKIPPED,
+                    "it needs the right to mount a small file system",
+                    List.of(),
+                    0,
+                    dir);
         }
         try {
             return new Trial(scenario, this, stage, progress).run();

@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param evidence where the history and logs are, if it failed
  */
-public record Result(Scenario scenario, Status status, String summary, List<String> failures, int moves, Path evidence) {
+public record Result(
+        Scenario scenario, Status status, String summary, List<String> failures, int moves, Path evidence) {
 
     public enum Status {
         PASSED,

@@ -35,7 +35,9 @@ public final class Stage implements AutoCloseable {
     }
 
     public List<Member> nodes(String site, String ring) {
-        return cluster.processes(Role.STORAGE, site).stream().filter(node -> node.ring().equals(ring)).toList();
+        return cluster.processes(Role.STORAGE, site).stream()
+                .filter(node -> node.ring().equals(ring))
+                .toList();
     }
 
     Member nodeOf(String site, String placement) {
@@ -67,7 +69,10 @@ public final class Stage implements AutoCloseable {
 
     /** Processes that have died although no scenario killed them. */
     List<String> diedAlone() {
-        return dead().stream().map(Member::name).filter(name -> !mayBeDead.contains(name)).toList();
+        return dead().stream()
+                .map(Member::name)
+                .filter(name -> !mayBeDead.contains(name))
+                .toList();
     }
 
     /** Ends every fault, and returns when all is ready. */
@@ -88,7 +93,9 @@ public final class Stage implements AutoCloseable {
     }
 
     private List<Member> dead() {
-        return cluster.processes().stream().filter(member -> !cluster.isRunning(member.name())).toList();
+        return cluster.processes().stream()
+                .filter(member -> !cluster.isRunning(member.name()))
+                .toList();
     }
 
     @Override

@@ -41,7 +41,9 @@ public final class Subject {
     }
 
     public Move await(Move move, String what, Predicate<Move> condition) {
-        return until("the move of " + move.table() + " to " + what, () -> moves.status(site, move).filter(condition));
+        return until(
+                "the move of " + move.table() + " to " + what,
+                () -> moves.status(site, move).filter(condition));
     }
 
     public Move status(Move move) {
@@ -51,7 +53,10 @@ public final class Subject {
     /** An order whose answer was lost shows as the table's latest move, and must not be given twice. */
     private Move order(String what, Supplier<Optional<Move>> call) {
         Move before = until("the table to be shown", () -> moves.latest(site));
-        return until(what + " to be accepted", () -> moves.latest(site).flatMap(latest -> latest.id().equals(before.id()) ? call.get() : Optional.of(latest)));
+        return until(
+                what + " to be accepted",
+                () -> moves.latest(site)
+                        .flatMap(latest -> latest.id().equals(before.id()) ? call.get() : Optional.of(latest)));
     }
 
     private Move until(String what, Supplier<Optional<Move>> attempt) {

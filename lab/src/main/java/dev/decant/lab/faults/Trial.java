@@ -67,9 +67,11 @@ public final class Trial {
         this.random = new SplittableRandom(programme.seed());
         this.logs = new Logs(cluster());
         Disk.delete(folder);
-        this.load = new Load(Target.read(cluster().dir().resolve("cluster.json")), tables(), folder.resolve("history.bin"));
+        this.load =
+                new Load(Target.read(cluster().dir().resolve("cluster.json")), tables(), folder.resolve("history.bin"));
         this.subjects = IntStream.range(0, SUBJECTS)
-                .mapToObj(table -> new Subject(this, load.moves(table), load.clients().get(0).site()))
+                .mapToObj(table -> new Subject(
+                        this, load.moves(table), load.clients().get(0).site()))
                 .toList();
     }
 
@@ -93,9 +95,19 @@ public final class Trial {
         failures.addAll(0, verdict.examples());
         logs.events("invariant-broken").stream().limit(3).forEach(failures::add);
         int moves = operators == null ? 0 : operators.promoted();
-        String summary = "%d s, %,d moves; %s; %s".formatted((System.nanoTime() - began) / 1_000_000_000, moves,
-                verdict.toString().lines().findFirst().orElseThrow(), total);
-        Result result = new Result(scenario, failures.isEmpty() ? Result.Status.PASSED : Result.Status.FAILED, summary, failures, moves, folder);
+        String summary = "%d s, %,d moves; %s; %s"
+                .formatted(
+                        (System.nanoTime() - began) / 1_000_000_000,
+                        moves,
+                        verdict.toString().lines().findFirst().orElseThrow(),
+                        total);
+        Result result = new Result(
+                scenario,
+                failures.isEmpty() ? Result.Status.PASSED : Result.Status.FAILED,
+                summary,
+                failures,
+                moves,
+                folder);
         story.add(result.toString());
         Files.write(folder.resolve("story.txt"), story);
         if (failures.isEmpty()) {
@@ -161,7 +173,8 @@ public final class Trial {
 
     private List<Move> unfinished() {
         return IntStream.range(0, load.tables().size())
-                .mapToObj(table -> load.moves(table).latest(load.clients().get(0).site()))
+                .mapToObj(
+                        table -> load.moves(table).latest(load.clients().get(0).site()))
                 .flatMap(Optional::stream)
                 .filter(move -> !move.isOver())
                 .limit(4)
@@ -171,18 +184,22 @@ public final class Trial {
     /** Looks into the storage nodes themselves. Writes that came late may leave rows until a second purge. */
     private void expectPurged(List<Sighting> sightings) {
         Set<String> retired = new HashSet<>();
-        IntStream.range(0, load.tables().size()).forEach(table -> retired.addAll(load.moves(table).storages()));
+        IntStream.range(0, load.tables().size())
+                .forEach(table -> retired.addAll(load.moves(table).storages()));
         sightings.forEach(sighting -> retired.remove(sighting.primary()));
         Set<String> left = new HashSet<>();
         for (String site : sites()) {
             for (String placement : Shape.PLACEMENTS) {
                 try (Cql cql = new Cql(stage.nodeOf(site, placement))) {
                     cql.run("SELECT DISTINCT storage, shard FROM decant_" + placement + ".rows")
-                            .forEach(row -> left.add(HexFormat.of().formatHex(row.getByteBuffer(0).array())));
+                            .forEach(row -> left.add(HexFormat.of()
+                                    .formatHex(row.getByteBuffer(0).array())));
                 }
             }
         }
-        expect(sightings.stream().allMatch(sighting -> left.contains(sighting.primary())), "a primary has no rows in storage");
+        expect(
+                sightings.stream().allMatch(sighting -> left.contains(sighting.primary())),
+                "a primary has no rows in storage");
         left.retainAll(retired);
         note("%d of %d retired copies still have rows".formatted(left.size(), retired.size()));
     }
@@ -259,7 +276,9 @@ public final class Trial {
 
     /** Waits until one of the operators' moves is seen in this state, and says whether one was. */
     public boolean catchMoveIn(String state) {
-        return Persist.await(Duration.ofSeconds(form().of(3, 60)), () -> operators.latest().stream().anyMatch(move -> move.state().equals(state)));
+        return Persist.await(
+                Duration.ofSeconds(form().of(3, 60)),
+                () -> operators.latest().stream().anyMatch(move -> move.state().equals(state)));
     }
 
     public void expect(boolean holds, String otherwise) {
@@ -278,11 +297,15 @@ public final class Trial {
     public void expectServed(String when, Stats stats, double share) {
         note(when + ": " + stats);
         double needed = form().of(Math.min(share, 0.8), share);
-        expect(stats.requests() > 0 && stats.requests() - stats.failed() >= needed * stats.requests(), "too many failed " + when + ": " + stats);
+        expect(
+                stats.requests() > 0 && stats.requests() - stats.failed() >= needed * stats.requests(),
+                "too many failed " + when + ": " + stats);
     }
 
     public void note(String what) {
-        String line = LocalTime.now(ZoneOffset.UTC).withNano(0) + " [%.1f s] ".formatted(load.recorder().now() / 1e9) + what;
+        String line = LocalTime.now(ZoneOffset.UTC).withNano(0)
+                + " [%.1f s] ".formatted(load.recorder().now() / 1e9)
+                + what;
         story.add(line);
         progress.accept(scenario + " " + line);
     }

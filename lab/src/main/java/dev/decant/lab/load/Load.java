@@ -1,6 +1,5 @@
 package dev.decant.lab.load;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.decant.lab.check.Checker;
 import dev.decant.lab.check.Rule;
 import dev.decant.lab.check.Verdict;
@@ -16,16 +15,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -69,7 +67,9 @@ public final class Load implements AutoCloseable {
         this.tables = List.copyOf(tables);
         this.preloaded = preloaded;
         this.recorder = new Recorder(history, new Cast(target.sites(), this.tables, preloaded));
-        this.moves = IntStream.range(0, tables.size()).mapToObj(i -> new Moves(i, tables.get(i).name(), recorder)).toList();
+        this.moves = IntStream.range(0, tables.size())
+                .mapToObj(i -> new Moves(i, tables.get(i).name(), recorder))
+                .toList();
         this.clients = target.sites().stream()
                 .map(site -> new Client(new Site(target, site), this.tables, recorder))
                 .toList();
@@ -221,12 +221,14 @@ public final class Load implements AutoCloseable {
             List<Sighting> seen = sightings();
             Map<Integer, String> primaries = new HashMap<>();
             List<Integer> restless = seen.stream()
-                    .filter(one -> !one.isAtRest() || !one.primary().equals(primaries.computeIfAbsent(one.table(), any -> one.primary())))
+                    .filter(one -> !one.isAtRest()
+                            || !one.primary().equals(primaries.computeIfAbsent(one.table(), any -> one.primary())))
                     .map(Sighting::table)
                     .distinct()
                     .toList();
             for (int table : restless) {
-                Site site = inTurn(ThreadLocalRandom.current().nextInt(clients.size())).site();
+                Site site = inTurn(ThreadLocalRandom.current().nextInt(clients.size()))
+                        .site();
                 moves(table).latest(site).ifPresent(move -> moves(table).release(site, move));
             }
             Persist.sleep(restless.isEmpty() ? Duration.ZERO : Duration.ofMillis(300));
@@ -246,13 +248,20 @@ public final class Load implements AutoCloseable {
         Queue<Sighting> seen = new ConcurrentLinkedQueue<>();
         for (Client client : clients) {
             List<URI> servers = client.site().servers();
-            List<Integer> turns = IntStream.range(0, Math.min(WITNESSES, servers.size())).boxed().toList();
-            forEachTable(turns, 32, (turn, table) -> Persist.until(() -> moves(table)
-                    .sight(client.site(), servers.get((table + turn) % servers.size()))
-                    .thenApply(sighting -> {
-                        sighting.ifPresent(seen::add);
-                        return sighting.isPresent() ? Optional.empty() : Optional.of(path(table) + " is not shown");
-                    })));
+            List<Integer> turns = IntStream.range(0, Math.min(WITNESSES, servers.size()))
+                    .boxed()
+                    .toList();
+            forEachTable(
+                    turns,
+                    32,
+                    (turn, table) -> Persist.until(() -> moves(table)
+                            .sight(client.site(), servers.get((table + turn) % servers.size()))
+                            .thenApply(sighting -> {
+                                sighting.ifPresent(seen::add);
+                                return sighting.isPresent()
+                                        ? Optional.empty()
+                                        : Optional.of(path(table) + " is not shown");
+                            })));
         }
         return List.copyOf(seen);
     }

@@ -156,7 +156,8 @@ public final class LoadCommand implements Callable<Integer> {
         Stats total = new Stats();
         try (Writer out = Files.newBufferedWriter(windows);
                 Traffic traffic = load.start(where, searching ? Mix.SEARCHING : Mix.PLAIN, rate);
- Operators operators = new Operators(load, 0, operate, List.of("hot", "cold"), Duration.ofMillis(200), 1)) {
+                Operators operators =
+                        new Operators(load, 0, operate, List.of("hot", "cold"), Duration.ofMillis(200), 1)) {
             traffic.moving(movingTables::contains);
             long stop = Instant.now().getEpochSecond() + seconds;
             // Windows end on whole multiples, so that those of all machines can be added up.

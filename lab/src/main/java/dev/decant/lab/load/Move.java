@@ -4,17 +4,24 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 
 /** A move as the API shows it. What is absent is empty. */
-public record Move(String id, String table, String state, boolean paused, String waitingFor, String from, String to, int shards) {
+public record Move(
+        String id, String table, String state, boolean paused, String waitingFor, String from, String to, int shards) {
 
-    public static final List<String> STATES =
-            List.of("queued", "created", "mirroring", "copied", "consistent", "promoted", "expired", "dropped", "purged");
+    public static final List<String> STATES = List.of(
+            "queued", "created", "mirroring", "copied", "consistent", "promoted", "expired", "dropped", "purged");
 
     static final Move NONE = new Move("", "", "", false, "", "", "", 0);
 
     static Move of(JsonNode move) {
-        return new Move(move.path("id").asText(), move.path("table").asText(), move.path("state").asText(),
-                move.path("paused").asBoolean(), move.path("waitingFor").asText(""), move.at("/from/id").asText(),
-                move.at("/to/id").asText(), move.at("/to/shards").asInt());
+        return new Move(
+                move.path("id").asText(),
+                move.path("table").asText(),
+                move.path("state").asText(),
+                move.path("paused").asBoolean(),
+                move.path("waitingFor").asText(""),
+                move.at("/from/id").asText(),
+                move.at("/to/id").asText(),
+                move.at("/to/shards").asInt());
     }
 
     public boolean reached(String wanted) {

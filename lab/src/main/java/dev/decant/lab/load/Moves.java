@@ -32,7 +32,11 @@ public final class Moves {
     }
 
     public Optional<Move> start(Site site, String placement, int shards, String retain, boolean hold) {
-        return post(site, "/moves", "{\"placement\":\"%s\",\"shards\":%d,\"retain\":\"%s\",\"hold\":%b}".formatted(placement, shards, retain, hold));
+        return post(
+                site,
+                "/moves",
+                "{\"placement\":\"%s\",\"shards\":%d,\"retain\":\"%s\",\"hold\":%b}"
+                        .formatted(placement, shards, retain, hold));
     }
 
     /** @param verb cancel, promote, pause or resume */
@@ -64,11 +68,18 @@ public final class Moves {
 
     CompletableFuture<Optional<Sighting>> sight(Site site, URI server) {
         long start = recorder.now();
-        return site.call(server, "GET", path, "").thenApply(answer -> Optional.of(answer)
-                .filter(Answer::ok)
-                .map(Answer::json)
-                .map(table -> new Sighting(index, server.toString(), start, table.at("/primary/id").asText(),
-                        table.at("/move/state").asText(), table.at("/move/to/id").asText(), table.path("storages").size())));
+        return site.call(server, "GET", path, "")
+                .thenApply(answer -> Optional.of(answer)
+                        .filter(Answer::ok)
+                        .map(Answer::json)
+                        .map(table -> new Sighting(
+                                index,
+                                server.toString(),
+                                start,
+                                table.at("/primary/id").asText(),
+                                table.at("/move/state").asText(),
+                                table.at("/move/to/id").asText(),
+                                table.path("storages").size())));
     }
 
     private Optional<Move> post(Site site, String rest, String body) {
@@ -84,7 +95,8 @@ public final class Moves {
     }
 
     private static Optional<JsonNode> answerTo(CompletableFuture<Answer> call) {
-        Answer answer = call.completeOnTimeout(GAVE_UP, PATIENCE_SECONDS, TimeUnit.SECONDS).join();
+        Answer answer = call.completeOnTimeout(GAVE_UP, PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .join();
         return answer.ok() ? Optional.of(answer.json()) : Optional.empty();
     }
 }

@@ -25,8 +25,16 @@ public final class Operators implements AutoCloseable {
         MOVE_ON
     }
 
-    private static final List<Plan> PLANS = List.of(Plan.FINISH, Plan.FINISH, Plan.FINISH, Plan.HOLD, Plan.PAUSE,
-            Plan.CANCEL, Plan.CANCEL, Plan.ROLL_BACK, Plan.MOVE_ON);
+    private static final List<Plan> PLANS = List.of(
+            Plan.FINISH,
+            Plan.FINISH,
+            Plan.FINISH,
+            Plan.HOLD,
+            Plan.PAUSE,
+            Plan.CANCEL,
+            Plan.CANCEL,
+            Plan.ROLL_BACK,
+            Plan.MOVE_ON);
     private static final String ROLLBACK_WINDOW = "3s";
     private static final Duration IMPATIENCE = Duration.ofSeconds(8);
 
@@ -44,8 +52,12 @@ public final class Operators implements AutoCloseable {
         this.placements = placements;
         this.tick = tick;
         SplittableRandom seeds = new SplittableRandom(seed);
-        operators = IntStream.range(from, to).mapToObj(table -> new Operator(load.moves(table), seeds.split())).toList();
-        threads = operators.stream().map(operator -> new Thread(operator, "operator")).toList();
+        operators = IntStream.range(from, to)
+                .mapToObj(table -> new Operator(load.moves(table), seeds.split()))
+                .toList();
+        threads = operators.stream()
+                .map(operator -> new Thread(operator, "operator"))
+                .toList();
         for (Thread thread : threads) {
             thread.setDaemon(true);
             thread.start();
@@ -54,7 +66,10 @@ public final class Operators implements AutoCloseable {
 
     /** Each table's latest move, as last seen. */
     public List<Move> latest() {
-        return operators.stream().map(operator -> operator.seen.get()).filter(move -> !move.id().isEmpty()).toList();
+        return operators.stream()
+                .map(operator -> operator.seen.get())
+                .filter(move -> !move.id().isEmpty())
+                .toList();
     }
 
     /** How many of their moves, cancels and rollbacks were seen promoted. */
@@ -114,8 +129,12 @@ public final class Operators implements AutoCloseable {
             Plan next = mine ? plan : Plan.FINISH;
             if (move.isOver() || (next == Plan.MOVE_ON && move.reached("promoted"))) {
                 start(move);
-            } else if (next == Plan.CANCEL && move.reached(cancelAt) || next == Plan.ROLL_BACK && move.reached("promoted")) {
-                follow(moves.order(site, move, "cancel"), move.reached("promoted") ? "rollbacks" : "cancels", Plan.FINISH);
+            } else if (next == Plan.CANCEL && move.reached(cancelAt)
+                    || next == Plan.ROLL_BACK && move.reached("promoted")) {
+                follow(
+                        moves.order(site, move, "cancel"),
+                        move.reached("promoted") ? "rollbacks" : "cancels",
+                        Plan.FINISH);
             } else if (next == Plan.PAUSE) {
                 moves.order(site, move, "pause");
                 plan = Plan.FINISH;

@@ -4,7 +4,6 @@ import dev.decant.lab.history.Outcome;
 import dev.decant.lab.history.Recorder;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.history.Verb;
-import io.vertx.core.http.HttpMethod;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,36 +1,14 @@
 package dev.decant.lab.faults.scenario;
 
-import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
 import dev.decant.cluster.Member.Role;
-import dev.decant.lab.faults.Cql;
 import dev.decant.lab.faults.Disk;
 import dev.decant.lab.faults.Form;
 import dev.decant.lab.faults.Logs;
-import dev.decant.lab.faults.Stage;
-import dev.decant.lab.faults.Subject;
 import dev.decant.lab.faults.Trial;
-import dev.decant.lab.history.Verb;
-import dev.decant.lab.load.Client;
-import dev.decant.lab.load.Move;
-import dev.decant.lab.load.Op;
-import dev.decant.lab.load.Persist;
 import dev.decant.lab.load.Stats;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.URI;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Processes that end, politely or not. */
@@ -52,9 +30,12 @@ public final class Crashes {
             trial.demand(trial.catchMoveIn(step), "no move was seen at " + step);
             victims.parallelStream().forEach(trial.stage()::kill);
             trial.stage().revive(victims);
-            trial.note("killed %s at %s; %s".formatted(victims.stream().map(Member::name).toList(), step, trial.lap()));
+            trial.note("killed %s at %s; %s"
+                    .formatted(victims.stream().map(Member::name).toList(), step, trial.lap()));
             int before = trial.operators().promoted();
-            trial.await("moves to go on", () -> trial.form() == Form.SHORT || trial.operators().promoted() > before + 4);
+            trial.await(
+                    "moves to go on",
+                    () -> trial.form() == Form.SHORT || trial.operators().promoted() > before + 4);
         }
     }
 
@@ -67,7 +48,9 @@ public final class Crashes {
         trial.pass(33, 60);
         trial.traffic().rate(2);
         long lost = 0;
-        List<Member> coordinators = Stream.of(trial.sites().get(0), trial.lastSite()).map(site -> trial.stage().nodes(site, "hot").get(1)).toList();
+        List<Member> coordinators = Stream.of(trial.sites().get(0), trial.lastSite())
+                .map(site -> trial.stage().nodes(site, "hot").get(1))
+                .toList();
         for (Member coordinator : coordinators) {
             trial.stage().kill(coordinator);
             lost += new Disk(coordinator).loseHints();
@@ -80,7 +63,9 @@ public final class Crashes {
     public static void wholeSite(Trial trial) {
         for (int round = trial.form().of(1, 3); round > 0; round--) {
             String site = trial.sites().get(round);
-            List<Member> victims = trial.cluster().processes().stream().filter(member -> member.site().equals(site)).toList();
+            List<Member> victims = trial.cluster().processes().stream()
+                    .filter(member -> member.site().equals(site))
+                    .toList();
             trial.catchMoveIn("copied");
             trial.lap();
             victims.parallelStream().forEach(trial.stage()::kill);
@@ -88,7 +73,10 @@ public final class Crashes {
             trial.stage().revive(victims);
             Stats meanwhile = trial.lap();
             trial.expect(meanwhile.in(site).failed() > 0, "the dead site's clients noticed nothing");
-            trial.expectServed("in another site while " + site + " was down", meanwhile.in(trial.sites().get(0)), 0.999);
+            trial.expectServed(
+                    "in another site while " + site + " was down",
+                    meanwhile.in(trial.sites().get(0)),
+                    0.999);
             trial.pass(2, 20);
         }
     }
@@ -103,6 +91,8 @@ public final class Crashes {
         }
         trial.expectServed("through the restarts", trial.lap(), 1);
         List<String> waits = logs.events("handshake-outwaited");
-        trial.demand(waits.isEmpty(), "a handshake waited for a lease: " + waits.stream().findFirst().orElse(""));
+        trial.demand(
+                waits.isEmpty(),
+                "a handshake waited for a lease: " + waits.stream().findFirst().orElse(""));
     }
 }

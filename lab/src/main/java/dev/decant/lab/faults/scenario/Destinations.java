@@ -1,37 +1,13 @@
 package dev.decant.lab.faults.scenario;
 
-import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
 import dev.decant.cluster.Member.Role;
-import dev.decant.lab.faults.Cql;
 import dev.decant.lab.faults.Disk;
-import dev.decant.lab.faults.Form;
-import dev.decant.lab.faults.Logs;
-import dev.decant.lab.faults.Stage;
 import dev.decant.lab.faults.Subject;
 import dev.decant.lab.faults.Trial;
-import dev.decant.lab.history.Verb;
-import dev.decant.lab.load.Client;
 import dev.decant.lab.load.Move;
-import dev.decant.lab.load.Op;
-import dev.decant.lab.load.Persist;
 import dev.decant.lab.load.Stats;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.URI;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /** A move whose destination fails before the copy is done. Clients must not notice, and a cancel must work. */
 public final class Destinations {
@@ -54,7 +30,8 @@ public final class Destinations {
     /** A site's paused movers hold the move back, so that the copy cannot win the race with the fault. */
     private static Move startAndPause(Trial trial) {
         Subject subject = trial.subject(0);
-        List<Member> movers = trial.cluster().processes(Role.MOVER, trial.sites().get(0));
+        List<Member> movers =
+                trial.cluster().processes(Role.MOVER, trial.sites().get(0));
         movers.forEach(mover -> trial.cluster().pause(mover.name()));
         Move move = subject.tell(subject.start("cold", true), "pause");
         movers.forEach(mover -> trial.cluster().resume(mover.name()));
@@ -68,13 +45,16 @@ public final class Destinations {
         Stats normal = trial.lap();
         subject.tell(move, "resume");
         trial.pass(8, 60);
-        Move stuck = subject.await(move, "say what it waits for", now -> !now.waitingFor().isEmpty());
+        Move stuck = subject.await(
+                move, "say what it waits for", now -> !now.waitingFor().isEmpty());
         trial.note("the move is " + stuck.state() + ", and waits for: " + stuck.waitingFor());
         trial.expect(!stuck.reached("copied"), "the move came to depend on a destination that takes no writes");
         Move cancel = subject.await(subject.cancel(move), "promoted");
         trial.note("its cancel is " + cancel.state());
         Stats stats = trial.lap();
         trial.expectServed("while the destination was out", stats, 1);
-        trial.demand(stats.writes().millisAt(99) <= 3 * normal.writes().millisAt(99), "writes slowed down: " + stats + " against " + normal);
+        trial.demand(
+                stats.writes().millisAt(99) <= 3 * normal.writes().millisAt(99),
+                "writes slowed down: " + stats + " against " + normal);
     }
 }

@@ -1,37 +1,12 @@
 package dev.decant.lab.faults.scenario;
 
-import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
-import dev.decant.cluster.Member.Role;
-import dev.decant.lab.faults.Cql;
 import dev.decant.lab.faults.Disk;
-import dev.decant.lab.faults.Form;
-import dev.decant.lab.faults.Logs;
-import dev.decant.lab.faults.Stage;
-import dev.decant.lab.faults.Subject;
 import dev.decant.lab.faults.Trial;
-import dev.decant.lab.history.Verb;
-import dev.decant.lab.load.Client;
-import dev.decant.lab.load.Move;
-import dev.decant.lab.load.Op;
-import dev.decant.lab.load.Persist;
 import dev.decant.lab.load.Stats;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.URI;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /** Storage nodes whose disks forget, or take no more. */
 public final class Disks {
@@ -78,7 +53,8 @@ public final class Disks {
         trial.cluster().start(stale.name());
         trial.pass(20, 75);
         trial.expect(trial.cluster().isRunning(forgetful.name()), "the node did not start on that disk");
-        trial.note("without the one node that knew %d writes: %s".formatted(missed.requests() - missed.failed(), trial.lap().in(site)));
+        trial.note("without the one node that knew %d writes: %s"
+                .formatted(missed.requests() - missed.failed(), trial.lap().in(site)));
 
         trial.endFaults();
         trial.note("both nodes are ready");
@@ -107,7 +83,8 @@ public final class Disks {
             trial.expect(disk.fill() < 1 << 20, "the disk did not fill");
             meanwhile.run();
         } finally {
-            trial.note(node.name() + (trial.cluster().isRunning(node.name()) ? " still runs" : " has stopped") + " on its full disk");
+            trial.note(node.name() + (trial.cluster().isRunning(node.name()) ? " still runs" : " has stopped")
+                    + " on its full disk");
             trial.stage().kill(node);
             disk.makeRoom();
         }

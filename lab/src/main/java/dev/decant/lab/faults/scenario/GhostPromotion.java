@@ -1,42 +1,26 @@
 package dev.decant.lab.faults.scenario;
 
-import dev.decant.cluster.LocalCluster;
+import com.datastax.oss.driver.api.core.data.ByteUtils;
 import dev.decant.cluster.Member;
 import dev.decant.cluster.Member.Role;
+import dev.decant.core.catalog.Catalog;
+import dev.decant.core.catalog.Fact;
+import dev.decant.core.catalog.Step;
+import dev.decant.core.port.Line;
 import dev.decant.lab.faults.Cql;
 import dev.decant.lab.faults.Disk;
-import dev.decant.lab.faults.Form;
-import dev.decant.lab.faults.Logs;
-import dev.decant.lab.faults.Stage;
 import dev.decant.lab.faults.Subject;
 import dev.decant.lab.faults.Trial;
-import dev.decant.lab.history.Verb;
-import dev.decant.lab.load.Client;
 import dev.decant.lab.load.Move;
-import dev.decant.lab.load.Op;
 import dev.decant.lab.load.Persist;
-import dev.decant.lab.load.Stats;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URI;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
-import com.datastax.oss.driver.api.core.data.ByteUtils;
-import dev.decant.core.catalog.Catalog;
-import dev.decant.core.catalog.Fact;
-import dev.decant.core.catalog.Step;
-import dev.decant.core.port.Line;
 
 /**
  * A promotion that reached one replica and failed, and comes out during a later move. It does so for two tables at
@@ -78,9 +62,12 @@ public final class GhostPromotion {
         trial.stage().revive(List.of(haunted));
         trial.await("the promotion to come out", () -> isIn(nodes.get(0), first, ghost));
         trial.load().repair();
-        trial.expect(isIn(trial.stage().nodes(trial.lastSite(), "hot").get(0), first, ghost), "the promotion did not reach the other sites");
+        trial.expect(
+                isIn(trial.stage().nodes(trial.lastSite(), "hot").get(0), first, ghost),
+                "the promotion did not reach the other sites");
         trial.expect(!early.status(cancel).reached("promoted"), "the cancel did not wait for every site");
-        trial.note("the promotion is out in every site, under a cancel that is " + early.status(cancel).state());
+        trial.note("the promotion is out in every site, under a cancel that is "
+                + early.status(cancel).state());
 
         // Long enough for every server to serve from the storage that the ghost promoted.
         trial.pass(3, 25);
@@ -93,23 +80,28 @@ public final class GhostPromotion {
     private static Line promotionOf(Cql cql, Move move) {
         return lines(cql, move).stream()
                 .flatMap(line -> Fact.of(line).stream())
-                .filter(fact -> fact instanceof Fact.Reached && fact.rank().moveId().equals(move.id()))
+                .filter(fact ->
+                        fact instanceof Fact.Reached && fact.rank().moveId().equals(move.id()))
                 .map(fact -> new Fact.Reached(((Fact.Reached) fact).order(), Step.PROMOTED).toLine())
                 .findFirst()
                 .orElseThrow();
     }
 
     private static void plant(Trial trial, Cql cql, Member node, Map<Move, Line> ghosts) {
-        cql.run("CREATE KEYSPACE %s WITH replication = {'class': 'NetworkTopologyStrategy', '%s': 3}".formatted(SCRATCH, node.site()));
+        cql.run("CREATE KEYSPACE %s WITH replication = {'class': 'NetworkTopologyStrategy', '%s': 3}"
+                .formatted(SCRATCH, node.site()));
         cql.run("CREATE TABLE " + SCRATCH + ".lines (sheet text, key ascii, value blob, PRIMARY KEY (sheet, key))"
                 + " WITH memtable_flush_period_in_ms = 500");
         List<String> updates = new ArrayList<>();
-        ghosts.forEach((move, line) -> updates.add("UPDATE %s.lines USING TIMESTAMP %d SET value = %s WHERE sheet = '%s' AND key = '%s';"
-                .formatted(SCRATCH, line.stamp(), ByteUtils.toHexString(line.value()), sheet(move), line.key())));
+        ghosts.forEach((move, line) ->
+                updates.add("UPDATE %s.lines USING TIMESTAMP %d SET value = %s WHERE sheet = '%s' AND key = '%s';"
+                        .formatted(
+                                SCRATCH, line.stamp(), ByteUtils.toHexString(line.value()), sheet(move), line.key())));
         trial.await("the promotions to be in a file", () -> {
             cql.run("BEGIN UNLOGGED BATCH " + String.join(" ", updates) + " APPLY BATCH");
             Persist.sleep(Duration.ofSeconds(2));
-            return files(node, SCRATCH).stream().anyMatch(file -> file.toString().endsWith("TOC.txt"));
+            return files(node, SCRATCH).stream()
+                    .anyMatch(file -> file.toString().endsWith("TOC.txt"));
         });
         trial.stage().kill(node);
         Path catalog = tableFolder(node, CATALOG);
@@ -127,7 +119,9 @@ public final class GhostPromotion {
     }
 
     private static List<Line> lines(Cql cql, Move move) {
-        return cql.run("SELECT key, writetime(value), value FROM " + CATALOG + ".lines WHERE sheet = ?", sheet(move)).stream()
+        return cql
+                .run("SELECT key, writetime(value), value FROM " + CATALOG + ".lines WHERE sheet = ?", sheet(move))
+                .stream()
                 .map(row -> new Line(row.getString(0), row.getLong(1), ByteUtils.getArray(row.getByteBuffer(2))))
                 .toList();
     }

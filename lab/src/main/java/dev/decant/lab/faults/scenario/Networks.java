@@ -1,37 +1,14 @@
 package dev.decant.lab.faults.scenario;
 
-import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
 import dev.decant.cluster.Member.Role;
-import dev.decant.lab.faults.Cql;
-import dev.decant.lab.faults.Disk;
 import dev.decant.lab.faults.Form;
-import dev.decant.lab.faults.Logs;
-import dev.decant.lab.faults.Stage;
 import dev.decant.lab.faults.Subject;
 import dev.decant.lab.faults.Trial;
-import dev.decant.lab.history.Verb;
-import dev.decant.lab.load.Client;
 import dev.decant.lab.load.Move;
-import dev.decant.lab.load.Op;
 import dev.decant.lab.load.Persist;
 import dev.decant.lab.load.Stats;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.URI;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /** Sites that hear each other late or never, and clocks that disagree. */
 public final class Networks {
@@ -81,7 +58,8 @@ public final class Networks {
         Subject subject = trial.subject(0);
         Move move = subject.start("cold", false);
         trial.pass(10, 600);
-        Move waiting = subject.await(move, "name the site that it waits for", now -> now.waitingFor().contains(site));
+        Move waiting = subject.await(
+                move, "name the site that it waits for", now -> now.waitingFor().contains(site));
         trial.note("a move is " + waiting.state() + ", and waits for: " + waiting.waitingFor());
         trial.expect(!waiting.reached("mirroring"), "a move went on without " + site);
         Stats during = trial.lap();
@@ -100,11 +78,14 @@ public final class Networks {
     public static void flapping(Trial trial) {
         for (int round = 0; round < trial.form().of(6, 24); round++) {
             String cut = cutSomething(trial, round % 2 == 0);
-            int seconds = round % 12 == 10 || round % 12 == 11 ? 35 : trial.random().nextInt(1, trial.form().of(3, 8));
+            int seconds = round % 12 == 10 || round % 12 == 11
+                    ? 35
+                    : trial.random().nextInt(1, trial.form().of(3, 8));
             Persist.sleep(Duration.ofSeconds(seconds));
             trial.cluster().heal();
             trial.note(cut + " for " + seconds + " s");
-            Persist.sleep(Duration.ofMillis(trial.random().nextInt(200, trial.form().of(1500, 4000))));
+            Persist.sleep(
+                    Duration.ofMillis(trial.random().nextInt(200, trial.form().of(1500, 4000))));
         }
         trial.expectServed("while links flapped", trial.lap(), 0.999);
     }
@@ -136,7 +117,8 @@ public final class Networks {
     static void skewAll(Trial trial) {
         for (Member member : trial.cluster().processes()) {
             if (member.role() != Role.STORAGE) {
-                trial.cluster().skew(member.name(), Duration.ofSeconds(trial.random().nextInt(-600, 600)));
+                trial.cluster()
+                        .skew(member.name(), Duration.ofSeconds(trial.random().nextInt(-600, 600)));
             }
         }
     }

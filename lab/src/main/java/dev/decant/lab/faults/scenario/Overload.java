@@ -1,37 +1,7 @@
 package dev.decant.lab.faults.scenario;
 
-import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
-import dev.decant.cluster.Member.Role;
-import dev.decant.lab.faults.Cql;
-import dev.decant.lab.faults.Disk;
-import dev.decant.lab.faults.Form;
-import dev.decant.lab.faults.Logs;
-import dev.decant.lab.faults.Stage;
-import dev.decant.lab.faults.Subject;
 import dev.decant.lab.faults.Trial;
-import dev.decant.lab.history.Verb;
-import dev.decant.lab.load.Client;
-import dev.decant.lab.load.Move;
-import dev.decant.lab.load.Op;
-import dev.decant.lab.load.Persist;
 import dev.decant.lab.load.Stats;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.URI;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /** Three times the load that the cluster can take, and then the usual load again. */
 public final class Overload {
@@ -50,7 +20,8 @@ public final class Overload {
         Stats crush = trial.lap();
         trial.traffic().rate(trial.rate());
         double served = served(crush) / seconds;
-        trial.note("offered %.0f a second, three times capacity, and served %.0f: %s".formatted(3 * capacity, served, crush));
+        trial.note("offered %.0f a second, three times capacity, and served %.0f: %s"
+                .formatted(3 * capacity, served, crush));
         trial.demand(served < 2.5 * capacity, "the cluster was not overloaded");
         trial.demand(served > 0.3 * capacity, "under overload the cluster served less than a third of what it can");
 

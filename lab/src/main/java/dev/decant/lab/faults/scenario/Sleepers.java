@@ -1,13 +1,8 @@
 package dev.decant.lab.faults.scenario;
 
-import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
 import dev.decant.cluster.Member.Role;
-import dev.decant.lab.faults.Cql;
-import dev.decant.lab.faults.Disk;
-import dev.decant.lab.faults.Form;
 import dev.decant.lab.faults.Logs;
-import dev.decant.lab.faults.Stage;
 import dev.decant.lab.faults.Subject;
 import dev.decant.lab.faults.Trial;
 import dev.decant.lab.history.Verb;
@@ -16,28 +11,20 @@ import dev.decant.lab.load.Move;
 import dev.decant.lab.load.Op;
 import dev.decant.lab.load.Persist;
 import dev.decant.lab.load.Stats;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /** Processes that stop for a while, and then carry on with what they believed. */
 public final class Sleepers {
 
     /** The states in which a move waits for a handshake, or for an operator between two. */
-    static final List<String> STEPS = List.of("created", "mirroring", "copied", "consistent", "promoted", "expired", "dropped");
+    static final List<String> STEPS =
+            List.of("created", "mirroring", "copied", "consistent", "promoted", "expired", "dropped");
 
     private Sleepers() {}
 
@@ -48,10 +35,14 @@ public final class Sleepers {
             List<Member> sleepers = new ArrayList<>();
             Logs logs = new Logs(trial.cluster());
             trial.demand(trial.catchMoveIn(step), "no move was seen at " + step);
-            List<String> states = trial.operators().latest().stream().map(Move::state).distinct().toList();
+            List<String> states = trial.operators().latest().stream()
+                    .map(Move::state)
+                    .distinct()
+                    .toList();
             for (String site : trial.sites()) {
                 Member server = trial.cluster().processes(Role.SERVER, site).get(turn % 2);
-                Consumer<String> silence = (turn + sleepers.size()) % 2 == 0 ? trial.cluster()::pause : trial.cluster()::isolate;
+                Consumer<String> silence =
+                        (turn + sleepers.size()) % 2 == 0 ? trial.cluster()::pause : trial.cluster()::isolate;
                 silence.accept(server.name());
                 sleepers.add(server);
             }
@@ -75,7 +66,8 @@ public final class Sleepers {
         for (int table = 0; table < trial.load().tables().size(); table++) {
             // The first keys are always changing. The others are not, so that no later write hides a lost one.
             for (int key : List.of(0, 1, 18, 19)) {
-                answers.add(client.send(new Op(key % 2 == 0 ? Verb.GET : Verb.PUT, table, key), Optional.of(URI.create(server.url()))));
+                answers.add(client.send(
+                        new Op(key % 2 == 0 ? Verb.GET : Verb.PUT, table, key), Optional.of(URI.create(server.url()))));
             }
         }
         return answers;
@@ -84,13 +76,22 @@ public final class Sleepers {
     /** A mover of each site stops in the middle of its work, and wakes when that move is long cancelled and purged. */
     public static void wokenMover(Trial trial) {
         int turn = 0;
-        for (String step : trial.form().of(List.of("mirroring"), List.of("mirroring", "mirroring", "copied", "copied", "consistent"))) {
+        for (String step : trial.form()
+                .of(List.of("mirroring"), List.of("mirroring", "mirroring", "copied", "copied", "consistent"))) {
             int which = turn++ % 2;
             List<Subject> subjects = List.of(trial.subject(0), trial.subject(1));
-            List<Move> moves = subjects.stream().map(subject -> subject.start("cold", true)).toList();
+            List<Move> moves = subjects.stream()
+                    .map(subject -> subject.start("cold", true))
+                    .toList();
             Move caught = subjects.get(0).await(moves.get(0), step);
-            trial.sites().forEach(site -> trial.cluster().pause(trial.cluster().processes(Role.MOVER, site).get(which).name()));
-            List<Move> cancels = List.of(subjects.get(0).cancel(moves.get(0)), subjects.get(1).cancel(moves.get(1)));
+            trial.sites()
+                    .forEach(site -> trial.cluster()
+                            .pause(trial.cluster()
+                                    .processes(Role.MOVER, site)
+                                    .get(which)
+                                    .name()));
+            List<Move> cancels = List.of(
+                    subjects.get(0).cancel(moves.get(0)), subjects.get(1).cancel(moves.get(1)));
             subjects.get(0).await(cancels.get(0), "purged");
             subjects.get(1).await(cancels.get(1), "purged");
             Move later = subjects.get(0).await(subjects.get(0).start("hot", false), "purged");
@@ -134,7 +135,10 @@ public final class Sleepers {
         trial.note("the first 2 s with a node " + how + ": " + first);
         trial.expectServed("with a node " + how, all, 1);
         for (Stats stats : List.of(first, all)) {
-            trial.demand(stats.reads().millisAt(99) <= 3 * normal.reads().millisAt(99) && stats.writes().millisAt(99) <= 3 * normal.writes().millisAt(99),
+            trial.demand(
+                    stats.reads().millisAt(99) <= 3 * normal.reads().millisAt(99)
+                            && stats.writes().millisAt(99)
+                                    <= 3 * normal.writes().millisAt(99),
                     "with a node %s, p99 was over 3 times normal: %s against %s".formatted(how, stats, normal));
         }
     }

@@ -3,36 +3,14 @@ package dev.decant.lab.faults.scenario;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
 import dev.decant.cluster.Member.Role;
-import dev.decant.lab.faults.Cql;
-import dev.decant.lab.faults.Disk;
-import dev.decant.lab.faults.Form;
-import dev.decant.lab.faults.Logs;
-import dev.decant.lab.faults.Stage;
-import dev.decant.lab.faults.Subject;
 import dev.decant.lab.faults.Trial;
-import dev.decant.lab.history.Verb;
-import dev.decant.lab.load.Client;
-import dev.decant.lab.load.Move;
-import dev.decant.lab.load.Op;
 import dev.decant.lab.load.Persist;
-import dev.decant.lab.load.Stats;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.URI;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /** Faults at random, a few at a time and with hardly a break, until enough moves have been promoted. */
 public final class Soak {
@@ -53,11 +31,13 @@ public final class Soak {
             round.forEach(fault -> faults.merge(fault, 1, Integer::sum));
             Persist.sleep(Duration.ofSeconds(trial.random().nextInt(2, 16)));
             trial.endFaults();
-            trial.note("%s; %,d moves so far; %s".formatted(round, trial.operators().promoted(), trial.lap()));
+            trial.note("%s; %,d moves so far; %s"
+                    .formatted(round, trial.operators().promoted(), trial.lap()));
             Persist.sleep(Duration.ofSeconds(trial.random().nextInt(1, 6)));
             lastProgress = trial.operators().promoted() > before ? System.nanoTime() : lastProgress;
             if (System.nanoTime() - lastProgress > LONGEST_STANDSTILL.toNanos()) {
-                throw new IllegalStateException("no move was promoted for " + LONGEST_STANDSTILL.toMinutes() + " minutes");
+                throw new IllegalStateException(
+                        "no move was promoted for " + LONGEST_STANDSTILL.toMinutes() + " minutes");
             }
         }
         trial.note("faults: " + faults);
@@ -65,7 +45,9 @@ public final class Soak {
 
     private static String inject(Trial trial) {
         LocalCluster cluster = trial.cluster();
-        List<Member> running = cluster.processes().stream().filter(member -> cluster.isRunning(member.name())).toList();
+        List<Member> running = cluster.processes().stream()
+                .filter(member -> cluster.isRunning(member.name()))
+                .toList();
         Member victim = running.get(trial.random().nextInt(running.size()));
         String role = victim.role().name().toLowerCase(Locale.ROOT);
         switch (trial.random().nextInt(9)) {
