@@ -15,7 +15,8 @@ public enum Form {
 
     /** How many of the short form's clusters fit side by side. */
     static int lanesOnThisMachine() {
-        long gibibytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 30;
+        long gibibytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 30;
         return (int) Math.max(1, Math.min(4, Math.min(CORES / 8, gibibytes / 20)));
     }
 
