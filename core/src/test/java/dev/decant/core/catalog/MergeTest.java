@@ -1,0 +1,81 @@
+package dev.decant.core.catalog;
+
+import static dev.decant.core.catalog.Orders.*;
+import static dev.decant.core.catalog.Step.*;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class MergeTest {
+    private final Order created = creation(1, 0);
+    private final Order first = move(2, 1);
+    private final Order second = move(3, 2);
+    private final Fact exists = reached(created, PROMOTED);
+
+    @Test
+    void aTargetIsNothingThenAMirrorThenLiveThenThePrimary() {
+        assertThat(facts(exists, reached(first, QUEUED)).view().mirrors()).isEmpty();
+        assertThat(facts(exists, reached(first, CREATED)).view().mirrors()).containsExactly(target(first));
+        assertThat(facts(exists, reached(first, COPIED)).view().live()).containsExactly(target(created), target(first));
+
+        View promoted = facts(exists, reached(first, PROMOTED)).view();
+        assertThat(promoted.live()).containsExactly(target(first));
+        assertThat(promoted.mirrors()).containsExactly(target(created));
+        assertThat(facts(exists, reached(first, DROPPED)).view().mirrors()).isEmpty();
+    }
+
+    @Test
+    void aSupersededTargetStaysLiveAsItsPromotionMayYetSurface() {
+        Facts facts = facts(exists, reached(first, COPIED), reached(second, COPIED));
+        assertThat(facts.view().live()).containsExactlyInAnyOrder(target(created), target(first), target(second));
+    }
+
+    @Test
+    void aPromotionThatSurfacesLateLosesToALaterMove() {
+        Facts facts = facts(exists, reached(second, PROMOTED), reached(first, PROMOTED));
+        assertThat(facts.view().live()).containsExactly(target(second));
+    }
+
+    @Test
+    void aRollbackIsVoidOnlyOnceItsTargetHasExpired() {
+        Order rollback = backTo(created, 3, 2);
+        Facts inTime = facts(exists, reached(first, PROMOTED), reached(rollback, CREATED));
+        assertThat(inTime.current().orElseThrow().isVoid(rollback)).isFalse();
+        assertThat(inTime.with(reached(first, EXPIRED)).current().orElseThrow().isVoid(rollback))
+                .isTrue();
+    }
+
+    @Test
+    void aReplacementRanksBetweenItsVoidOrderAndAnyOther() {
+        Rank replacement = first.rank().justAbove(-1);
+        assertThat(replacement).isGreaterThan(first.rank()).isLessThan(rank(1, 2, 2));
+        assertThat(replacement.justAbove(0)).isGreaterThan(replacement);
+        assertThat(replacement.moveId()).isNotEqualTo(first.moveId());
+    }
+
+    @Test
+    void aDeletionOutranksEveryOrderOfItsLifeAndNoneOfTheNext() {
+        Facts deleted = facts(exists, reached(deletion(1), PROMOTED), reached(move(999, 1), PROMOTED));
+        assertThat(deleted.current()).isEmpty();
+        assertThat(deleted.view()).isEqualTo(View.NONE);
+
+        Order again = creation(2, 7);
+        assertThat(deleted.with(reached(again, PROMOTED)).view().live()).containsExactly(target(again));
+    }
+
+    @Test
+    void aConfirmationCountsForNothingWithoutItsOrder() {
+        assertThat(facts(exists, confirmed(first, COPIED, "b")).orders()).hasSize(1);
+    }
+
+    @Test
+    void aStorageIsListedUntilEverySiteHasPurgedIt() {
+        Facts almost = facts(exists, reached(first, PURGED), confirmed(first, PURGED, "a"));
+        assertThat(almost.current().orElseThrow().storages(SITES)).contains(target(created));
+        assertThat(almost.with(confirmed(first, PURGED, "b"))
+                        .current()
+                        .orElseThrow()
+                        .storages(SITES))
+                .containsExactly(target(first));
+    }
+}
