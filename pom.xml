@@ -30,12 +30,12 @@
     <!-- Netty, Guava and Jackson are not managed here: node/ must keep the versions that Cassandra pins. -->
     <cassandra.version>5.0.9</cassandra.version>
     <driver.version>4.19.4</driver.version>
+    <driver.netty.version>4.1.138.Final</driver.netty.version>
     <jackson.version>2.21.9</jackson.version>
     <logback.version>1.5.38</logback.version>
     <micrometer.version>1.16.9</micrometer.version>
     <picocli.version>4.7.7</picocli.version>
     <slf4j.version>2.0.17</slf4j.version>
-    <vertx.version>4.5.27</vertx.version>
   </properties>
 
   <dependencyManagement>

@@ -1,0 +1,111 @@
+package dev.decant.server.access;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.decant.core.port.Ledger;
+import dev.decant.core.port.Line;
+import dev.decant.core.port.Loop;
+import dev.decant.core.port.Sheet;
+import dev.decant.server.json.Json;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What operators did, in every site, for a year. One sheet holds a week of all tables, and one the whole year of a
+ * single table. Keys count down with time, so that a sheet reads newest first.
+ */
+public final class AuditLog {
+    private static final Duration KEPT = Duration.ofDays(366);
+    private static final long WEEK_MILLIS = Duration.ofDays(7).toMillis();
+    private static final long END_OF_TIME = 9_999_999_999_999L;
+    private static final int TIME_DIGITS = 13;
+
+    /** An entry without a status was begun, and nobody knows how it ended. */
+    public record Entry(
+            Instant at,
+            String actor,
+            String action,
+            String table,
+            String request,
+            Integer status,
+            String requestId,
+            String server) {
+        public Entry endedWith(int outcome) {
+            return new Entry(at, actor, action, table, request, outcome, requestId, server);
+        }
+    }
+
+    /** {@code next} is null at the end. */
+    public record Page(List<Entry> entries, String next) {}
+
+    private final Loop loop;
+    private final Ledger ledger;
+
+    public AuditLog(Loop loop, Ledger ledger) {
+        this.loop = loop;
+        this.ledger = ledger;
+    }
+
+    /** An entry with a status replaces the same entry without one. */
+    public CompletableFuture<Void> record(Entry entry) {
+        long millis = entry.at().toEpochMilli();
+        long stamp = entry.status() == null ? 1 : 2;
+        List<Line> line = List.of(new Line(keyOf(millis) + entry.requestId(), stamp, Json.write(entry)));
+        CompletableFuture<Void> inWeek = ledger.write(sheetOf(millis / WEEK_MILLIS), line);
+        return entry.table() == null
+                ? inWeek
+                : CompletableFuture.allOf(inWeek, ledger.write(sheetOf(entry.table()), line));
+    }
+
+    /** {@code from} is empty, or an earlier page's {@code next}. */
+    public CompletableFuture<Page> ofTable(String table, String from, int limit) {
+        return ledger.read(sheetOf(table), from, limit + 1).thenApply(lines -> page(lines, limit));
+    }
+
+    public CompletableFuture<Page> ofAll(String from, int limit) {
+        // Begins a week ahead, as another server's clock may be.
+        long newest = from.isEmpty()
+                ? loop.wallMicros() / 1000 + WEEK_MILLIS
+                : END_OF_TIME - Long.parseLong(from.substring(0, TIME_DIGITS));
+        long lastWeek = (loop.wallMicros() / 1000 - KEPT.toMillis()) / WEEK_MILLIS;
+        return gather(newest / WEEK_MILLIS, lastWeek, from, limit + 1, new ArrayList<>())
+                .thenApply(lines -> page(lines, limit));
+    }
+
+    public static boolean isPosition(String from) {
+        return from.matches("[0-9]{" + TIME_DIGITS + "}[0-9a-z-]*");
+    }
+
+    private CompletableFuture<List<Line>> gather(long week, long lastWeek, String from, int wanted, List<Line> found) {
+        if (week < lastWeek || found.size() >= wanted) {
+            return completedFuture(found);
+        }
+        return ledger.read(sheetOf(week), from, wanted - found.size()).thenCompose(lines -> {
+            found.addAll(lines);
+            return gather(week - 1, lastWeek, from, wanted, found);
+        });
+    }
+
+    private static Page page(List<Line> lines, int limit) {
+        List<Entry> entries = lines.stream()
+                .limit(limit)
+                .flatMap(line -> Json.readStored(line.value(), Entry.class).stream())
+                .toList();
+        return new Page(entries, lines.size() > limit ? lines.get(limit).key() : null);
+    }
+
+    private static String keyOf(long millis) {
+        return ("%0" + TIME_DIGITS + "d").formatted(END_OF_TIME - millis);
+    }
+
+    private static Sheet sheetOf(long week) {
+        return Sheet.everywhere("audit/week/" + week).keptFor(KEPT);
+    }
+
+    private static Sheet sheetOf(String table) {
+        return Sheet.everywhere("audit/table/" + table).keptFor(KEPT);
+    }
+}

@@ -1,0 +1,2 @@
+/** Who may do what, and the record of what operators did. */
+package dev.decant.server.access;

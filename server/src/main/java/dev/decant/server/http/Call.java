@@ -1,0 +1,86 @@
+package dev.decant.server.http;
+
+import dev.decant.server.access.Grant;
+import dev.decant.server.json.Json;
+import io.netty.buffer.ByteBuf;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A request as its handler sees it. What is wrong with it is thrown as a {@link Problem}. */
+public final class Call {
+    private final Exchange exchange;
+    private final Grant grant;
+    private final byte[] body;
+
+    Call(Exchange exchange, Grant grant, byte[] body) {
+        this.exchange = exchange;
+        this.grant = grant;
+        this.body = body;
+    }
+
+    public Grant grant() {
+        return grant;
+    }
+
+    public String path(String name) {
+        return exchange.parameter(name).orElseThrow();
+    }
+
+    /** The path's table: well formed, and one that the token may touch. */
+    public String table() {
+        return exchange.table();
+    }
+
+    /** For a table that is named elsewhere than in the path. */
+    public String table(String name) {
+        return Gate.requireTable(grant, name);
+    }
+
+    public Optional<String> query(String name) {
+        return target().parameter(name);
+    }
+
+    public int query(String name, int least, int most, int otherwise) {
+        Optional<String> text = query(name);
+        if (text.isEmpty()) {
+            return otherwise;
+        }
+        long value = text.get().matches("[0-9]{1,10}") ? Long.parseLong(text.get()) : -1;
+        if (value < least || value > most) {
+            throw Problem.invalid(
+                    "invalid-" + name, "%s must be a whole number from %d to %d".formatted(name, least, most));
+        }
+        return (int) value;
+    }
+
+    public Optional<String> header(String name) {
+        return Optional.ofNullable(exchange.head().headers().get(name));
+    }
+
+    public byte[] body() {
+        return body;
+    }
+
+    /** No body at all is taken as an object with no fields. */
+    public <T> T body(Class<T> type) {
+        try {
+            return Json.read(body.length == 0 ? new byte[] {'{', '}'} : body, type);
+        } catch (IllegalArgumentException e) {
+            throw Problem.invalid("invalid-body", e.getMessage());
+        }
+    }
+
+    /** Counts bytes that were read for the answer until they are sent. Throws a 429 if there is no room for them. */
+    public void hold(int bytes) {
+        exchange.share().holdAnswer(bytes);
+    }
+
+    /** Sends the start of a 200 in JSON, which the handler's reply will end. Done when the socket has taken it. */
+    public CompletableFuture<Void> sendPart(ByteBuf json) {
+        return exchange.sendPart(json);
+    }
+
+    Target target() {
+        return exchange.target();
+    }
+}

@@ -1,0 +1,114 @@
+package dev.decant.server.http;
+
+import dev.decant.core.port.Loop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Bounds all that requests in flight hold, so that an overload is answered with 429s and not with a dead server. */
+final class Capacity {
+    /** Bodies and answers this small are bounded by the number of requests alone. */
+    private static final int SMALL_BYTES = 8 << 10;
+
+    private static final int CONTROL_CALLS = 512;
+    private static final int SCANS_AND_BATCHES = 32;
+    private static final int FEWEST_DOCUMENT_CALLS = 256;
+    private static final int MOST_DOCUMENT_CALLS = 2048;
+    private static final Duration SHORT_WAIT = Duration.ofSeconds(1);
+    private static final Duration LONG_WAIT = Duration.ofSeconds(10);
+    private static final Duration SLOW = Duration.ofMillis(500);
+    private static final int CALLS_A_VERDICT = 64;
+
+    private final Loop loop;
+    private final Budget control;
+    private final Budget documents;
+    private final Budget scansAndBatches;
+    private final Budget bodies;
+    private final Budget answers;
+    private int judged;
+    private int slow;
+
+    Capacity(Loop loop, long heapBytes) {
+        this.loop = loop;
+        long bytes = Math.min(heapBytes / 8, 256 << 20);
+        control = new Budget(loop, "calls on tables and moves", CONTROL_CALLS, LONG_WAIT);
+        documents = new Budget(loop, "calls on documents", MOST_DOCUMENT_CALLS, SHORT_WAIT);
+        scansAndBatches = new Budget(loop, "scans and batches", SCANS_AND_BATCHES, LONG_WAIT);
+        bodies = new Budget(loop, "large requests", bytes, LONG_WAIT);
+        answers = new Budget(loop, "large answers waiting to be read", 2 * bytes, Duration.ZERO);
+    }
+
+    /**
+     * When most calls are slow, storage has a queue, and more calls would only time out in it and crowd out the lease.
+     * Most, and not some: one table with a dead ring must not shut out the others.
+     */
+    private void judge(long nanos) {
+        slow += nanos > SLOW.toNanos() ? 1 : 0;
+        if (++judged < CALLS_A_VERDICT) {
+            return;
+        }
+        long size = 2 * slow > judged ? documents.size() * 9 / 10 : documents.size() + CALLS_A_VERDICT / 4;
+        documents.resize(Math.max(FEWEST_DOCUMENT_CALLS, Math.min(MOST_DOCUMENT_CALLS, size)));
+        judged = 0;
+        slow = 0;
+    }
+
+    /** What one request holds. */
+    final class Share {
+        private Budget lane;
+        private long enteredAt;
+        private long bodyBytes;
+        private long answerBytes;
+
+        /** Always the lane first and then the bytes, so that no two requests wait for each other. */
+        CompletableFuture<Void> enter(Route.Lane which, long length) {
+            Budget wanted =
+                    switch (which) {
+                        case CONTROL -> control;
+                        case DOCUMENT -> documents;
+                        case MANY_DOCUMENTS -> scansAndBatches;
+                    };
+            return wanted.take(1).thenCompose(turn -> {
+                lane = wanted;
+                enteredAt = loop.nanos();
+                return length <= SMALL_BYTES
+                        ? Budget.GRANTED
+                        : bodies.take(length).thenRun(() -> bodyBytes = length);
+            });
+        }
+
+        /** For a body whose length was not told. It cannot wait: it holds bytes that those ahead of it wait for. */
+        void growBodyTo(long length) {
+            if (length > SMALL_BYTES && length > bodyBytes) {
+                if (!bodies.tryTake(length - bodyBytes)) {
+                    throw bodies.refusal();
+                }
+                bodyBytes = length;
+            }
+        }
+
+        void holdAnswer(long bytes) {
+            if (bytes > SMALL_BYTES) {
+                if (!answers.tryTake(bytes)) {
+                    throw answers.refusal();
+                }
+                answerBytes += bytes;
+            }
+        }
+
+        void releaseAnswer() {
+            answers.giveBack(answerBytes);
+            answerBytes = 0;
+        }
+
+        void release() {
+            releaseAnswer();
+            bodies.giveBack(bodyBytes);
+            if (lane == documents) {
+                judge(loop.nanos() - enteredAt);
+            }
+            if (lane != null) {
+                lane.giveBack(1);
+            }
+        }
+    }
+}

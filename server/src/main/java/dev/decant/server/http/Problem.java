@@ -1,0 +1,90 @@
+package dev.decant.server.http;
+
+import dev.decant.core.Refusal;
+import dev.decant.core.port.Unavailable;
+import dev.decant.core.row.CorruptRow;
+import dev.decant.server.json.Json;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+
+/** An answer other than 2xx (RFC 9457). A 4xx may be raised only while nothing has changed. */
+public final class Problem extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final int status;
+    private final String code;
+
+    /** The code is stable, and the detail says what to change. */
+    public Problem(int status, String code, String detail) {
+        this(status, code, detail, null);
+    }
+
+    private Problem(int status, String code, String detail, Throwable cause) {
+        super(detail, cause, false, false);
+        this.status = status;
+        this.code = code;
+    }
+
+    public static Problem invalid(String code, String detail) {
+        return new Problem(400, code, detail);
+    }
+
+    public static Problem overloaded(String what) {
+        return new Problem(429, "overloaded", "this server has too many " + what + ": send it again in a second");
+    }
+
+    public static Problem of(Throwable failure) {
+        if (failure instanceof CompletionException && failure.getCause() != null) {
+            return of(failure.getCause());
+        } else if (failure instanceof Problem problem) {
+            return problem;
+        } else if (failure instanceof Refusal refusal) {
+            return new Problem(statusOf(refusal.kind()), refusal.code(), refusal.getMessage());
+        } else if (failure instanceof Unavailable) {
+            return new Problem(503, "unavailable", failure.getMessage());
+        } else if (failure instanceof CorruptRow) {
+            return new Problem(500, "corrupt-document", failure.getMessage());
+        }
+        return new Problem(500, "internal-error", "this is a bug; the server's log has it by request id", failure);
+    }
+
+    private static int statusOf(Refusal.Kind kind) {
+        return switch (kind) {
+            case INVALID -> 400;
+            case NOT_FOUND -> 404;
+            case CONFLICT -> 409;
+        };
+    }
+
+    public int status() {
+        return status;
+    }
+
+    public String code() {
+        return code;
+    }
+
+    public Reply reply() {
+        return reply(Map.of());
+    }
+
+    /** With more members beside the standard ones. */
+    public Reply reply(Map<String, ?> extensions) {
+        Map<String, Object> body = new LinkedHashMap<>();
+        body.put("type", "/docs/#" + code);
+        body.put("title", HttpResponseStatus.valueOf(status).reasonPhrase());
+        body.put("status", status);
+        body.put("code", code);
+        body.put("detail", getMessage());
+        body.putAll(extensions);
+        Reply reply = Reply.of(status, "application/problem+json", Json.write(body));
+        return switch (status) {
+            case 401 -> reply.with(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+            case 429, 503 -> reply.with(HttpHeaderNames.RETRY_AFTER, "1");
+            default -> reply;
+        };
+    }
+}

@@ -1,0 +1,124 @@
+package dev.decant.server.http;
+
+import dev.decant.server.access.Role;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A method and a path, with who may call it. In a pattern {@code {name}} is one segment, and {@code {name+}} all the
+ * rest. A token with a prefix may call a route only on a {@code {table}} of its own, unless the route says otherwise.
+ */
+public final class Route {
+    private static final int DEFAULT_BODY_BYTES = 64 << 10;
+
+    /** Runs on the loop. It may throw, or fail its future, with anything that {@link Problem#of} knows. */
+    @FunctionalInterface
+    public interface Handler {
+        CompletableFuture<Reply> answer(Call call);
+    }
+
+    /** Each lane has its own room, so that operators get in while clients queue, and the reverse. */
+    public enum Lane {
+        CONTROL,
+        DOCUMENT,
+        MANY_DOCUMENTS
+    }
+
+    private final HttpMethod method;
+    private final String pattern;
+    private final List<String> segments;
+    private final Role role;
+    private final Handler handler;
+    private final boolean takesRest;
+    private int bodyBytes = DEFAULT_BODY_BYTES;
+    private String tooLargeCode = "body-too-large";
+    private boolean checksPrefixItself;
+    private Lane lane = Lane.CONTROL;
+
+    Route(HttpMethod method, String pattern, Role role, Handler handler) {
+        this.method = method;
+        this.pattern = pattern.replace("+}", "}");
+        this.segments = List.of(this.pattern.substring(1).split("/", -1));
+        this.takesRest = pattern.endsWith("+}");
+        this.role = role;
+        this.handler = handler;
+    }
+
+    public Route withBodyUpTo(int bytes, String codeIfLarger) {
+        bodyBytes = bytes;
+        tooLargeCode = codeIfLarger;
+        return this;
+    }
+
+    /** Lets tokens with a prefix in: the handler keeps them to their tables. */
+    public Route checkingPrefixItself() {
+        checksPrefixItself = true;
+        return this;
+    }
+
+    public Route in(Lane other) {
+        lane = other;
+        return this;
+    }
+
+    public HttpMethod method() {
+        return method;
+    }
+
+    /** As the OpenAPI file and the metrics spell it. */
+    public String pattern() {
+        return pattern;
+    }
+
+    boolean matches(List<String> path) {
+        if (takesRest ? path.size() < segments.size() : path.size() != segments.size()) {
+            return false;
+        }
+        for (int i = 0; i < segments.size(); i++) {
+            if (!segments.get(i).startsWith("{") && !segments.get(i).equals(path.get(i))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Still percent-encoded; null if the pattern has no such parameter. */
+    String parameter(String name, List<String> path) {
+        for (int i = 0; i < segments.size(); i++) {
+            String segment = segments.get(i);
+            if (segment.length() == name.length() + 2 && segment.startsWith("{") && segment.startsWith(name, 1)) {
+                boolean several = i == segments.size() - 1 && path.size() > segments.size();
+                return several ? String.join("/", path.subList(i, path.size())) : path.get(i);
+            }
+        }
+        return null;
+    }
+
+    /** Null if no token is needed. */
+    Role role() {
+        return role;
+    }
+
+    boolean isOperatorAction() {
+        return role == Role.OPERATOR && !method.equals(HttpMethod.GET);
+    }
+
+    boolean checksPrefixItself() {
+        return checksPrefixItself;
+    }
+
+    Lane lane() {
+        return lane;
+    }
+
+    Handler handler() {
+        return handler;
+    }
+
+    void requireRoomFor(long bytes) {
+        if (bytes > bodyBytes) {
+            throw new Problem(413, tooLargeCode, "send a body of at most " + bodyBytes + " bytes");
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package dev.decant.server.port;
+
+import dev.decant.core.port.Loop;
+import io.netty.channel.EventLoop;
+import io.netty.channel.nio.NioEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.security.SecureRandom;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.random.RandomGeneratorFactory;
+
+/** One thread for clients' sockets, the protocol and the storage nodes' sockets, so a request never changes threads. */
+public final class NettyLoop implements Loop, AutoCloseable {
+    private final NioEventLoopGroup group = new NioEventLoopGroup(1, new DefaultThreadFactory("loop", true));
+    private final EventLoop thread = group.next();
+    private final RandomGenerator random;
+    private final Clock wall;
+
+    public NettyLoop(Clock wall) {
+        this.wall = wall;
+        byte[] seed = new byte[32];
+        new SecureRandom().nextBytes(seed);
+        this.random = RandomGeneratorFactory.of("L64X128MixRandom").create(seed);
+    }
+
+    /** For those who bring sockets. */
+    public EventLoop netty() {
+        return thread;
+    }
+
+    @Override
+    public long nanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long wallMicros() {
+        Instant now = wall.instant();
+        return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
+    }
+
+    @Override
+    public void after(Duration delay, Runnable task) {
+        thread.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        thread.execute(task);
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
+}
