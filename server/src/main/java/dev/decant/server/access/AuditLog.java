@@ -66,11 +66,13 @@ public final class AuditLog {
     }
 
     public CompletableFuture<Page> ofAll(String from, int limit) {
-        // Begins a week ahead, as another server's clock may be.
-        long newest = from.isEmpty()
-                ? loop.wallMicros() / 1000 + WEEK_MILLIS
-                : END_OF_TIME - Long.parseLong(from.substring(0, TIME_DIGITS));
-        long lastWeek = (loop.wallMicros() / 1000 - KEPT.toMillis()) / WEEK_MILLIS;
+        long now = loop.wallMicros() / 1000;
+        // A week ahead, as another server's clock may be.
+        long newest = now + WEEK_MILLIS;
+        if (!from.isEmpty()) {
+            newest = Math.min(newest, END_OF_TIME - Long.parseLong(from.substring(0, TIME_DIGITS)));
+        }
+        long lastWeek = (now - KEPT.toMillis()) / WEEK_MILLIS;
         return gather(newest / WEEK_MILLIS, lastWeek, from, limit + 1, new ArrayList<>())
                 .thenApply(lines -> page(lines, limit));
     }

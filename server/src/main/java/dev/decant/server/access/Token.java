@@ -8,6 +8,7 @@ public record Token(
         String id, String name, Role role, String prefix, Instant createdAt, String createdBy, boolean revoked) {
     public Token {
         Objects.requireNonNull(id);
+        Objects.requireNonNull(name);
         Objects.requireNonNull(role);
         Objects.requireNonNull(prefix);
     }

@@ -68,6 +68,11 @@ public final class Tokens {
         return HexFormat.of().formatHex(newSha256().digest(secret.getBytes(UTF_8)));
     }
 
+    /** For text that goes on record, into which someone may have pasted a secret. */
+    public static String redact(String text) {
+        return FORM.matcher(text).replaceAll(MARK + "…");
+    }
+
     /** Fails, and does not guess, if the catalog has not answered lately. */
     public CompletableFuture<Optional<Grant>> check(String secret) {
         byte[] digest = sha256.digest(secret.getBytes(UTF_8));

@@ -67,10 +67,6 @@ final class Budget {
         return size;
     }
 
-    long taken() {
-        return taken;
-    }
-
     Problem refusal() {
         return Problem.overloaded(what);
     }

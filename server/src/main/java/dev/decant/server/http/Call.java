@@ -72,7 +72,23 @@ public final class Call {
 
     /** Counts bytes that were read for the answer until they are sent. Throws a 429 if there is no room for them. */
     public void hold(int bytes) {
-        exchange.share().holdAnswer(bytes);
+        if (!tryHold(bytes)) {
+            throw Problem.overloaded(Capacity.ANSWERS);
+        }
+    }
+
+    public boolean tryHold(int bytes) {
+        return exchange.share().holdAnswer(bytes);
+    }
+
+    /** What was held has been sent. */
+    public void letGo() {
+        exchange.share().releaseAnswer();
+    }
+
+    /** For a failure that is only part of the answer. It is logged as that of a whole request would be. */
+    public Problem problemOf(Throwable failure) {
+        return exchange.problemOf(failure);
     }
 
     /** Sends the start of a 200 in JSON, which the handler's reply will end. Done when the socket has taken it. */

@@ -6,6 +6,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Bounds all that requests in flight hold, so that an overload is answered with 429s and not with a dead server. */
 final class Capacity {
+    static final String ANSWERS = "large answers waiting to be read";
+
     /** Bodies and answers this small are bounded by the number of requests alone. */
     private static final int SMALL_BYTES = 8 << 10;
 
@@ -34,7 +36,7 @@ final class Capacity {
         documents = new Budget(loop, "calls on documents", MOST_DOCUMENT_CALLS, SHORT_WAIT);
         scansAndBatches = new Budget(loop, "scans and batches", SCANS_AND_BATCHES, LONG_WAIT);
         bodies = new Budget(loop, "large requests", bytes, LONG_WAIT);
-        answers = new Budget(loop, "large answers waiting to be read", 2 * bytes, Duration.ZERO);
+        answers = new Budget(loop, ANSWERS, 2 * bytes, Duration.ZERO);
     }
 
     /**
@@ -86,13 +88,13 @@ final class Capacity {
             }
         }
 
-        void holdAnswer(long bytes) {
-            if (bytes > SMALL_BYTES) {
-                if (!answers.tryTake(bytes)) {
-                    throw answers.refusal();
-                }
-                answerBytes += bytes;
+        boolean holdAnswer(long bytes) {
+            if (bytes <= SMALL_BYTES && lane == documents) {
+                return true;
             }
+            boolean fits = answers.tryTake(bytes);
+            answerBytes += fits ? bytes : 0;
+            return fits;
         }
 
         void releaseAnswer() {

@@ -166,8 +166,12 @@ final class Exchange {
                 : route.handler().answer(call);
     }
 
-    /** The log gets the route's pattern, never the path or a header: keys and tokens stay out of it. */
     Reply replyTo(Throwable failure) {
+        return problemOf(failure).reply();
+    }
+
+    /** The log gets the route's pattern, never the path or a header, so tokens stay out of it. */
+    Problem problemOf(Throwable failure) {
         Problem problem = Problem.of(failure);
         if (problem.status() >= 500) {
             LOG.atWarn()
@@ -179,7 +183,7 @@ final class Exchange {
                     .setCause(problem.getCause())
                     .log("request-failed");
         }
-        return problem.reply();
+        return problem;
     }
 
     CompletableFuture<Void> sendPart(ByteBuf json) {
@@ -196,7 +200,6 @@ final class Exchange {
         CompletableFuture<Void> sent = new CompletableFuture<>();
         connection.send(new DefaultHttpContent(json)).addListener(write -> {
             enter(Phase.WORKING);
-            share.releaseAnswer();
             if (write.isSuccess()) {
                 sent.complete(null);
             } else {

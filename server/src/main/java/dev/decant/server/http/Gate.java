@@ -96,6 +96,7 @@ public record Gate(Loop loop, String site, String server, Tokens tokens, AuditLo
     }
 
     private static String clip(String text) {
-        return text.length() <= AUDITED_CHARACTERS ? text : text.substring(0, AUDITED_CHARACTERS) + "…";
+        String safe = Tokens.redact(text);
+        return safe.length() <= AUDITED_CHARACTERS ? safe : safe.substring(0, AUDITED_CHARACTERS) + "…";
     }
 }

@@ -1,0 +1,46 @@
+package dev.decant.server.api;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Version;
+import dev.decant.server.json.Json;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+
+/** JSON around stored documents, which were checked when they came in and go out as they are. */
+final class Answer {
+    private ByteBuf bytes = Unpooled.buffer(64);
+
+    Answer add(String syntax) {
+        bytes.writeCharSequence(syntax, US_ASCII);
+        return this;
+    }
+
+    /** A string, or null. */
+    Answer addText(String text) {
+        bytes.writeBytes(Json.write(text));
+        return this;
+    }
+
+    Answer addVersion(Version version) {
+        return add("\"version\":\"").add(version.toString()).add("\"");
+    }
+
+    Answer addVersionAndDocument(Row row) {
+        addVersion(row.version()).add(",\"doc\":");
+        bytes.writeBytes(row.document());
+        return this;
+    }
+
+    int size() {
+        return bytes.readableBytes();
+    }
+
+    /** All that was added since it was last taken. */
+    ByteBuf take() {
+        ByteBuf taken = bytes;
+        bytes = Unpooled.buffer(0);
+        return taken;
+    }
+}

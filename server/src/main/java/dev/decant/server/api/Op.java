@@ -1,0 +1,116 @@
+package dev.decant.server.api;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.decant.core.row.Key;
+import dev.decant.server.access.Role;
+import dev.decant.server.http.Call;
+import dev.decant.server.http.Problem;
+import dev.decant.server.json.RawJson;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One entry of a batch. An invalid one has only a problem. */
+record Op(Kind kind, String table, Key key, RawJson document, Problem problem) {
+    static final int MOST = 1000;
+    static final String TOO_MANY = "batch-too-large";
+
+    private static final int LONGEST_NAME_BYTES = 6 * Inputs.KEY_BYTES + 2;
+
+    enum Kind {
+        GET,
+        PUT,
+        DELETE
+    }
+
+    /** Throws only for what spoils the whole batch. Touches nothing of the loop's, so any thread may call it. */
+    static List<Op> parseAll(Call call) {
+        return Inputs.orInvalid("invalid-body", () -> RawJson.parse(call.body(), json -> readBody(call, json)));
+    }
+
+    private static List<Op> readBody(Call call, JsonParser json) throws IOException {
+        List<Op> ops = null;
+        boolean isObject = json.hasToken(JsonToken.START_OBJECT);
+        while (isObject && json.nextToken() == JsonToken.FIELD_NAME) {
+            if (!json.currentName().equals("ops") || ops != null || json.nextToken() != JsonToken.START_ARRAY) {
+                throw notABatch();
+            }
+            ops = readOps(call, json);
+        }
+        if (ops == null) {
+            throw notABatch();
+        }
+        return ops;
+    }
+
+    private static Problem notABatch() {
+        return Problem.invalid("invalid-body", "send one object whose only field is the array \"ops\"");
+    }
+
+    private static List<Op> readOps(Call call, JsonParser json) throws IOException {
+        List<Op> ops = new ArrayList<>();
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            if (ops.size() == MOST) {
+                throw new Problem(413, TOO_MANY, "send at most 1,000 ops in a batch");
+            }
+            Fields fields = new Fields();
+            fields.read(call.body(), json);
+            try {
+                ops.add(fields.check(call));
+            } catch (Problem problem) {
+                ops.add(new Op(null, null, null, null, problem));
+            }
+        }
+        return ops;
+    }
+
+    int bytes() {
+        return document == null ? 0 : document.length();
+    }
+
+    private static final class Fields {
+        private String op = "";
+        private String table;
+        private String key;
+        private RawJson doc;
+
+        void read(byte[] body, JsonParser json) throws IOException {
+            if (!json.hasToken(JsonToken.START_OBJECT)) {
+                json.skipChildren();
+                return;
+            }
+            while (json.nextToken() == JsonToken.FIELD_NAME) {
+                String name = json.currentName();
+                json.nextToken();
+                switch (name) {
+                    case "op" -> op = text(body, json);
+                    case "table" -> table = text(body, json);
+                    case "key" -> key = text(body, json);
+                    case "doc" -> doc = RawJson.skip(body, json);
+                    default -> json.skipChildren();
+                }
+            }
+        }
+
+        /** Empty for anything but a string of a sensible length, and nothing empty is valid. */
+        private static String text(byte[] body, JsonParser json) throws IOException {
+            RawJson value = RawJson.skip(body, json);
+            return value.length() > LONGEST_NAME_BYTES ? "" : value.text().orElse("");
+        }
+
+        Op check(Call call) {
+            Kind kind =
+                    switch (op) {
+                        case "get" -> Kind.GET;
+                        case "put" -> Kind.PUT;
+                        case "delete" -> Kind.DELETE;
+                        default -> throw Problem.invalid("invalid-op", "\"op\" must be \"get\", \"put\" or \"delete\"");
+                    };
+            if (kind != Kind.GET && !call.grant().role().includes(Role.WRITER)) {
+                throw new Problem(403, "forbidden", "use a token whose role is writer");
+            }
+            return new Op(kind, call.table(table), Inputs.key(key), kind == Kind.PUT ? Inputs.document(doc) : null, null);
+        }
+    }
+}

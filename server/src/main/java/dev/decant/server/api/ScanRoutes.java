@@ -1,0 +1,96 @@
+package dev.decant.server.api;
+
+import dev.decant.core.documents.Documents;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Page;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.server.access.Role;
+import dev.decant.server.http.Call;
+import dev.decant.server.http.Problem;
+import dev.decant.server.http.Reply;
+import dev.decant.server.http.Route.Lane;
+import dev.decant.server.http.RouteGroup;
+import dev.decant.server.http.Routes;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Scans. A cursor is a span of hashes, and names no storage, so it is good on any server through any move. */
+public record ScanRoutes(Documents documents) implements RouteGroup {
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/tables/{table}/docs", Role.READER, this::scan).in(Lane.MANY_DOCUMENTS);
+    }
+
+    private CompletableFuture<Reply> scan(Call call) {
+        int limit = Inputs.limit(call);
+        Cursors cursors = new Cursors("docs of " + call.table());
+        Span segment = segmentOf(call);
+        Position start = cursors.open(call).map(Position::parse).orElse(new Position(segment, ""));
+        if (call.query("segments").isPresent() && !start.liesIn(segment)) {
+            throw Problem.invalid("invalid-cursor", "pass a cursor with the segment and segments that it came from");
+        }
+        return documents.scan(call.table(), start.span(), limit).thenApply(page -> {
+            List<Row> rows = start.unseen(page);
+            List<Row> shown = rows.subList(0, Math.min(limit, rows.size()));
+            Position next = rows.size() > limit
+                    ? start.after(shown.get(limit - 1).key())
+                    : new Position(start.span().startingAt(page.end()), "");
+            Answer answer = render(shown, next.span().isEmpty() ? null : cursors.seal(next.toString()));
+            call.hold(answer.size());
+            return Reply.ok(answer.take());
+        });
+    }
+
+    private static Span segmentOf(Call call) {
+        int segments = call.query("segments", 1, Integer.MAX_VALUE, 1);
+        return Span.slice(call.query("segment", 0, segments - 1, 0), segments);
+    }
+
+    private static Answer render(List<Row> rows, String cursor) {
+        Answer answer = new Answer().add("{\"docs\":[");
+        String comma = "";
+        for (Row row : rows) {
+            answer.add(comma).add("{\"key\":").addText(row.key().text()).add(",");
+            answer.addVersionAndDocument(row).add("}");
+            comma = ",";
+        }
+        return answer.add("],\"cursor\":").addText(cursor).add("}");
+    }
+
+    /** What is left to scan. {@code lastKey} is empty, unless a page had to end among keys of one hash. */
+    record Position(Span span, String lastKey) {
+        static Position parse(String text) {
+            try {
+                String[] parts = text.split(" ", 3);
+                Span span = new Span(Long.parseLong(parts[0], 16), Long.parseLong(parts[1], 16));
+                if (!span.isEmpty()) {
+                    return new Position(span, parts[2]);
+                }
+            } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+                throw Cursors.refusal();
+            }
+            throw Cursors.refusal();
+        }
+
+        boolean liesIn(Span segment) {
+            return segment.contains(span.from()) && span.to() == segment.to();
+        }
+
+        List<Row> unseen(Page page) {
+            Key last = new Key(span.from(), lastKey);
+            return page.rows().stream()
+                    .filter(row -> row.key().compareTo(last) > 0)
+                    .toList();
+        }
+
+        Position after(Key key) {
+            return new Position(span.startingAt(key.hash()), key.text());
+        }
+
+        @Override
+        public String toString() {
+            return Long.toHexString(span.from()) + " " + Long.toHexString(span.to()) + " " + lastKey;
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package dev.decant.server.api;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.decant.server.access.Role;
+import dev.decant.server.access.Token;
+import dev.decant.server.access.Tokens;
+import dev.decant.server.http.Call;
+import dev.decant.server.http.Problem;
+import dev.decant.server.http.Reply;
+import dev.decant.server.http.RouteGroup;
+import dev.decant.server.http.Routes;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Only an operator without a prefix gets here, so nobody can hand out more than they have. */
+public record TokenRoutes(Tokens tokens) implements RouteGroup {
+    record Wanted(String name, Role role, String prefix) {
+        Wanted {
+            prefix = Objects.requireNonNullElse(prefix, "");
+            if (name == null || !name.matches("[\\w .:@-]{1,64}")) {
+                throw new IllegalArgumentException("give a \"name\" of 1 to 64 letters, digits, spaces or _.:@-");
+            }
+            if (role == null) {
+                throw new IllegalArgumentException("give a \"role\": reader, writer or operator");
+            }
+        }
+    }
+
+    record WithSecret(@JsonUnwrapped Token details, String token) {}
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.post("/v1/tokens", Role.OPERATOR, this::issue);
+        routes.get("/v1/tokens", Role.OPERATOR, this::list);
+        routes.delete("/v1/tokens/{id}", Role.OPERATOR, this::revoke);
+    }
+
+    private CompletableFuture<Reply> issue(Call call) {
+        Wanted wanted = call.body(Wanted.class);
+        String prefix = wanted.prefix().isEmpty() ? "" : call.table(wanted.prefix());
+        return tokens.list()
+                .thenCompose(all -> {
+                    if (all.size() >= Tokens.MOST) {
+                        throw new Problem(409, "too-many-tokens", "there are " + all.size() + " already: share one");
+                    }
+                    return tokens.issue(wanted.name(), wanted.role(), prefix, call.grant());
+                })
+                .thenApply(issued -> Reply.json(201, new WithSecret(issued.token(), issued.secret()))
+                        .with(HttpHeaderNames.CACHE_CONTROL, "no-store"));
+    }
+
+    private CompletableFuture<Reply> list(Call call) {
+        Comparator<Token> byName = Comparator.comparing(Token::name).thenComparing(Token::id);
+        return tokens.list()
+                .thenApply(all -> Reply.json(200, Map.of("tokens", all.stream().sorted(byName).toList())));
+    }
+
+    private CompletableFuture<Reply> revoke(Call call) {
+        return tokens.revoke(call.path("id"))
+                .thenApply(token -> Reply.json(
+                        200,
+                        token.orElseThrow(() -> new Problem(
+                                404, "token-not-found", "this site knows no token of that id: list them to find it"))));
+    }
+}
