@@ -1,0 +1,122 @@
+package dev.decant.server;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.decant.cassandra.StoreConfig;
+import dev.decant.server.json.Json;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The configuration file of an API server or a mover. docs/configuration.md describes each field.
+ *
+ * @param advertise where this site's other processes reach this one, if not at the host that it listens on
+ * @param notice how long it goes on serving after SIGTERM, while it says that it is not ready
+ * @param bulk false to copy and sweep through CQL alone
+ */
+public record Config(
+        String name,
+        String site,
+        List<String> sites,
+        Duration lease,
+        String listen,
+        String advertise,
+        Duration notice,
+        String bootstrapTokenSha256,
+        Tls tls,
+        Boolean allowPlaintext,
+        Boolean bulk,
+        StoreConfig storage) {
+    private static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,62}";
+
+    /** PEM files: the chain, and a PKCS #8 key. */
+    public record Tls(String certificate, String key) {
+        public Tls {
+            require(certificate != null && key != null, "tls needs a certificate and a key");
+        }
+    }
+
+    public Config {
+        lease = requireNonNullElse(lease, Duration.ofSeconds(10));
+        listen = requireNonNullElse(listen, "127.0.0.1:8080");
+        notice = requireNonNullElse(notice, Duration.ofSeconds(2));
+        allowPlaintext = requireNonNullElse(allowPlaintext, false);
+        bulk = requireNonNullElse(bulk, true);
+        require(name == null || name.matches(NAME), "name must match " + NAME);
+        require(site != null && sites != null && sites.contains(site), "give the sites, and as site one of them");
+        require(storage != null && storage.site().equals(site), "give storage, with the same site");
+        require(lease.compareTo(Duration.ofSeconds(1)) >= 0, "lease must be at least 1s");
+        require(listen.matches(".+:[0-9]{1,5}"), "listen must be HOST:PORT");
+        require(
+                bootstrapTokenSha256 == null || bootstrapTokenSha256.matches("[0-9a-fA-F]{64}"),
+                "bootstrapTokenSha256 must be 64 hex digits: the token's digest, not the token");
+    }
+
+    /** @throws IllegalArgumentException with a message that names the file and what to change */
+    public static Config read(Path file) {
+        try {
+            return Json.read(Files.readAllBytes(file), Config.class);
+        } catch (IOException e) {
+            throw new IllegalArgumentException("cannot read " + file + ": " + e, e);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Null leaves a field as it is. */
+    Config withFlags(String otherName, String otherListen, boolean plaintext) {
+        return new Config(
+                otherName == null ? name : otherName,
+                site,
+                sites,
+                lease,
+                requireNonNullElse(otherListen, listen),
+                advertise,
+                notice,
+                bootstrapTokenSha256,
+                tls,
+                allowPlaintext || plaintext,
+                bulk,
+                storage);
+    }
+
+    /** What the file may leave to the flags is checked here, before anything starts. */
+    void requireRunnable() {
+        require(name != null, "give this process a name, in the file or with --name");
+        InetSocketAddress address = listenAddress();
+        require(!address.isUnresolved(), "cannot listen on " + listen + ": no such host");
+        require(
+                tls != null || allowPlaintext || address.getAddress().isLoopbackAddress(),
+                "tokens would cross the network in the clear on " + listen
+                        + ": configure tls, or pass --allow-plaintext if the network is yours alone");
+        require(
+                advertise != null || !address.getAddress().isAnyLocalAddress(),
+                "listening on every address, so give advertise: the one at which this site's processes reach this one");
+    }
+
+    InetSocketAddress listenAddress() {
+        return new InetSocketAddress(listenHost(), Integer.parseInt(listen.substring(listen.lastIndexOf(':') + 1)));
+    }
+
+    String advertisedHost() {
+        return requireNonNullElse(advertise, listenHost());
+    }
+
+    String url() {
+        return (tls == null ? "http://" : "https://") + advertisedHost() + listen.substring(listen.lastIndexOf(':'));
+    }
+
+    private String listenHost() {
+        return listen.substring(0, listen.lastIndexOf(':'));
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new IllegalArgumentException(otherwise);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package dev.decant.server;
+
+import dev.decant.bulk.BulkClient;
+import dev.decant.cassandra.Store;
+import dev.decant.cassandra.Wiring;
+import dev.decant.core.Limits;
+import dev.decant.core.Settings;
+import dev.decant.core.flow.Async;
+import dev.decant.core.port.Ports;
+import dev.decant.server.access.AuditLog;
+import dev.decant.server.access.Tokens;
+import dev.decant.server.api.HealthRoutes;
+import dev.decant.server.http.Gate;
+import dev.decant.server.http.Listener;
+import dev.decant.server.http.RouteGroup;
+import dev.decant.server.http.Routes;
+import dev.decant.server.port.LoggingWitness;
+import dev.decant.server.port.NettyLoop;
+import dev.decant.server.port.UdpDoorbell;
+import dev.decant.server.watch.JsonLogs;
+import dev.decant.server.watch.Meters;
+import dev.decant.server.watch.Pulse;
+import dev.decant.server.watch.Traffic;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.File;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import sun.misc.Signal;
+
+/** An API server or a mover as a process: wired by hand, started, and stopped in good order on SIGTERM. */
+public final class Daemon {
+    private static final Logger LOG = LoggerFactory.getLogger("process");
+    private static final long GOODBYE_SECONDS = 3;
+
+    public enum Role {
+        SERVER,
+        MOVER;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    private final Role role;
+    private final Parts parts;
+    private final Duty duty;
+    private final Listener listener;
+    private final Pulse pulse;
+    private boolean stopping;
+
+    private Daemon(Role role, Parts parts) {
+        this.role = role;
+        this.parts = parts;
+        this.duty = role == Role.SERVER ? new ApiServer(parts) : new Mover(parts);
+        Traffic traffic = new Traffic(parts.meters());
+        List<RouteGroup> groups = new ArrayList<>(duty.routes());
+        groups.add(new HealthRoutes(this::isReady, parts.meters()));
+        this.listener = new Listener(new Routes(groups), parts.gate(), traffic);
+        Pulse.Who who = new Pulse.Who(parts.config().name(), role.toString(), parts.config().url());
+        this.pulse = new Pulse(parts.ports(), who, this::isReady, traffic, parts.meters());
+    }
+
+    /**
+     * Returns the exit code once a signal has stopped it. It starts whether or not storage answers.
+     *
+     * @throws IllegalArgumentException if it cannot run as configured
+     */
+    public static int run(Role role, Config config, Surroundings surroundings) {
+        config.requireRunnable();
+        Optional<SslContext> tls = Optional.ofNullable(config.tls()).map(Daemon::loadTls);
+        CompletableFuture<Signal> signalled = new CompletableFuture<>();
+        List.of("TERM", "INT").forEach(name -> Signal.handle(new Signal(name), signalled::complete));
+
+        try (JsonLogs logs = new JsonLogs(config.name(), config.site());
+                NettyLoop loop = new NettyLoop(surroundings.wall())) {
+            Parts parts = wire(config, loop, surroundings);
+            Daemon daemon = onLoop(loop, () -> CompletableFuture.completedFuture(new Daemon(role, parts)));
+            onLoop(loop, () -> daemon.start(loop, tls));
+            LOG.atInfo().addKeyValue("role", role).addKeyValue("url", config.url()).log("started");
+
+            LOG.atInfo().addKeyValue("signal", signalled.join()).log("stopping");
+            onLoop(loop, daemon::stop);
+            LOG.info("stopped");
+            return 0;
+        }
+    }
+
+    private static Parts wire(Config config, NettyLoop loop, Surroundings surroundings) {
+        PrometheusMeterRegistry meters = Meters.of(loop);
+        Store store = Store.open(config.storage(), loop, new Wiring(loop.netty(), channel -> {}));
+        BulkClient bulk = new BulkClient(loop, placement -> Optional.empty(), surroundings.beforeBulkCall());
+        UdpDoorbell doorbell = new UdpDoorbell(loop, resolve(config.advertisedHost()));
+        Ports ports = new Ports(loop, store.ledger(), store.rows(), bulk, doorbell, new LoggingWitness(meters));
+        Settings settings = new Settings(
+                config.site(),
+                config.sites(),
+                config.name(),
+                config.lease(),
+                () -> List.copyOf(store.placements().keySet()),
+                Limits.STANDARD);
+        Tokens tokens = new Tokens(loop, store.ledger(), config.bootstrapTokenSha256());
+        Gate gate = new Gate(loop, config.site(), config.name(), tokens, new AuditLog(loop, store.ledger()));
+        return new Parts(config, settings, ports, store, gate, meters);
+    }
+
+    private CompletableFuture<Void> start(NettyLoop loop, Optional<SslContext> tls) {
+        return listener.listen(loop.netty(), parts.config().listenAddress(), tls)
+                .exceptionally(failure -> {
+                    throw new IllegalArgumentException(
+                            "cannot listen on " + parts.config().listen() + ": " + failure.getMessage(), failure);
+                })
+                .thenRun(() -> {
+                    duty.start();
+                    pulse.start();
+                });
+    }
+
+    private boolean isReady() {
+        return !stopping && duty.isReady();
+    }
+
+    /** The lease goes last, as the last requests need it. If storage is away it lapses by itself. */
+    private CompletableFuture<Void> stop() {
+        stopping = true;
+        return listener.drain(role == Role.SERVER ? parts.config().notice() : Duration.ZERO)
+                .thenCompose(drained -> Async.bestEffort(CompletableFuture.allOf(duty.stop(), pulse.stop()))
+                        .thenCompose(left -> Async.bestEffort(parts.store().close()))
+                        .completeOnTimeout(null, GOODBYE_SECONDS, TimeUnit.SECONDS));
+    }
+
+    private static <T> T onLoop(NettyLoop loop, Supplier<CompletableFuture<T>> step) {
+        try {
+            return CompletableFuture.supplyAsync(step, loop)
+                    .thenCompose(running -> running)
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private static SslContext loadTls(Config.Tls tls) {
+        try {
+            return SslContextBuilder.forServer(new File(tls.certificate()), new File(tls.key()))
+                    .protocols("TLSv1.3", "TLSv1.2")
+                    .build();
+        } catch (SSLException e) {
+            throw new IllegalArgumentException("cannot use " + tls + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static InetAddress resolve(String host) {
+        try {
+            return InetAddress.getByName(host);
+        } catch (UnknownHostException e) {
+            throw new IllegalArgumentException("cannot advertise " + host + ": no such host", e);
+        }
+    }
+}

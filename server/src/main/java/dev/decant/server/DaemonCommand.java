@@ -1,0 +1,52 @@
+package dev.decant.server;
+
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code decant server} and {@code decant mover}. */
+public abstract class DaemonCommand implements Callable<Integer> {
+    @Command(
+            name = "server",
+            description = "Run an API server until SIGTERM.",
+            footer = "%nExample:%n  decant server --config /etc/decant/us-east.json --name api-7")
+    public static final class Server extends DaemonCommand {
+        public Server() {
+            super(Daemon.Role.SERVER);
+        }
+    }
+
+    @Command(
+            name = "mover",
+            description = "Run a mover until SIGTERM. It drives moves and repairs, and serves only health and metrics.",
+            footer = "%nExample:%n  decant mover --config /etc/decant/us-east.json --name mover-1")
+    public static final class Mover extends DaemonCommand {
+        public Mover() {
+            super(Daemon.Role.MOVER);
+        }
+    }
+
+    private final Daemon.Role role;
+
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "See docs/configuration.md.")
+    private Path file;
+
+    @Option(names = "--name", paramLabel = "NAME", description = "Unique in the site, and the same after a restart.")
+    private String name;
+
+    @Option(names = "--listen", paramLabel = "HOST:PORT", description = "Where to serve HTTP.")
+    private String listen;
+
+    @Option(names = "--allow-plaintext", description = "Listen beyond loopback without TLS.")
+    private boolean allowPlaintext;
+
+    private DaemonCommand(Daemon.Role role) {
+        this.role = role;
+    }
+
+    @Override
+    public Integer call() {
+        return Daemon.run(role, Config.read(file).withFlags(name, listen, allowPlaintext), Surroundings.REAL);
+    }
+}

@@ -1,0 +1,16 @@
+package dev.decant.server;
+
+import dev.decant.server.http.RouteGroup;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What tells an API server from a mover. All is called on the loop. */
+interface Duty {
+    List<RouteGroup> routes();
+
+    void start();
+
+    boolean isReady();
+
+    CompletableFuture<?> stop();
+}

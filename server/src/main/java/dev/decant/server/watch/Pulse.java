@@ -1,0 +1,95 @@
+package dev.decant.server.watch;
+
+import dev.decant.core.flow.Routine;
+import dev.decant.core.port.Line;
+import dev.decant.core.port.Ports;
+import dev.decant.core.port.Sheet;
+import dev.decant.server.json.Json;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Every two seconds a process writes down how it is. This is only for people to look at: nothing is decided by it. */
+public final class Pulse {
+    static final Duration EVERY = Duration.ofSeconds(2);
+    static final Sheet SHEET = Sheet.ofSite("pulse").keptFor(Duration.ofMinutes(10));
+
+    public record Who(String name, String role, String url) {
+        public Who {
+            Objects.requireNonNull(name);
+        }
+    }
+
+    /** {@code atMillis} is by the process's own clock. */
+    record Beat(
+            Who who,
+            long atMillis,
+            boolean ready,
+            double requestsPerSecond,
+            double readP99Millis,
+            double writeP99Millis,
+            double moveMbPerSecond) {
+        Beat {
+            Objects.requireNonNull(who);
+        }
+    }
+
+    private final Ports ports;
+    private final Who who;
+    private final BooleanSupplier ready;
+    private final Traffic traffic;
+    private final Counter copiedBytes;
+    private final Routine beats;
+    private final String run;
+    private long counter;
+    private long lastAt;
+    private double lastCopied;
+
+    public Pulse(Ports ports, Who who, BooleanSupplier ready, Traffic traffic, MeterRegistry meters) {
+        this.ports = ports;
+        this.who = who;
+        this.ready = ready;
+        this.traffic = traffic;
+        this.copiedBytes = Meters.copiedBytes(meters);
+        this.beats = new Routine(ports, () -> EVERY, this::beat);
+        this.run = who.name() + "/" + HexFormat.of().toHexDigits(ports.loop().random().nextInt());
+        this.lastAt = ports.loop().nanos();
+        Gauge.builder("decant.ready", () -> ready.getAsBoolean() ? 1 : 0)
+                .description("Whether /readyz says yes; for a server, that it holds its lease")
+                .tag("role", who.role())
+                .register(meters);
+    }
+
+    public void start() {
+        beats.start();
+    }
+
+    /** A process that was stopped on purpose leaves the status page, and one that died stays on it for a while. */
+    public CompletableFuture<Void> stop() {
+        beats.stop();
+        return ports.ledger().erase(SHEET, run, run, counter);
+    }
+
+    private CompletableFuture<Void> beat() {
+        double seconds = Math.max(1, (ports.loop().nanos() - lastAt) / 1e9);
+        double copied = copiedBytes.count() - lastCopied;
+        lastAt = ports.loop().nanos();
+        lastCopied += copied;
+        Traffic.Sample sample = traffic.takeSample();
+        Beat beat = new Beat(
+                who,
+                ports.loop().wallMicros() / 1000,
+                ready.getAsBoolean(),
+                sample.requests() / seconds,
+                sample.readP99Millis(),
+                sample.writeP99Millis(),
+                copied / 1e6 / seconds);
+        return ports.ledger().write(SHEET, List.of(new Line(run, ++counter, Json.write(beat))));
+    }
+}
