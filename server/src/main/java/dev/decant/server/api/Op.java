@@ -107,9 +107,7 @@ record Op(Kind kind, String table, Key key, RawJson document, Problem problem) {
                         case "delete" -> Kind.DELETE;
                         default -> throw Problem.invalid("invalid-op", "\"op\" must be \"get\", \"put\" or \"delete\"");
                     };
-            if (kind != Kind.GET && !call.grant().role().includes(Role.WRITER)) {
-                throw new Problem(403, "forbidden", "use a token whose role is writer");
-            }
+            call.require(kind == Kind.GET ? Role.READER : Role.WRITER);
             return new Op(kind, call.table(table), Inputs.key(key), kind == Kind.PUT ? Inputs.document(doc) : null, null);
         }
     }

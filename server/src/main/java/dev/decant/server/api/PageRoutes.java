@@ -2,6 +2,8 @@ package dev.decant.server.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.decant.server.json.Json;
 import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
@@ -18,12 +20,15 @@ import java.util.regex.Pattern;
 
 /** The console and the API's reference. They hold no data, so they need no token. */
 public final class PageRoutes implements RouteGroup {
-    private static final Pattern FILE = Pattern.compile("(?:[\\w-]+/)*[\\w-]+\\.(html|css|js|json|svg)");
+    /** Written in YAML for people, and served as JSON for programs. */
+    private static final String OPENAPI = "openapi.yaml";
+
+    private static final Pattern FILE = Pattern.compile("(?:[\\w-]+/)*[\\w-]+\\.(html|css|js|yaml|svg)");
     private static final Map<String, String> TYPES = Map.of(
             "html", "text/html; charset=utf-8",
             "css", "text/css; charset=utf-8",
             "js", "text/javascript; charset=utf-8",
-            "json", "application/json",
+            "yaml", "application/json",
             "svg", "image/svg+xml");
     private static final String ONLY_OUR_OWN = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'";
 
@@ -32,7 +37,7 @@ public final class PageRoutes implements RouteGroup {
     @Override
     public void addTo(Routes routes) {
         routes.getWithoutToken("/", call -> redirect("/console/"));
-        routes.getWithoutToken("/openapi.json", call -> serve("openapi.json"));
+        routes.getWithoutToken("/openapi.json", call -> serve(OPENAPI));
         for (String folder : new String[] {"console", "docs"}) {
             routes.getWithoutToken("/" + folder, call -> redirect("/" + folder + "/"));
             routes.getWithoutToken("/" + folder + "/{file+}", call -> {
@@ -60,6 +65,9 @@ public final class PageRoutes implements RouteGroup {
 
     private static byte[] load(String file) {
         try (InputStream in = PageRoutes.class.getResourceAsStream("/pages/" + file)) {
+            if (in != null && file.equals(OPENAPI)) {
+                return Json.write(new YAMLMapper().readTree(in));
+            }
             return in == null ? null : in.readAllBytes();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -30,7 +30,7 @@ public record ScanRoutes(Documents documents) implements RouteGroup {
         if (call.query("segments").isPresent() && !start.liesIn(segment)) {
             throw Problem.invalid("invalid-cursor", "pass a cursor with the segment and segments that it came from");
         }
-        return documents.scan(call.table(), start.span(), limit).thenApply(page -> {
+        return read(call, start.span(), limit).thenApply(page -> {
             List<Row> rows = start.unseen(page);
             List<Row> shown = rows.subList(0, Math.min(limit, rows.size()));
             Position next = rows.size() > limit
@@ -40,6 +40,19 @@ public record ScanRoutes(Documents documents) implements RouteGroup {
             call.hold(answer.size());
             return Reply.ok(answer.take());
         });
+    }
+
+    /** Whoever deleted a table took it from its readers, so only an operator sees what is retained. */
+    private CompletableFuture<Page> read(Call call, Span span, int limit) {
+        String deleted = call.query("deleted").orElse("false");
+        if (deleted.equals("false")) {
+            return documents.scan(call.table(), span, limit);
+        }
+        if (!deleted.equals("true")) {
+            throw Problem.invalid("invalid-deleted", "deleted must be true or false");
+        }
+        call.require(Role.OPERATOR);
+        return documents.scanDeleted(call.table(), span, limit);
     }
 
     private static Span segmentOf(Call call) {

@@ -1,6 +1,7 @@
 package dev.decant.server.http;
 
 import dev.decant.server.access.Grant;
+import dev.decant.server.access.Role;
 import dev.decant.server.json.Json;
 import io.netty.buffer.ByteBuf;
 import java.util.Optional;
@@ -20,6 +21,11 @@ public final class Call {
 
     public Grant grant() {
         return grant;
+    }
+
+    /** For what needs more than the route's role. */
+    public void require(Role role) {
+        Gate.requireRole(grant, role);
     }
 
     public String path(String name) {

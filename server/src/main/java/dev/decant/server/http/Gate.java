@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.decant.core.port.Loop;
 import dev.decant.server.access.AuditLog;
 import dev.decant.server.access.Grant;
+import dev.decant.server.access.Role;
 import dev.decant.server.access.Tokens;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -41,9 +42,7 @@ public record Gate(Loop loop, String site, String server, Tokens tokens, AuditLo
         if (wantedSite != null && !wantedSite.equals(site)) {
             throw new Problem(421, "wrong-site", "this server is in " + site + ": use a server of the site you named");
         }
-        if (!grant.role().includes(route.role())) {
-            throw forbidden("use a token whose role is " + route.role().name().toLowerCase(Locale.ROOT));
-        }
+        requireRole(grant, route.role());
         String table = exchange.parameter("table").orElse(null);
         if (table != null) {
             return requireTable(grant, table);
@@ -52,6 +51,12 @@ public record Gate(Loop loop, String site, String server, Tokens tokens, AuditLo
             throw forbidden("this call concerns all tables: use a token without a prefix");
         }
         return null;
+    }
+
+    static void requireRole(Grant grant, Role role) {
+        if (!grant.role().includes(role)) {
+            throw forbidden("use a token whose role is " + role.name().toLowerCase(Locale.ROOT));
+        }
     }
 
     static String requireTable(Grant grant, String name) {

@@ -1,0 +1,577 @@
+openapi: 3.1.0
+info:
+  title: Decant
+  version: 0.1.0
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+  description: |
+    A JSON table store across sites, whose tables move while they stay live. Any server of any site takes any call.
+
+    A 2xx is done, and durable at a quorum of the answering server's site. A 4xx was refused, and nothing changed.
+    After a 5xx, or no answer, a write may take effect now, later or never, and it is safe to send it again.
+
+    Every answer names its site in `Decant-Site` and its request in `X-Request-Id`. A request that sends `Decant-Site` is refused by the servers of any other site.
+security: [{token: []}]
+tags:
+  - {name: Documents, description: "Within a site, a write gets a greater version than any acknowledged or read there before it began, and reads never go back."}
+  - {name: Tables}
+  - {name: Moves, description: "A cancel and a rollback are moves too. From `expired` on, a move's state speaks of the old copy."}
+  - {name: Repairs}
+  - {name: Access}
+  - {name: Watching}
+
+paths:
+  /v1/tables/{table}/docs/{key}:
+    parameters:
+      - $ref: "#/components/parameters/table"
+      - {name: key, in: path, required: true, description: "1 to 1,024 bytes of UTF-8, percent-encoded. A `+` is a plus.", schema: {type: string}}
+    get:
+      tags: [Documents]
+      summary: Get a document, byte for byte
+      x-role: reader
+      responses:
+        "200":
+          description: The document.
+          headers: {ETag: {description: "Its version, in quotes.", schema: {type: string}}}
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      tags: [Documents]
+      summary: Put a document
+      x-role: writer
+      requestBody:
+        required: true
+        description: One JSON object in UTF-8, of at most 1 MiB.
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [Documents]
+      summary: Delete a document, whether or not it exists
+      x-role: writer
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tables/{table}/docs:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      tags: [Documents]
+      summary: Scan a table, or one segment of it
+      description: A key that exists throughout appears exactly once, as fresh as a get. Cursors and segments stay good on any server, through any number of moves.
+      x-role: reader
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+        - {name: segments, in: query, description: Into how many parts to cut the table., schema: {type: integer, minimum: 1, default: 1}}
+        - {name: segment, in: query, description: "Which part, from 0.", schema: {type: integer, minimum: 0, default: 0}}
+        - {name: deleted, in: query, description: "Scan the table of this name that was deleted last, while it is retained. Takes an operator.", schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [docs, cursor]
+                properties:
+                  docs:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, version, doc]
+                      properties: {key: {type: string}, version: {$ref: "#/components/schemas/Version"}, doc: {type: object}}
+                  cursor: {$ref: "#/components/schemas/Cursor"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/batch:
+    post:
+      tags: [Documents]
+      summary: Get, put and delete many documents
+      description: At most 1,000 ops and 16 MiB. Not atomic. An invalid op fails alone, and ops on one key apply in order. A put or delete takes a writer.
+      x-role: reader
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ops]
+              properties:
+                ops:
+                  type: array
+                  maxItems: 1000
+                  items:
+                    type: object
+                    required: [op, table, key]
+                    properties: {op: {enum: [get, put, delete]}, table: {type: string}, key: {type: string}, doc: {type: object}}
+      responses:
+        "200":
+          description: One result for each op, in the same order, with the status and code of the single call.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      required: [status]
+                      properties:
+                        status: {type: integer}
+                        version: {$ref: "#/components/schemas/Version"}
+                        doc: {type: object}
+                        code: {$ref: "#/components/schemas/Code"}
+                        detail: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tables:
+    get:
+      tags: [Tables]
+      summary: List tables, by name
+      x-role: reader
+      parameters:
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tables, cursor]
+                properties:
+                  tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
+                  cursor: {$ref: "#/components/schemas/Cursor"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tables/{table}:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      tags: [Tables]
+      summary: Describe a table, as this server sees it
+      x-role: reader
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      tags: [Tables]
+      summary: Create a table
+      description: It is usable on a server once that server shows its `primary`. `200` if it is there with that shape already, and `409` if with another.
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [placement, shards]
+              properties: {placement: {type: string}, shards: {$ref: "#/components/schemas/Shards"}}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        "202": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [Tables]
+      summary: Delete a table
+      description: The name can be used again once it is not found. The new table starts empty.
+      x-role: operator
+      parameters:
+        - {name: retain, in: query, description: How long its documents can still be exported., schema: {$ref: "#/components/schemas/Duration"}}
+      responses:
+        "202":
+          description: The deletion has begun.
+          content: {application/json: {schema: {type: object, required: [name, retain], properties: {name: {type: string}, retain: {$ref: "#/components/schemas/Duration"}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tables/{table}/moves:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      tags: [Moves]
+      summary: Start a move
+      description: The placement or the shards must differ from the primary's. `409` while the server knows of a move of this table that is not yet promoted.
+      x-role: operator
+      parameters:
+        - {name: Idempotency-Key, in: header, description: "A repeat with the same key gives the same move on any server that knows of it, which in the same site is at once.", schema: {type: string, maxLength: 256}}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                placement: {type: string}
+                shards: {$ref: "#/components/schemas/Shards"}
+                retain: {$ref: "#/components/schemas/Duration"}
+                hold: {type: boolean, description: Stop at consistent until promoted by hand.}
+      responses:
+        "202": {$ref: "#/components/responses/Move"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tables/{table}/moves/{id}:
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/id"}]
+    get:
+      tags: [Moves]
+      summary: Describe a move, for at least 30 days after it ended
+      x-role: reader
+      responses:
+        "200": {$ref: "#/components/responses/Move"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tables/{table}/moves/{id}/cancel:
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/id"}]
+    post:
+      tags: [Moves]
+      summary: Cancel a move, or roll it back
+      description: Starts a new move, back to the storage that was primary before this one. Before promotion the abandoned copy is purged at once. `409` once the old copy has expired.
+      x-role: operator
+      responses:
+        "202": {$ref: "#/components/responses/Move"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tables/{table}/moves/{id}/promote:
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/id"}]
+    post:
+      tags: [Moves]
+      summary: Let a held move go on to promotion
+      x-role: operator
+      responses:
+        "202": {$ref: "#/components/responses/Move"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tables/{table}/moves/{id}/pause:
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/id"}]
+    post:
+      tags: [Moves]
+      summary: Pause a move
+      x-role: operator
+      responses:
+        "202": {$ref: "#/components/responses/Move"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tables/{table}/moves/{id}/resume:
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/id"}]
+    post:
+      tags: [Moves]
+      summary: Resume a paused move
+      x-role: operator
+      responses:
+        "202": {$ref: "#/components/responses/Move"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/moves:
+    get:
+      tags: [Moves]
+      summary: List the moves of all tables
+      x-role: reader
+      parameters:
+        - {name: state, in: query, schema: {$ref: "#/components/schemas/State"}}
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [moves, cursor]
+                properties:
+                  moves: {type: array, items: {$ref: "#/components/schemas/Move"}}
+                  cursor: {$ref: "#/components/schemas/Cursor"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/repairs:
+    post:
+      tags: [Repairs]
+      summary: Start a repair
+      description: When it is done, what was acknowledged in any site before it began is readable in every site.
+      x-role: operator
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {tables: {type: array, items: {type: string}, description: "All, if left out."}}}
+      responses:
+        "202":
+          description: The repair has begun.
+          content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/repairs/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      tags: [Repairs]
+      summary: Describe a repair
+      x-role: reader
+      responses:
+        "200":
+          description: The repair.
+          content: {application/json: {schema: {type: object, required: [state], properties: {state: {enum: [running, done, failed]}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tokens:
+    get:
+      tags: [Access]
+      summary: List tokens
+      x-role: operator
+      responses:
+        "200":
+          description: All of them, revoked ones too.
+          content: {application/json: {schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      tags: [Access]
+      summary: Issue a token
+      description: It works in this site at once, and in the others when they have heard of it.
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, role]
+              properties:
+                name: {type: string}
+                role: {$ref: "#/components/schemas/Role"}
+                prefix: {type: string, description: Only tables whose names begin with this.}
+      responses:
+        "201": {$ref: "#/components/responses/Token"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tokens/{id}:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    delete:
+      tags: [Access]
+      summary: Revoke a token, for good
+      description: Every server of a site refuses it at most 10 seconds after that site has heard.
+      x-role: operator
+      responses:
+        "200": {$ref: "#/components/responses/Token"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/audit:
+    get:
+      tags: [Access]
+      summary: List operators' actions, newest first
+      x-role: operator
+      parameters:
+        - {name: table, in: query, description: Only those on this table., schema: {type: string}}
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, cursor]
+                properties:
+                  cursor: {$ref: "#/components/schemas/Cursor"}
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      required: [at, actor, action, table, request, status, requestId, server]
+                      properties:
+                        at: {type: string, format: date-time}
+                        actor: {type: string}
+                        action: {type: string}
+                        table: {type: [string, "null"]}
+                        request: {type: string, description: The start of the body.}
+                        status: {type: [integer, "null"], description: Null if nobody knows how it ended.}
+                        requestId: {type: string}
+                        server: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/status:
+    get:
+      tags: [Watching]
+      summary: Show sites, placements and the last seconds' traffic
+      x-role: reader
+      responses:
+        "200":
+          description: As this server's site has heard it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /metrics:
+    get:
+      tags: [Watching]
+      summary: This process's metrics, for Prometheus
+      x-role: reader
+      responses:
+        "200": {description: The text format., content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /healthz:
+    get:
+      tags: [Watching]
+      summary: Whether the process is alive
+      security: []
+      responses:
+        "200": {description: It is., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /readyz:
+    get:
+      tags: [Watching]
+      summary: Whether it holds its lease, and is not stopping
+      security: []
+      responses:
+        "200": {description: It does., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  parameters:
+    table: {name: table, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_.:-]{0,127}$"}}
+    id: {name: id, in: path, required: true, schema: {type: string}}
+    limit: {name: limit, in: query, description: "A page may be shorter, or empty.", schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    cursor: {name: cursor, in: query, description: From the page before., schema: {type: string}}
+    prefix: {name: prefix, in: query, description: Only tables whose names begin with this., schema: {type: string}}
+
+  responses:
+    Problem:
+      description: Refused (4xx), or with an unknown outcome (5xx). A 429 carries `Retry-After`.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Written:
+      description: Durable at a quorum of this site.
+      content: {application/json: {schema: {type: object, required: [version], properties: {version: {$ref: "#/components/schemas/Version"}}}}}
+    Table:
+      description: The table.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Table"}}}
+    Move:
+      description: The move.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Move"}}}
+    Token:
+      description: The token.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+
+  schemas:
+    Version: {type: string, description: "Versions of one key compare as plain strings, and the greater wins."}
+    Cursor: {type: [string, "null"], description: Only null ends a listing.}
+    Shards: {type: integer, minimum: 1, maximum: 65536, description: A power of two.}
+    Duration: {type: string, pattern: "^[0-9.]+(ms|s|m|h|d)$", default: 24h}
+    Role: {enum: [reader, writer, operator]}
+    State: {enum: [queued, created, mirroring, copied, consistent, promoted, expired, dropped, purged, superseded]}
+    Storage:
+      type: object
+      required: [id, placement, shards]
+      properties: {id: {type: string}, placement: {type: string}, shards: {$ref: "#/components/schemas/Shards"}}
+    Table:
+      type: object
+      required: [name, primary, storages, move]
+      properties:
+        name: {type: string}
+        primary: {oneOf: [{$ref: "#/components/schemas/Storage"}, {type: "null"}]}
+        storages: {type: array, items: {$ref: "#/components/schemas/Storage"}, description: Those not yet purged.}
+        move: {oneOf: [{$ref: "#/components/schemas/Move"}, {type: "null"}], description: The latest one.}
+    Move:
+      type: object
+      required: [id, table, from, to, state, paused, waitingFor, progress]
+      properties:
+        id: {type: string}
+        table: {type: string}
+        from: {$ref: "#/components/schemas/Storage"}
+        to: {$ref: "#/components/schemas/Storage"}
+        state: {$ref: "#/components/schemas/State"}
+        paused: {type: boolean}
+        waitingFor: {type: [string, "null"]}
+        progress:
+          type: object
+          required: [rows, bytes, fraction]
+          properties: {rows: {type: integer}, bytes: {type: integer}, fraction: {type: number, minimum: 0, maximum: 1}}
+    Token:
+      type: object
+      required: [id, name, role, prefix, createdAt, createdBy, revoked]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        prefix: {type: string}
+        createdAt: {type: string, format: date-time}
+        createdBy: {type: string}
+        revoked: {type: boolean}
+        token: {type: string, description: "The secret. It is shown once, when it is issued."}
+    Traffic:
+      type: object
+      description: Calls on single documents. Over several processes, a p99 is that of the worst.
+      required: [requestsPerSecond, readP99Millis, writeP99Millis, moveMbPerSecond]
+      properties: {requestsPerSecond: {type: number}, readP99Millis: {type: number}, writeP99Millis: {type: number}, moveMbPerSecond: {type: number}}
+    Status:
+      type: object
+      required: [server, site, sites, placements, traffic]
+      properties:
+        server: {type: string}
+        site: {type: string}
+        traffic: {$ref: "#/components/schemas/Traffic"}
+        placements:
+          type: array
+          items:
+            type: object
+            required: [name, usedBytes, freeBytes, agreedUpTo]
+            properties:
+              name: {type: string}
+              usedBytes: {type: integer, description: Over all sites.}
+              freeBytes: {type: integer}
+              agreedUpTo: {type: [string, "null"], description: Every site has every write acknowledged before this time.}
+        sites:
+          type: array
+          items:
+            type: object
+            required: [name, newsAgeSeconds, processes, disks]
+            properties:
+              name: {type: string}
+              newsAgeSeconds: {type: [number, "null"], description: Null if it has never been heard from.}
+              disks:
+                type: array
+                items: {type: object, properties: {placement: {type: string}, usedBytes: {type: integer}, freeBytes: {type: integer}}}
+              processes:
+                type: array
+                items:
+                  allOf: [{$ref: "#/components/schemas/Traffic"}]
+                  required: [name, role, url, ready, ageSeconds]
+                  properties: {name: {type: string}, role: {enum: [server, mover]}, url: {type: string}, ready: {type: boolean}, ageSeconds: {type: number}}
+    Problem:
+      type: object
+      required: [type, title, status, code, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        code: {$ref: "#/components/schemas/Code"}
+        detail: {type: string, description: What to change.}
+    Code:
+      description: Stable. New ones may be added.
+      oneOf:
+        - {pattern: "^invalid-", title: "400", description: "The part that the code names is not well formed: `invalid-table`, `-key`, `-document`, `-body`, `-op`, `-cursor`, `-limit`, `-segment`, `-shards` and so on."}
+        - {const: malformed-request, title: "400", description: It is not HTTP/1.1.}
+        - {const: token-missing, title: "401", description: There is no bearer token.}
+        - {const: token-invalid, title: "401", description: The token is unknown or revoked.}
+        - {const: forbidden, title: "403", description: The token's role or prefix does not allow this.}
+        - {const: document-not-found, title: "404", description: The table has no such document.}
+        - {const: table-not-found, title: "404", description: "There is no such table, or it is not usable yet."}
+        - {const: token-not-found, title: "404", description: This site knows no such token.}
+        - {const: unknown-path, title: "404", description: There is no such call.}
+        - {const: method-not-allowed, title: "405", description: The path takes other methods.}
+        - {const: body-too-slow, title: "408", description: The body did not arrive within a minute.}
+        - {const: too-many-tokens, title: "409", description: "There are 4,096 already."}
+        - {const: document-too-large, title: "413", description: It is over 1 MiB.}
+        - {const: batch-too-large, title: "413", description: "It is over 1,000 ops or 16 MiB."}
+        - {const: body-too-large, title: "413", description: The body is over this call's limit.}
+        - {const: path-too-long, title: "414", description: The request's first line is over 8 KiB.}
+        - {const: wrong-site, title: "421", description: The request named another site.}
+        - {const: overloaded, title: "429", description: Nothing changed. Send it again after `Retry-After` seconds.}
+        - {const: headers-too-large, title: "431", description: The headers are over 8 KiB.}
+        - {const: corrupt-document, title: "500", description: A stored document does not match its checksum. Put or delete that key.}
+        - {const: internal-error, title: "500", description: A bug. The server's log has it under the request's id.}
+        - {const: unavailable, title: "503", description: Storage or the catalog did not answer in time. A write may still take effect.}
+        - {const: not-ready, title: "503", description: "The process has no lease, or is stopping."}
