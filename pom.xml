@@ -36,6 +36,7 @@
     <micrometer.version>1.16.9</micrometer.version>
     <picocli.version>4.7.7</picocli.version>
     <slf4j.version>2.0.17</slf4j.version>
+    <vertx.version>4.5.27</vertx.version>
   </properties>
 
   <dependencyManagement>

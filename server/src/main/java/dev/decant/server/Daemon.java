@@ -103,7 +103,7 @@ public final class Daemon {
     private static Parts wire(Config config, NettyLoop loop, Surroundings surroundings) {
         PrometheusMeterRegistry meters = Meters.of(loop);
         Store store = Store.open(config.storage(), loop, new Wiring(loop.netty(), channel -> {}));
-        BulkClient bulk = new BulkClient(loop, placement -> Optional.empty(), surroundings.beforeBulkCall());
+        BulkClient bulk = new BulkClient(loop, placement -> config.bulk() ? store.bulkRing(placement) : Optional.empty(), surroundings.beforeBulkCall());
         UdpDoorbell doorbell = new UdpDoorbell(loop, resolve(config.advertisedHost()));
         Ports ports = new Ports(loop, store.ledger(), store.rows(), bulk, doorbell, new LoggingWitness(meters));
         Settings settings = new Settings(

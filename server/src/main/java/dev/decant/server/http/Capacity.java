@@ -7,12 +7,13 @@ import java.util.concurrent.CompletableFuture;
 /** Bounds all that requests in flight hold, so that an overload is answered with 429s and not with a dead server. */
 final class Capacity {
     static final String ANSWERS = "large answers waiting to be read";
+    static final int SCANS_AND_BATCHES = 32;
 
     /** Bodies and answers this small are bounded by the number of requests alone. */
     private static final int SMALL_BYTES = 8 << 10;
 
     private static final int CONTROL_CALLS = 512;
-    private static final int SCANS_AND_BATCHES = 32;
+
     private static final int FEWEST_DOCUMENT_CALLS = 256;
     private static final int MOST_DOCUMENT_CALLS = 2048;
     private static final Duration SHORT_WAIT = Duration.ofSeconds(1);

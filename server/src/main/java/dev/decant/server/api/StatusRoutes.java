@@ -1,0 +1,95 @@
+package dev.decant.server.api;
+
+import dev.decant.core.Settings;
+import dev.decant.core.port.Loop;
+import dev.decant.server.access.Role;
+import dev.decant.server.http.Call;
+import dev.decant.server.http.Reply;
+import dev.decant.server.http.RouteGroup;
+import dev.decant.server.http.Routes;
+import dev.decant.server.watch.SiteReports;
+import dev.decant.server.watch.SiteReports.Disk;
+import dev.decant.server.watch.SiteReports.Process;
+import dev.decant.server.watch.SiteReports.Report;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The whole system at a glance, as this site has heard it. */
+public record StatusRoutes(
+        Loop loop,
+        Settings settings,
+        SiteReports reports,
+        Supplier<Collection<String>> placements,
+        Supplier<CompletableFuture<Map<String, Instant>>> agreement)
+        implements RouteGroup {
+    /** An older report still shows its site, but no longer counts as traffic. */
+    private static final double RECENT_SECONDS = 15;
+
+    record Site(String name, Double newsAgeSeconds, List<Process> processes, List<Disk> disks) {}
+
+    record Placement(String name, long usedBytes, long freeBytes, Instant agreedUpTo) {}
+
+    record Traffic(double requestsPerSecond, double readP99Millis, double writeP99Millis, double moveMbPerSecond) {}
+
+    record Status(String server, String site, List<Site> sites, List<Placement> placements, Traffic traffic) {}
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/status", Role.READER, this::status).checkingPrefixItself();
+    }
+
+    private CompletableFuture<Reply> status(Call call) {
+        return reports.read()
+                .thenCombine(reports.processes(), (heard, here) -> settings.sites().stream()
+                        .map(name -> site(name, heard.get(name), here))
+                        .toList())
+                .thenCombine(agreement.get(), this::summarize)
+                .thenApply(status -> Reply.json(200, status));
+    }
+
+    private Site site(String name, Report report, List<Process> here) {
+        List<Disk> disks = report == null ? List.of() : report.disks();
+        if (name.equals(settings.site())) {
+            return new Site(name, 0.0, here, disks);
+        }
+        if (report == null) {
+            return new Site(name, null, List.of(), disks);
+        }
+        double age = Math.max(0, loop.wallMicros() / 1000 - report.atMillis()) / 1000.0;
+        return new Site(name, age, report.processes(), disks);
+    }
+
+    private Status summarize(List<Site> sites, Map<String, Instant> agreed) {
+        List<Placement> all = placements.get().stream()
+                .sorted()
+                .map(name -> placement(name, sites, agreed.get(name)))
+                .toList();
+        return new Status(settings.name(), settings.site(), sites, all, traffic(sites));
+    }
+
+    private static Placement placement(String name, List<Site> sites, Instant agreedUpTo) {
+        List<Disk> disks = sites.stream()
+                .flatMap(site -> site.disks().stream())
+                .filter(disk -> name.equals(disk.placement()))
+                .toList();
+        long used = disks.stream().mapToLong(Disk::usedBytes).sum();
+        return new Placement(name, used, disks.stream().mapToLong(Disk::freeBytes).sum(), agreedUpTo);
+    }
+
+    /** Every site copies the same bytes for itself, so moves advance at about the sites' mean, not at their sum. */
+    private static Traffic traffic(List<Site> sites) {
+        List<Site> recent = sites.stream()
+                .filter(site -> site.newsAgeSeconds() != null && site.newsAgeSeconds() < RECENT_SECONDS)
+                .toList();
+        List<Process> all = recent.stream().flatMap(site -> site.processes().stream()).toList();
+        return new Traffic(
+                all.stream().mapToDouble(Process::requestsPerSecond).sum(),
+                all.stream().mapToDouble(Process::readP99Millis).max().orElse(0),
+                all.stream().mapToDouble(Process::writeP99Millis).max().orElse(0),
+                all.stream().mapToDouble(Process::moveMbPerSecond).sum() / recent.size());
+    }
+}
