@@ -196,7 +196,7 @@ paths:
       description: The placement or the shards must differ from the primary's. `409` while the server knows of a move of this table that is not yet promoted.
       x-role: operator
       parameters:
-        - {name: Idempotency-Key, in: header, description: "A repeat with the same key gives the same move on any server that knows of it, which in the same site is at once.", schema: {type: string, maxLength: 256}}
+        - {name: Idempotency-Key, in: header, description: "A repeat with the same key gives the same move on any server that knows of it, which in the same site is at once.", schema: {type: string}}
       requestBody:
         content:
           application/json:
@@ -489,6 +489,17 @@ components:
           type: object
           required: [rows, bytes, fraction]
           properties: {rows: {type: integer}, bytes: {type: integer}, fraction: {type: number, minimum: 0, maximum: 1}}
+        kind: {enum: [move, cancel, rollback, creation, replacement]}
+        step: {$ref: "#/components/schemas/State", description: "How far it came, also if it was superseded."}
+        undoable: {type: boolean, description: Whether a cancel or rollback would still be taken.}
+        hold: {type: boolean}
+        retain: {$ref: "#/components/schemas/Duration"}
+        batch: {type: [string, "null"]}
+        ordered: {type: object, properties: {by: {type: string}, site: {type: string}, at: {type: string, format: date-time}}}
+        timeline:
+          type: array
+          description: When each site confirmed each step, by its own clock.
+          items: {type: object, properties: {step: {$ref: "#/components/schemas/State"}, site: {type: string}, at: {type: string, format: date-time}}}
     Token:
       type: object
       required: [id, name, role, prefix, createdAt, createdBy, revoked]
@@ -554,15 +565,24 @@ components:
       oneOf:
         - {pattern: "^invalid-", title: "400", description: "The part that the code names is not well formed: `invalid-table`, `-key`, `-document`, `-body`, `-op`, `-cursor`, `-limit`, `-segment`, `-shards` and so on."}
         - {const: malformed-request, title: "400", description: It is not HTTP/1.1.}
+        - {const: unknown-placement, title: "400", description: No such placement takes tables.}
+        - {const: same-shape, title: "400", description: The table has that placement and shard count already.}
         - {const: token-missing, title: "401", description: There is no bearer token.}
         - {const: token-invalid, title: "401", description: The token is unknown or revoked.}
         - {const: forbidden, title: "403", description: The token's role or prefix does not allow this.}
         - {const: document-not-found, title: "404", description: The table has no such document.}
         - {const: table-not-found, title: "404", description: "There is no such table, or it is not usable yet."}
+        - {const: move-not-found, title: "404", description: The table has no such move.}
+        - {const: repair-not-found, title: "404", description: There is no such repair.}
         - {const: token-not-found, title: "404", description: This site knows no such token.}
         - {const: unknown-path, title: "404", description: There is no such call.}
         - {const: method-not-allowed, title: "405", description: The path takes other methods.}
         - {const: body-too-slow, title: "408", description: The body did not arrive within a minute.}
+        - {const: table-exists, title: "409", description: "It is there, with another shape."}
+        - {const: table-not-ready, title: "409", description: It is still being created.}
+        - {const: move-in-progress, title: "409", description: Another move of the table is not promoted yet.}
+        - {const: move-superseded, title: "409", description: A later order has taken over.}
+        - {const: old-copy-expired, title: "409", description: It is too late to roll back. Start a new move.}
         - {const: too-many-tokens, title: "409", description: "There are 4,096 already."}
         - {const: document-too-large, title: "413", description: It is over 1 MiB.}
         - {const: batch-too-large, title: "413", description: "It is over 1,000 ops or 16 MiB."}

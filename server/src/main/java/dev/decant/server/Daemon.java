@@ -20,6 +20,7 @@ import dev.decant.server.port.UdpDoorbell;
 import dev.decant.server.watch.JsonLogs;
 import dev.decant.server.watch.Meters;
 import dev.decant.server.watch.Pulse;
+import dev.decant.server.watch.SiteReports;
 import dev.decant.server.watch.Traffic;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.SslContext;
@@ -115,7 +116,8 @@ public final class Daemon {
                 Limits.STANDARD);
         Tokens tokens = new Tokens(loop, store.ledger(), config.bootstrapTokenSha256());
         Gate gate = new Gate(loop, config.site(), config.name(), tokens, new AuditLog(loop, store.ledger()));
-        return new Parts(config, settings, ports, store, gate, meters);
+        SiteReports reports = new SiteReports(ports, settings, () -> store.placements().keySet());
+        return new Parts(config, settings, ports, store, gate, reports, meters);
     }
 
     private CompletableFuture<Void> start(NettyLoop loop, Optional<SslContext> tls) {

@@ -6,6 +6,7 @@ import dev.decant.core.row.Key;
 import dev.decant.server.http.Call;
 import dev.decant.server.http.Problem;
 import dev.decant.server.json.RawJson;
+import java.time.Duration;
 import java.util.function.Supplier;
 
 /** The rules for what clients send, which single calls and batches share. */
@@ -13,6 +14,7 @@ final class Inputs {
     static final int KEY_BYTES = 1024;
     static final int DOCUMENT_BYTES = 1 << 20;
     static final String DOCUMENT_TOO_LARGE = "document-too-large";
+    static final Duration USUAL_RETAIN = Duration.ofHours(24);
 
     private static final int LARGEST_PAGE = 1000;
     private static final int USUAL_PAGE = 100;

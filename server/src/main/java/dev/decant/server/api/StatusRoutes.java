@@ -12,19 +12,13 @@ import dev.decant.server.watch.SiteReports.Disk;
 import dev.decant.server.watch.SiteReports.Process;
 import dev.decant.server.watch.SiteReports.Report;
 import java.time.Instant;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import dev.decant.core.repair.Repairs;
 
 /** The whole system at a glance, as this site has heard it. */
-public record StatusRoutes(
-        Loop loop,
-        Settings settings,
-        SiteReports reports,
-        Supplier<Collection<String>> placements,
-        Supplier<CompletableFuture<Map<String, Instant>>> agreement)
+public record StatusRoutes(Loop loop, Settings settings, SiteReports reports, Repairs repairs)
         implements RouteGroup {
     /** An older report still shows its site, but no longer counts as traffic. */
     private static final double RECENT_SECONDS = 15;
@@ -47,7 +41,7 @@ public record StatusRoutes(
                 .thenCombine(reports.processes(), (heard, here) -> settings.sites().stream()
                         .map(name -> site(name, heard.get(name), here))
                         .toList())
-                .thenCombine(agreement.get(), this::summarize)
+                .thenCombine(repairs.agreement(), this::summarize)
                 .thenApply(status -> Reply.json(200, status));
     }
 
@@ -64,7 +58,7 @@ public record StatusRoutes(
     }
 
     private Status summarize(List<Site> sites, Map<String, Instant> agreed) {
-        List<Placement> all = placements.get().stream()
+        List<Placement> all = reports.placements().stream()
                 .sorted()
                 .map(name -> placement(name, sites, agreed.get(name)))
                 .toList();

@@ -63,6 +63,10 @@ public final class SiteReports {
         this.placements = placements;
     }
 
+    public Collection<String> placements() {
+        return placements.get();
+    }
+
     /** The latest report of each site that has ever been heard from. */
     public CompletableFuture<Map<String, Report>> read() {
         return ports.ledger().read(SHEET, "", MOST_PULSES).thenApply(lines -> {
@@ -74,12 +78,10 @@ public final class SiteReports {
     }
 
     /** For a mover to call regularly. It writes only if no mover that is heard from comes before it by name. */
-    public CompletableFuture<Void> publish() {
-        return processes().thenCompose(processes -> {
-            boolean anotherDoes = processes.stream()
-                    .anyMatch(it -> it.ready() && it.role().equals("mover") && it.name().compareTo(settings.name()) < 0);
-            return anotherDoes ? Async.done() : disks().thenCompose(disks -> write(processes, disks));
-        });
+    public CompletableFuture<Void> publish(List<Process> processes) {
+        boolean anotherDoes = processes.stream()
+                .anyMatch(it -> it.ready() && "mover".equals(it.role()) && it.name().compareTo(settings.name()) < 0);
+        return anotherDoes ? Async.done() : disks().thenCompose(disks -> write(processes, disks));
     }
 
     /** Above the last report, so that one from a fast clock does not hide those after it. */

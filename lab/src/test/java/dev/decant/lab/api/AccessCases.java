@@ -1,0 +1,141 @@
+package dev.decant.lab.api;
+
+import static dev.decant.lab.api.Api.doc;
+import static dev.decant.lab.api.Sites.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.decant.cluster.Member;
+import dev.decant.lab.api.OpenApi.Operation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** docs/security.md. */
+abstract class AccessCases {
+    private static final List<String> ROLES = List.of("reader", "writer", "operator");
+
+    private final Sites sites;
+    private final Api api;
+
+    AccessCases(Sites sites) {
+        this.sites = sites;
+        this.api = sites.first();
+    }
+
+    @Test
+    void everyCallTakesTheRoleThatTheReferenceNames() {
+        Map<String, Api> callers = Map.of("reader", as("reader", ""), "writer", as("writer", ""));
+        for (Operation call : api.reference().operations()) {
+            String path = call.pathWith("nothing");
+            if (call.role().isEmpty()) {
+                assertThat(path).isIn("/healthz", "/readyz");
+                api.as(null).get(path).expect(200);
+                continue;
+            }
+            api.as(null).send(call.method(), path, new byte[0]).expect(401, "token-missing");
+            api.as("guess").send(call.method(), path, new byte[0]).expect(401, "token-invalid");
+            callers.forEach((role, caller) -> assertThat(caller.send(call.method(), path, new byte[0]).status() == 403)
+                    .as("a %s is refused %s %s", role, call.method(), path)
+                    .isEqualTo(ROLES.indexOf(role) < ROLES.indexOf(call.role())));
+        }
+        api.as("decant_" + "A".repeat(43)).get("/v1/tables").expect(401, "token-invalid");
+        api.send("GET", "/v1/tables", new byte[0], "Decant-Site", "elsewhere").expect(421, "wrong-site");
+    }
+
+    @Test
+    void aPrefixKeepsATokenToItsTables() {
+        sites.create("mine-1", 1);
+        sites.create("theirs", 1);
+        Api mine = as("operator", "mine-");
+
+        mine.put(doc("mine-1", "k"), "{}").expect(200);
+        mine.get(doc("theirs", "k")).expect(403, "forbidden");
+        mine.post("/v1/tables/theirs/moves", "{'shards':2}").expect(403, "forbidden");
+        mine.post("/v1/repairs", "{'tables':['theirs']}").expect(403, "forbidden");
+        mine.post("/v1/repairs", "{}").expect(403, "forbidden");
+        mine.post("/v1/tokens", "{'name':'more','role':'operator'}").expect(403, "forbidden");
+        assertThat(mine.all("/v1/tables?limit=1", "tables")).extracting(it -> it.get("name").asText()).containsExactly("mine-1");
+        assertThat(mine.all("/v1/tables?prefix=theirs", "tables")).isEmpty();
+        assertThat(mine.all("/v1/moves?limit=100", "moves")).isEmpty();
+
+        List<String> ops = List.of(
+                "{'op':'get','table':'mine-1','key':'k'}",
+                "{'op':'get','table':'theirs','key':'k'}",
+                "{'op':'delete','table':'mine-1','key':'k'}");
+        assertThat(as("reader", "mine-").batch(ops)).extracting(it -> it.get("status").asInt()).containsExactly(200, 403, 403);
+    }
+
+    @Test
+    void aRevokedTokenStopsInEverySiteAndNoSecretIsOnRecord() throws IOException {
+        JsonNode issued = api.post("/v1/tokens", "{'name':'leaked','role':'reader'}").expect(201);
+        String secret = issued.get("token").asText();
+        sites.all().forEach(server -> await(() -> server.as(secret).get("/v1/status").status(), it -> it == 200));
+
+        api.delete("/v1/tokens/" + secret).expect(404, "token-not-found");
+        api.delete("/v1/tokens/" + issued.get("id").asText()).expect(200);
+
+        api.as(secret).get("/v1/status").expect(401, "token-invalid");
+        sites.all().forEach(server -> await(() -> server.as(secret).get("/v1/status").status(), it -> it == 401));
+        assertThat(api.get("/v1/tokens").text()).contains("leaked").doesNotContain(secret);
+        assertThat(api.all("/v1/audit?limit=1000", "entries").toString()).contains("leaked").doesNotContain(secret);
+        for (Member process : sites.cluster().processes()) {
+            assertThat(Files.readString(sites.cluster().log(process.name()))).doesNotContain(secret, api.token());
+        }
+    }
+
+    @Test
+    void whatAnOperatorDidIsOnRecordInEverySite() {
+        Api alice = as("operator", "");
+        alice.put("/v1/tables/audited", "{'placement':'hot','shards':2}").expect(202);
+        alice.put("/v1/tables/audited", "{'placement':'hot','shards':3}").expect(400);
+
+        List<JsonNode> entries = await(
+                () -> sites.last().all("/v1/audit?limit=1&table=audited", "entries"),
+                seen -> seen.stream().filter(it -> it.hasNonNull("status")).count() == 2);
+        assertThat(entries).extracting(it -> it.get("status").asInt()).containsExactly(400, 202);
+        assertThat(entries.get(1).get("actor").asText()).startsWith("test-operator");
+        assertThat(entries.get(1).get("action").asText()).isEqualTo("PUT /v1/tables/audited");
+        assertThat(api.all("/v1/audit?limit=50", "entries")).containsAll(entries);
+    }
+
+    @Test
+    void rubbishSentToAnyCallIsRefusedAndChangesNothing() {
+        String table = sites.create("fuzzed", 2);
+        Map<String, String> versions = sites.fill(table, 5);
+        JsonNode before = api.get("/v1/tables/fuzzed").json().get("storages");
+        List<String> values = List.of(
+                "null", "-1", "3", "1e400", "99999999999999999999", "\"\"", "\"\\u0000\"", "\"-1s\"", "\"9999999999999d\"",
+                "[]", "[null]", "[[]]", "{}", "{\"a\":null}", "\"\\ud800\"", "\"" + "x".repeat(3000) + "\"");
+        List<String> fields = List.of("placement", "shards", "retain", "hold", "tables", "ops", "name", "role", "plan", "kind");
+        List<String> queries = List.of("limit", "cursor", "state", "prefix", "retain", "segment", "segments", "table");
+        List<String> junk = List.of("%00", "%ff", "-1", "AAAAAA", "%F0%9F%8D%B7", "9".repeat(30), "x".repeat(2000));
+        Random random = new Random(1);
+
+        for (Operation call : api.reference().operations()) {
+            for (int i = 0; i < 25; i++) {
+                String path = call.pattern().replace("{table}", table).replaceAll("\\{\\w+}", pick(random, junk));
+                String query = "?" + pick(random, queries) + "=" + pick(random, junk) + "&retain=" + pick(random, junk);
+                String body = "{\"%s\":%s".formatted(pick(random, fields), pick(random, values))
+                        + (call.pattern().endsWith("{key}") || i % 5 == 0 ? "" : "}");
+                Api.Answer answer = api.send(call.method(), path + query, body.getBytes(UTF_8));
+                assertThat(answer.status()).as(() -> answer.response() + " " + body + " " + answer.text()).isLessThan(500);
+            }
+        }
+        assertThat(Sites.scan(api, table)).isEqualTo(versions);
+        assertThat(api.get("/v1/tables/fuzzed").json().get("storages")).isEqualTo(before);
+    }
+
+    private static String pick(Random random, List<String> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    private Api as(String role, String prefix) {
+        String wanted = "{'name':'test-%s','role':'%1$s','prefix':'%2$s'}".formatted(role, prefix);
+        return api.as(api.post("/v1/tokens", wanted).expect(201).get("token").asText());
+    }
+}

@@ -1,0 +1,162 @@
+package dev.decant.lab.api;
+
+import static dev.decant.lab.api.Api.doc;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** "Documents" in docs/api.md. */
+abstract class DocumentCases {
+    private static final int MIB = 1 << 20;
+
+    private final Sites sites;
+    private final Api api;
+
+    DocumentCases(Sites sites) {
+        this.sites = sites;
+        this.api = sites.first();
+    }
+
+    @Test
+    void aDocumentComesBackByteForByteAndVersionsOnlyGrow() {
+        String path = doc(sites.create("bytes", 4), "k");
+        byte[] odd = " {\"b\" : 1.50E+400,\r\n\t\"b\":\"\\u00e9é🍷\"}\n".getBytes(UTF_8);
+        api.get(path).expect(404, "document-not-found");
+
+        String first = api.send("PUT", path, odd).expect(200).get("version").asText();
+        assertThat(api.get(path).response().body()).isEqualTo(odd);
+        assertThat(api.get(path).header("ETag")).isEqualTo("\"" + first + "\"");
+
+        String second = api.delete(path).expect(200).get("version").asText();
+        api.get(path).expect(404, "document-not-found");
+        assertThat(second).isGreaterThan(first);
+        assertThat(api.delete(path).expect(200).get("version").asText()).isGreaterThan(second);
+    }
+
+    @Test
+    void anyKeyIsItsOwnKey() {
+        String table = sites.create("keys:a.b", 2);
+        List<String> keys = List.of(
+                "a/b", "a%2Fb", ".", "..", "../x", "/", "a+b", "a b", "?#", "\0", "\"\\", "é", "e\u0301", "🍷".repeat(256));
+        keys.forEach(key -> api.put(doc("keys%3Aa.b", key), "{'n':" + keys.indexOf(key) + "}").expect(200));
+
+        keys.forEach(key -> assertThat(api.get(doc(table, key)).expect(200).get("n").asInt()).isEqualTo(keys.indexOf(key)));
+        assertThat(Sites.scan(api, table).keySet()).containsExactlyInAnyOrderElementsOf(keys);
+        assertThat(api.get("/v1/tables/" + table + "/docs/a+b").json().get("n").asInt()).isEqualTo(keys.indexOf("a+b"));
+    }
+
+    @Test
+    void badInputIsNamedAndChangesNothing() {
+        String table = sites.create("refusals", 1);
+        api.get(doc("missing", "k")).expect(404, "table-not-found");
+        api.put(doc("missing", "k"), "{}").expect(404, "table-not-found");
+        api.put(doc("Upper", "k"), "{}").expect(400, "invalid-table");
+        api.put(doc(table, ""), "{}").expect(400, "invalid-key");
+        api.put(doc(table, "k".repeat(1025)), "{}").expect(400, "invalid-key");
+        api.put(doc(table, "k") + "%ff", "{}").expect(400, "invalid-key");
+        api.put(doc(table, "k"), "[]").expect(400, "invalid-document");
+        api.put(doc(table, "k"), ofBytes(MIB + 1)).expect(413, "document-too-large");
+        for (String query : List.of("limit=0", "limit=1001", "limit=x", "segments=0", "segment=2&segments=2", "cursor=x")) {
+            api.get("/v1/tables/refusals/docs?" + query).expect(400, "invalid-" + query.split("=")[0]);
+        }
+        String put = op("put", table, "k", "{}");
+        api.post("/v1/batch", "{'ops':[" + put + ",]}").expect(400, "invalid-body");
+        api.post("/v1/batch", "{'ops':[" + (put + ",").repeat(1000) + put + "]}").expect(413, "batch-too-large");
+        api.post("/v1/batch", "{'ops':[" + put + " ".repeat(16 * MIB) + "]}").expect(413, "batch-too-large");
+
+        assertThat(Sites.scan(api, table)).isEmpty();
+    }
+
+    @Test
+    void inABatchOpsOnOneKeyApplyInOrderAndAnInvalidOneFailsAlone() {
+        String table = sites.create("ops", 4);
+        String body = String.join(
+                ",",
+                op("put", table, "a", "{'n':1}"),
+                op("get", table, "a", "null"),
+                op("put", table, "a", "{'n':'\u00ff'}"),
+                op("put", table, "\\ud83c", "{}"),
+                op("put", table, "a", ofBytes(MIB + 1)),
+                op("put", table, "a", "7"),
+                op("patch", table, "a", "{}"),
+                "[{}]",
+                op("get", "missing", "a", "null"),
+                op("put", table, "\\u0061", "{'n':2}"),
+                op("get", table, "a", "null"),
+                op("delete", table, "a", "null"),
+                op("get", table, "a", "null"));
+        JsonNode results = api.send("POST", "/v1/batch", ("{'ops':[" + body + "]}").replace('\'', '"').getBytes(ISO_8859_1))
+                .expect(200)
+                .get("results");
+
+        assertThat(results)
+                .extracting(it -> it.get("status") + " " + it.path("code").asText() + it.path("doc"))
+                .containsExactly(
+                        "200 ",
+                        "200 {\"n\":1}",
+                        "400 invalid-document",
+                        "400 invalid-key",
+                        "413 document-too-large",
+                        "400 invalid-document",
+                        "400 invalid-op",
+                        "400 invalid-op",
+                        "404 table-not-found",
+                        "200 ",
+                        "200 {\"n\":2}",
+                        "200 ",
+                        "404 document-not-found");
+        assertThat(results.get(1).get("version")).isEqualTo(results.get(0).get("version"));
+        assertThat(api.batch(List.of())).isEmpty();
+        assertThat(api.batch(Collections.nCopies(1000, op("get", "Bad", "a", "null")))).hasSize(1000);
+    }
+
+    @Test
+    void theLargestDocumentsPassThroughBatchesAndScans() {
+        String table = sites.create("large", 1);
+        api.put(doc(table, "0"), ofBytes(MIB)).expect(200);
+        List<String> puts = IntStream.range(1, 15).mapToObj(n -> op("put", table, "" + n, ofBytes(MIB))).toList();
+        assertThat(api.batch(puts)).allMatch(it -> it.has("version"));
+
+        List<String> gets = IntStream.range(0, 20).mapToObj(n -> op("get", table, "" + n % 15, "null")).toList();
+        assertThat(api.batch(gets)).hasSize(20).allMatch(it -> it.path("doc").toString().length() == MIB);
+        assertThat(Sites.scan(api, table)).hasSize(15);
+    }
+
+    @Test
+    void segmentsOfAnyCountCoverATableOnce() {
+        String table = sites.create("segments", 16);
+        Map<String, String> versions = sites.fill(table, 200);
+        IntStream.range(0, 20).forEach(n -> {
+            api.delete(doc(table, "key-" + n)).expect(200);
+            versions.remove("key-" + n);
+        });
+        for (int segments : new int[] {1, 3, 16, 37}) {
+            List<JsonNode> docs = new ArrayList<>();
+            for (int segment = 0; segment < segments; segment++) {
+                docs.addAll(api.all(
+                        "/v1/tables/segments/docs?limit=7&segments=" + segments + "&segment=" + segment, "docs"));
+            }
+            assertThat(Sites.versionsOf(docs)).isEqualTo(versions);
+        }
+        JsonNode page = api.get("/v1/tables/segments/docs?limit=7&segments=2&segment=0").expect(200);
+        assertThat(page.get("docs")).hasSizeLessThanOrEqualTo(7);
+        api.get("/v1/tables/segments/docs?segments=2&segment=1&cursor=" + page.get("cursor").asText())
+                .expect(400, "invalid-cursor");
+    }
+
+    private static String op(String op, String table, String key, String doc) {
+        return "{'op':'%s','table':'%s','key':'%s','doc':%s}".formatted(op, table, key, doc);
+    }
+
+    private static String ofBytes(int bytes) {
+        return "{'x':'" + "x".repeat(bytes - 8) + "'}";
+    }
+}

@@ -1,0 +1,64 @@
+package dev.decant.server.api;
+
+import dev.decant.core.catalog.Fact;
+import dev.decant.core.catalog.Order;
+import dev.decant.core.catalog.Step;
+import dev.decant.core.row.Storage;
+import dev.decant.core.tables.MoveStatus;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
+/** A move as the API shows it. */
+record MoveJson(
+        String id,
+        String table,
+        Storage from,
+        Storage to,
+        String state,
+        boolean paused,
+        String waitingFor,
+        MoveStatus.Progress progress,
+        Order.Kind kind,
+        Step step,
+        boolean undoable,
+        boolean hold,
+        Duration retain,
+        String batch,
+        Origin ordered,
+        List<Confirmation> timeline) {
+
+    record Origin(String by, String site, Instant at) {}
+
+    record Confirmation(Step step, String site, Instant at) {
+        static Confirmation of(Fact.Confirmed fact) {
+            return new Confirmation(fact.step(), fact.site(), instant(fact.micros()));
+        }
+    }
+
+    static MoveJson of(MoveStatus move) {
+        Order.Terms terms = move.order().terms();
+        Order.Origin origin = move.order().origin();
+        return new MoveJson(
+                move.id(),
+                move.table(),
+                move.from(),
+                move.to(),
+                move.state(),
+                move.paused(),
+                move.waitingFor().orElse(null),
+                move.progress(),
+                move.order().kind(),
+                move.step(),
+                move.undoable(),
+                terms.hold(),
+                terms.retain(),
+                terms.batch().isEmpty() ? null : terms.batch(),
+                new Origin(origin.by(), origin.site(), instant(origin.micros())),
+                move.timeline().stream().map(Confirmation::of).toList());
+    }
+
+    private static Instant instant(long micros) {
+        return Instant.ofEpochMilli(micros / 1000);
+    }
+}

@@ -1,0 +1,72 @@
+package dev.decant.server.api;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.decant.core.catalog.Order;
+import dev.decant.core.catalog.Step;
+import dev.decant.core.tables.MoveRequest;
+import dev.decant.core.tables.MoveStatus;
+import dev.decant.core.tables.Moves;
+import dev.decant.server.access.Role;
+import dev.decant.server.http.Call;
+import dev.decant.server.http.Problem;
+import dev.decant.server.http.Reply;
+import dev.decant.server.http.Route;
+import dev.decant.server.http.RouteGroup;
+import dev.decant.server.http.Routes;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Starting, showing and steering moves. */
+public record MoveRoutes(Moves moves) implements RouteGroup {
+    private static final String ONE = "/v1/tables/{table}/moves/{id}";
+    private static final Listings LISTING = new Listings("moves");
+    private static final List<String> STATES = Stream.concat(
+                    Stream.of(Step.values()).map(Step::toString), Stream.of(MoveStatus.SUPERSEDED))
+            .toList();
+
+    record Wanted(String placement, Integer shards, Duration retain, Boolean hold) {}
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/moves", Role.READER, this::list).checkingPrefixItself();
+        routes.post("/v1/tables/{table}/moves", Role.OPERATOR, answer(202, this::start));
+        routes.get(ONE, Role.READER, answer(200, call -> moves.status(call.table(), call.path("id"))));
+        routes.post(ONE + "/cancel", Role.OPERATOR, answer(202, this::cancel));
+        routes.post(ONE + "/promote", Role.OPERATOR, answer(202, call -> moves.promote(call.table(), call.path("id"))));
+        routes.post(ONE + "/pause", Role.OPERATOR, answer(202, call -> moves.pause(call.table(), call.path("id"))));
+        routes.post(ONE + "/resume", Role.OPERATOR, answer(202, call -> moves.resume(call.table(), call.path("id"))));
+    }
+
+    private static Route.Handler answer(int status, Function<Call, CompletableFuture<MoveStatus>> action) {
+        return call -> action.apply(call).thenApply(move -> Reply.json(status, MoveJson.of(move)));
+    }
+
+    private CompletableFuture<MoveStatus> start(Call call) {
+        Wanted wanted = call.body(Wanted.class);
+        Order.Terms terms = new Order.Terms(
+                requireNonNullElse(wanted.retain(), Inputs.USUAL_RETAIN), requireNonNullElse(wanted.hold(), false), 0, "");
+        MoveRequest request = new MoveRequest(
+                Optional.ofNullable(wanted.placement()),
+                Optional.ofNullable(wanted.shards()),
+                terms,
+                call.header("Idempotency-Key").filter(key -> !key.isEmpty()));
+        return moves.start(call.table(), request, call.grant().actor());
+    }
+
+    private CompletableFuture<MoveStatus> cancel(Call call) {
+        return moves.cancel(call.table(), call.path("id"), call.grant().actor());
+    }
+
+    private CompletableFuture<Reply> list(Call call) {
+        Optional<String> state = call.query("state");
+        if (state.isPresent() && !STATES.contains(state.get())) {
+            throw Problem.invalid("invalid-state", "state must be one of " + String.join(", ", STATES));
+        }
+        return LISTING.page(call, (prefix, from, limit) -> moves.list(state, prefix, from, limit), MoveJson::of);
+    }
+}

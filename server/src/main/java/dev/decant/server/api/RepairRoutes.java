@@ -1,0 +1,44 @@
+package dev.decant.server.api;
+
+import dev.decant.core.repair.Repairs;
+import dev.decant.server.access.Role;
+import dev.decant.server.http.Call;
+import dev.decant.server.http.Problem;
+import dev.decant.server.http.Reply;
+import dev.decant.server.http.RouteGroup;
+import dev.decant.server.http.Routes;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Repairs on demand. */
+public record RepairRoutes(Repairs repairs) implements RouteGroup {
+    private static final int BODY_BYTES = 256 << 10;
+
+    record Wanted(List<String> tables) {}
+
+    record Repair(String id, Repairs.State state) {}
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.post("/v1/repairs", Role.OPERATOR, this::start)
+                .withBodyUpTo(BODY_BYTES, "body-too-large")
+                .checkingPrefixItself();
+        routes.get("/v1/repairs/{id}", Role.READER, this::status).checkingPrefixItself();
+    }
+
+    private CompletableFuture<Reply> start(Call call) {
+        Optional<List<String>> tables = Optional.ofNullable(call.body(Wanted.class).tables())
+                .map(names -> names.stream().map(call::table).toList());
+        if (tables.isEmpty() && !call.grant().coversAllTables()) {
+            throw new Problem(403, "forbidden", "name the tables, or use a token without a prefix");
+        }
+        return repairs.start(tables).thenApply(id -> Reply.json(202, Map.of("id", id)));
+    }
+
+    private CompletableFuture<Reply> status(Call call) {
+        String id = call.path("id");
+        return repairs.status(id).thenApply(state -> Reply.json(200, new Repair(id, state)));
+    }
+}
