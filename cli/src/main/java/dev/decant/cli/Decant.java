@@ -23,6 +23,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import dev.decant.server.DaemonCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -54,6 +55,8 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             ClusterCommand.class,
             DeployCommand.class,
+            DaemonCommand.Server.class,
+            DaemonCommand.Mover.class,
             Lab.class,
             Completion.class,
             HelpCommand.class,
