@@ -37,7 +37,8 @@ final class ApiServer implements Duty {
     public List<RouteGroup> routes() {
         Loop loop = parts.ports().loop();
         // Its queue is bounded by the room for bodies.
-        BodyParser parser = new BodyParser(loop, Executors.newSingleThreadExecutor(new DefaultThreadFactory("parser", true)));
+        BodyParser parser =
+                new BodyParser(loop, Executors.newSingleThreadExecutor(new DefaultThreadFactory("parser", true)));
         return List.of(
                 new DocumentRoutes(role.documents(), parser),
                 new OpsRoutes(loop, role.documents(), parser),

@@ -72,7 +72,8 @@ public final class Daemon {
         List<RouteGroup> groups = new ArrayList<>(duty.routes());
         groups.add(new HealthRoutes(this::isReady, parts.meters()));
         this.listener = new Listener(new Routes(groups), parts.gate(), traffic);
-        Pulse.Who who = new Pulse.Who(parts.config().name(), role.toString(), parts.config().url());
+        Pulse.Who who = new Pulse.Who(
+                parts.config().name(), role.toString(), parts.config().url());
         this.pulse = new Pulse(parts.ports(), who, this::isReady, traffic, parts.meters());
     }
 
@@ -92,7 +93,10 @@ public final class Daemon {
             Parts parts = wire(config, loop, surroundings);
             Daemon daemon = onLoop(loop, () -> CompletableFuture.completedFuture(new Daemon(role, parts)));
             onLoop(loop, () -> daemon.start(loop, tls));
-            LOG.atInfo().addKeyValue("role", role).addKeyValue("url", config.url()).log("started");
+            LOG.atInfo()
+                    .addKeyValue("role", role)
+                    .addKeyValue("url", config.url())
+                    .log("started");
 
             LOG.atInfo().addKeyValue("signal", signalled.join()).log("stopping");
             onLoop(loop, daemon::stop);
@@ -104,7 +108,10 @@ public final class Daemon {
     private static Parts wire(Config config, NettyLoop loop, Surroundings surroundings) {
         PrometheusMeterRegistry meters = Meters.of(loop);
         Store store = Store.open(config.storage(), loop, new Wiring(loop.netty(), channel -> {}));
-        BulkClient bulk = new BulkClient(loop, placement -> config.bulk() ? store.bulkRing(placement) : Optional.empty(), surroundings.beforeBulkCall());
+        BulkClient bulk = new BulkClient(
+                loop,
+                placement -> config.bulk() ? store.bulkRing(placement) : Optional.empty(),
+                surroundings.beforeBulkCall());
         UdpDoorbell doorbell = new UdpDoorbell(loop, resolve(config.advertisedHost()));
         Ports ports = new Ports(loop, store.ledger(), store.rows(), bulk, doorbell, new LoggingWitness(meters));
         Settings settings = new Settings(
@@ -116,7 +123,8 @@ public final class Daemon {
                 Limits.STANDARD);
         Tokens tokens = new Tokens(loop, store.ledger(), config.bootstrapTokenSha256());
         Gate gate = new Gate(loop, config.site(), config.name(), tokens, new AuditLog(loop, store.ledger()));
-        SiteReports reports = new SiteReports(ports, settings, () -> store.placements().keySet());
+        SiteReports reports =
+                new SiteReports(ports, settings, () -> store.placements().keySet());
         return new Parts(config, settings, ports, store, gate, reports, meters);
     }
 

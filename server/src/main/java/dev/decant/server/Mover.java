@@ -17,8 +17,12 @@ final class Mover implements Duty {
         this.role = new MoverRole(parts.ports(), parts.settings());
         this.reporting = new Routine(
                 parts.ports(),
-                () -> reachesCatalog ? SiteReports.EVERY : parts.settings().limits().heartbeat(),
-                () -> parts.reports().processes().whenComplete((read, failure) -> reachesCatalog = failure == null)
+                () -> reachesCatalog
+                        ? SiteReports.EVERY
+                        : parts.settings().limits().heartbeat(),
+                () -> parts.reports()
+                        .processes()
+                        .whenComplete((read, failure) -> reachesCatalog = failure == null)
                         .thenCompose(parts.reports()::publish));
     }
 

@@ -8,4 +8,11 @@ import dev.decant.server.watch.SiteReports;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 
 /** What every process has, and builds its {@link Duty} from. */
-record Parts(Config config, Settings settings, Ports ports, Store store, Gate gate, SiteReports reports, PrometheusMeterRegistry meters) {}
+record Parts(
+        Config config,
+        Settings settings,
+        Ports ports,
+        Store store,
+        Gate gate,
+        SiteReports reports,
+        PrometheusMeterRegistry meters) {}

@@ -31,7 +31,8 @@ class ConfigTest {
         Config open = with("\"listen\": \"192.0.2.1:80\",");
         assertThatThrownBy(open::requireRunnable).hasMessageContaining("--allow-plaintext");
         open.withFlags(null, null, true).requireRunnable();
-        with("\"listen\": \"192.0.2.1:443\", \"tls\": {\"certificate\": \"c\", \"key\": \"k\"},").requireRunnable();
+        with("\"listen\": \"192.0.2.1:443\", \"tls\": {\"certificate\": \"c\", \"key\": \"k\"},")
+                .requireRunnable();
     }
 
     @Test

@@ -39,7 +39,8 @@ abstract class AccessCases {
             }
             api.as(null).send(call.method(), path, new byte[0]).expect(401, "token-missing");
             api.as("guess").send(call.method(), path, new byte[0]).expect(401, "token-invalid");
-            callers.forEach((role, caller) -> assertThat(caller.send(call.method(), path, new byte[0]).status() == 403)
+            callers.forEach((role, caller) -> assertThat(
+                            caller.send(call.method(), path, new byte[0]).status() == 403)
                     .as("a %s is refused %s %s", role, call.method(), path)
                     .isEqualTo(ROLES.indexOf(role) < ROLES.indexOf(call.role())));
         }
@@ -59,7 +60,9 @@ abstract class AccessCases {
         mine.post("/v1/repairs", "{'tables':['theirs']}").expect(403, "forbidden");
         mine.post("/v1/repairs", "{}").expect(403, "forbidden");
         mine.post("/v1/tokens", "{'name':'more','role':'operator'}").expect(403, "forbidden");
-        assertThat(mine.all("/v1/tables?limit=1", "tables")).extracting(it -> it.get("name").asText()).containsExactly("mine-1");
+        assertThat(mine.all("/v1/tables?limit=1", "tables"))
+                .extracting(it -> it.get("name").asText())
+                .containsExactly("mine-1");
         assertThat(mine.all("/v1/tables?prefix=theirs", "tables")).isEmpty();
         assertThat(mine.all("/v1/moves?limit=100", "moves")).isEmpty();
 
@@ -67,22 +70,31 @@ abstract class AccessCases {
                 "{'op':'get','table':'mine-1','key':'k'}",
                 "{'op':'get','table':'theirs','key':'k'}",
                 "{'op':'delete','table':'mine-1','key':'k'}");
-        assertThat(as("reader", "mine-").batch(ops)).extracting(it -> it.get("status").asInt()).containsExactly(200, 403, 403);
+        assertThat(as("reader", "mine-").batch(ops))
+                .extracting(it -> it.get("status").asInt())
+                .containsExactly(200, 403, 403);
     }
 
     @Test
     void aRevokedTokenStopsInEverySiteAndNoSecretIsOnRecord() throws IOException {
-        JsonNode issued = api.post("/v1/tokens", "{'name':'leaked','role':'reader'}").expect(201);
+        JsonNode issued =
+                api.post("/v1/tokens", "{'name':'leaked','role':'reader'}").expect(201);
         String secret = issued.get("token").asText();
-        sites.all().forEach(server -> await(() -> server.as(secret).get("/v1/status").status(), it -> it == 200));
+        sites.all()
+                .forEach(server ->
+                        await(() -> server.as(secret).get("/v1/status").status(), it -> it == 200));
 
         api.delete("/v1/tokens/" + secret).expect(404, "token-not-found");
         api.delete("/v1/tokens/" + issued.get("id").asText()).expect(200);
 
         api.as(secret).get("/v1/status").expect(401, "token-invalid");
-        sites.all().forEach(server -> await(() -> server.as(secret).get("/v1/status").status(), it -> it == 401));
+        sites.all()
+                .forEach(server ->
+                        await(() -> server.as(secret).get("/v1/status").status(), it -> it == 401));
         assertThat(api.get("/v1/tokens").text()).contains("leaked").doesNotContain(secret);
-        assertThat(api.all("/v1/audit?limit=1000", "entries").toString()).contains("leaked").doesNotContain(secret);
+        assertThat(api.all("/v1/audit?limit=1000", "entries").toString())
+                .contains("leaked")
+                .doesNotContain(secret);
         for (Member process : sites.cluster().processes()) {
             assertThat(Files.readString(sites.cluster().log(process.name()))).doesNotContain(secret, api.token());
         }
@@ -109,9 +121,24 @@ abstract class AccessCases {
         Map<String, String> versions = sites.fill(table, 5);
         JsonNode before = api.get("/v1/tables/fuzzed").json().get("storages");
         List<String> values = List.of(
-                "null", "-1", "3", "1e400", "99999999999999999999", "\"\"", "\"\\u0000\"", "\"-1s\"", "\"9999999999999d\"",
-                "[]", "[null]", "[[]]", "{}", "{\"a\":null}", "\"\\ud800\"", "\"" + "x".repeat(3000) + "\"");
-        List<String> fields = List.of("placement", "shards", "retain", "hold", "tables", "ops", "name", "role", "plan", "kind");
+                "null",
+                "-1",
+                "3",
+                "1e400",
+                "99999999999999999999",
+                "\"\"",
+                "\"\\u0000\"",
+                "\"-1s\"",
+                "\"9999999999999d\"",
+                "[]",
+                "[null]",
+                "[[]]",
+                "{}",
+                "{\"a\":null}",
+                "\"\\ud800\"",
+                "\"" + "x".repeat(3000) + "\"");
+        List<String> fields =
+                List.of("placement", "shards", "retain", "hold", "tables", "ops", "name", "role", "plan", "kind");
         List<String> queries = List.of("limit", "cursor", "state", "prefix", "retain", "segment", "segments", "table");
         List<String> junk = List.of("%00", "%ff", "-1", "AAAAAA", "%F0%9F%8D%B7", "9".repeat(30), "x".repeat(2000));
         Random random = new Random(1);
@@ -123,7 +150,9 @@ abstract class AccessCases {
                 String body = "{\"%s\":%s".formatted(pick(random, fields), pick(random, values))
                         + (call.pattern().endsWith("{key}") || i % 5 == 0 ? "" : "}");
                 Api.Answer answer = api.send(call.method(), path + query, body.getBytes(UTF_8));
-                assertThat(answer.status()).as(() -> answer.response() + " " + body + " " + answer.text()).isLessThan(500);
+                assertThat(answer.status())
+                        .as(() -> answer.response() + " " + body + " " + answer.text())
+                        .isLessThan(500);
             }
         }
         assertThat(Sites.scan(api, table)).isEqualTo(versions);

@@ -84,7 +84,9 @@ record Api(HttpClient http, OpenApi reference, String url, String token) {
     }
 
     JsonNode batch(List<String> ops) {
-        return post("/v1/batch", "{'ops':[" + String.join(",", ops) + "]}").expect(200).get("results");
+        return post("/v1/batch", "{'ops':[" + String.join(",", ops) + "]}")
+                .expect(200)
+                .get("results");
     }
 
     /** Follows the cursors of a listing whose path has a query already. */
@@ -109,7 +111,8 @@ record Api(HttpClient http, OpenApi reference, String url, String token) {
         if (headers.length > 0) {
             request.headers(headers);
         }
-        Answer answer = new Answer(http.sendAsync(request.build(), BodyHandlers.ofByteArray()).join());
+        Answer answer = new Answer(
+                http.sendAsync(request.build(), BodyHandlers.ofByteArray()).join());
         reference.check(answer);
         return answer;
     }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.decant.lab.load.Reviews;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -45,12 +46,29 @@ abstract class DocumentCases {
     void anyKeyIsItsOwnKey() {
         String table = sites.create("keys:a.b", 2);
         List<String> keys = List.of(
-                "a/b", "a%2Fb", ".", "..", "../x", "/", "a+b", "a b", "?#", "\0", "\"\\", "é", "e\u0301", "🍷".repeat(256));
-        keys.forEach(key -> api.put(doc("keys%3Aa.b", key), "{'n':" + keys.indexOf(key) + "}").expect(200));
+                "a/b",
+                "a%2Fb",
+                ".",
+                "..",
+                "../x",
+                "/",
+                "a+b",
+                "a b",
+                "?#",
+                "\0",
+                "\"\\",
+                "é",
+                "e\u0301",
+                "🍷".repeat(256));
+        keys.forEach(key -> api.put(doc("keys%3Aa.b", key), "{'n':" + keys.indexOf(key) + "}")
+                .expect(200));
 
-        keys.forEach(key -> assertThat(api.get(doc(table, key)).expect(200).get("n").asInt()).isEqualTo(keys.indexOf(key)));
+        keys.forEach(
+                key -> assertThat(api.get(doc(table, key)).expect(200).get("n").asInt())
+                        .isEqualTo(keys.indexOf(key)));
         assertThat(Sites.scan(api, table).keySet()).containsExactlyInAnyOrderElementsOf(keys);
-        assertThat(api.get("/v1/tables/" + table + "/docs/a+b").json().get("n").asInt()).isEqualTo(keys.indexOf("a+b"));
+        assertThat(api.get("/v1/tables/" + table + "/docs/a+b").json().get("n").asInt())
+                .isEqualTo(keys.indexOf("a+b"));
     }
 
     @Test
@@ -64,12 +82,14 @@ abstract class DocumentCases {
         api.put(doc(table, "k") + "%ff", "{}").expect(400, "invalid-key");
         api.put(doc(table, "k"), "[]").expect(400, "invalid-document");
         api.put(doc(table, "k"), ofBytes(MIB + 1)).expect(413, "document-too-large");
-        for (String query : List.of("limit=0", "limit=1001", "limit=x", "segments=0", "segment=2&segments=2", "cursor=x")) {
+        for (String query :
+                List.of("limit=0", "limit=1001", "limit=x", "segments=0", "segment=2&segments=2", "cursor=x")) {
             api.get("/v1/tables/refusals/docs?" + query).expect(400, "invalid-" + query.split("=")[0]);
         }
         String put = op("put", table, "k", "{}");
         api.post("/v1/batch", "{'ops':[" + put + ",]}").expect(400, "invalid-body");
-        api.post("/v1/batch", "{'ops':[" + (put + ",").repeat(1000) + put + "]}").expect(413, "batch-too-large");
+        api.post("/v1/batch", "{'ops':[" + (put + ",").repeat(1000) + put + "]}")
+                .expect(413, "batch-too-large");
         api.post("/v1/batch", "{'ops':[" + put + " ".repeat(16 * MIB) + "]}").expect(413, "batch-too-large");
 
         assertThat(Sites.scan(api, table)).isEmpty();
@@ -93,7 +113,10 @@ abstract class DocumentCases {
                 op("get", table, "a", "null"),
                 op("delete", table, "a", "null"),
                 op("get", table, "a", "null"));
-        JsonNode results = api.send("POST", "/v1/batch", ("{'ops':[" + body + "]}").replace('\'', '"').getBytes(ISO_8859_1))
+        JsonNode results = api.send(
+                        "POST",
+                        "/v1/batch",
+                        ("{'ops':[" + body + "]}").replace('\'', '"').getBytes(ISO_8859_1))
                 .expect(200)
                 .get("results");
 
@@ -115,18 +138,25 @@ abstract class DocumentCases {
                         "404 document-not-found");
         assertThat(results.get(1).get("version")).isEqualTo(results.get(0).get("version"));
         assertThat(api.batch(List.of())).isEmpty();
-        assertThat(api.batch(Collections.nCopies(1000, op("get", "Bad", "a", "null")))).hasSize(1000);
+        assertThat(api.batch(Collections.nCopies(1000, op("get", "Bad", "a", "null"))))
+                .hasSize(1000);
     }
 
     @Test
     void theLargestDocumentsPassThroughBatchesAndScans() {
         String table = sites.create("large", 1);
         api.put(doc(table, "0"), ofBytes(MIB)).expect(200);
-        List<String> puts = IntStream.range(1, 15).mapToObj(n -> op("put", table, "" + n, ofBytes(MIB))).toList();
+        List<String> puts = IntStream.range(1, 15)
+                .mapToObj(n -> op("put", table, "" + n, ofBytes(MIB)))
+                .toList();
         assertThat(api.batch(puts)).allMatch(it -> it.has("version"));
 
-        List<String> gets = IntStream.range(0, 20).mapToObj(n -> op("get", table, "" + n % 15, "null")).toList();
-        assertThat(api.batch(gets)).hasSize(20).allMatch(it -> it.path("doc").toString().length() == MIB);
+        List<String> gets = IntStream.range(0, 20)
+                .mapToObj(n -> op("get", table, "" + n % 15, "null"))
+                .toList();
+        assertThat(api.batch(gets))
+                .hasSize(20)
+                .allMatch(it -> it.path("doc").toString().length() == MIB);
         assertThat(Sites.scan(api, table)).hasSize(15);
     }
 
@@ -135,8 +165,8 @@ abstract class DocumentCases {
         String table = sites.create("segments", 16);
         Map<String, String> versions = sites.fill(table, 200);
         IntStream.range(0, 20).forEach(n -> {
-            api.delete(doc(table, "key-" + n)).expect(200);
-            versions.remove("key-" + n);
+            api.delete(doc(table, Reviews.key(n))).expect(200);
+            versions.remove(Reviews.key(n));
         });
         for (int segments : new int[] {1, 3, 16, 37}) {
             List<JsonNode> docs = new ArrayList<>();
@@ -146,9 +176,11 @@ abstract class DocumentCases {
             }
             assertThat(Sites.versionsOf(docs)).isEqualTo(versions);
         }
-        JsonNode page = api.get("/v1/tables/segments/docs?limit=7&segments=2&segment=0").expect(200);
+        JsonNode page =
+                api.get("/v1/tables/segments/docs?limit=7&segments=2&segment=0").expect(200);
         assertThat(page.get("docs")).hasSizeLessThanOrEqualTo(7);
-        api.get("/v1/tables/segments/docs?segments=2&segment=1&cursor=" + page.get("cursor").asText())
+        api.get("/v1/tables/segments/docs?segments=2&segment=1&cursor="
+                        + page.get("cursor").asText())
                 .expect(400, "invalid-cursor");
     }
 

@@ -62,10 +62,13 @@ final class OpenApi {
     }
 
     private void check(Api.Answer answer, JsonNode response) {
-        JsonNode described = response.has("$ref") ? file.at(response.get("$ref").asText().substring(1)) : response;
+        JsonNode described =
+                response.has("$ref") ? file.at(response.get("$ref").asText().substring(1)) : response;
         String type = answer.header("Content-Type").split(";")[0];
         JsonNode schema = described.path("content").path(type).get("schema");
-        assertThat(schema).as("the OpenAPI file has %s as %s", answer.response(), type).isNotNull();
+        assertThat(schema)
+                .as("the OpenAPI file has %s as %s", answer.response(), type)
+                .isNotNull();
         if (type.endsWith("json")) {
             assertThat(schemas.computeIfAbsent(schema, this::compile).validate(answer.json()))
                     .as(() -> answer.response() + " fits the OpenAPI file: " + answer.text())

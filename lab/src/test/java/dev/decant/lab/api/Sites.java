@@ -36,9 +36,13 @@ final class Sites {
                 .sslContext(cluster.file().tls().orElseThrow())
                 .build();
         List<Member> members = cluster.processes(Member.Role.SERVER);
-        HttpRequest file = HttpRequest.newBuilder(URI.create(members.get(0).url() + "/openapi.json")).build();
-        OpenApi reference = new OpenApi(Api.parse(http.sendAsync(file, BodyHandlers.ofString()).join().body()));
-        this.servers = members.stream().map(it -> new Api(http, reference, it.url(), cluster.token())).toList();
+        HttpRequest file = HttpRequest.newBuilder(URI.create(members.get(0).url() + "/openapi.json"))
+                .build();
+        OpenApi reference = new OpenApi(
+                Api.parse(http.sendAsync(file, BodyHandlers.ofString()).join().body()));
+        this.servers = members.stream()
+                .map(it -> new Api(http, reference, it.url(), cluster.token()))
+                .toList();
     }
 
     LocalCluster cluster() {
@@ -59,8 +63,10 @@ final class Sites {
 
     /** Returns once it is usable in every site. */
     String create(String table, int shards) {
-        first().put("/v1/tables/" + table, "{'placement':'hot','shards':" + shards + "}").expect(202);
-        servers.forEach(server -> await(() -> server.get("/v1/tables/" + table).json(), it -> it.hasNonNull("primary")));
+        first().put("/v1/tables/" + table, "{'placement':'hot','shards':" + shards + "}")
+                .expect(202);
+        servers.forEach(
+                server -> await(() -> server.get("/v1/tables/" + table).json(), it -> it.hasNonNull("primary")));
         return table;
     }
 
@@ -68,21 +74,26 @@ final class Sites {
     Map<String, String> fill(String table, int documents) {
         Map<String, String> versions = new TreeMap<>();
         for (int from = 0; from < documents; from += 500) {
-            List<String> keys = IntStream.range(from, Math.min(documents, from + 500)).mapToObj(n -> "key-" + n).toList();
-            String ops = String.join(",", keys.stream().map(key -> review(table, key)).toList());
+            List<Integer> keys = IntStream.range(from, Math.min(documents, from + 500))
+                    .boxed()
+                    .toList();
+            String ops = String.join(
+                    ",", keys.stream().map(key -> review(table, key)).toList());
             JsonNode results = first().send("POST", "/v1/batch", ("{\"ops\":[" + ops + "]}").getBytes(UTF_8))
                     .expect(200)
                     .get("results");
             for (int i = 0; i < keys.size(); i++) {
-                versions.put(keys.get(i), results.get(i).required("version").asText());
+                versions.put(
+                        Reviews.key(keys.get(i)),
+                        results.get(i).required("version").asText());
             }
         }
         return versions;
     }
 
-    private static String review(String table, String key) {
+    private static String review(String table, int n) {
         return "{\"op\":\"put\",\"table\":\"%s\",\"key\":\"%s\",\"doc\":%s}"
-                .formatted(table, key, new String(Reviews.document(table, key, 1), UTF_8));
+                .formatted(table, Reviews.key(n), new String(Reviews.document(table, n, 1), UTF_8));
     }
 
     /** Fails if a key comes twice. */

@@ -50,8 +50,8 @@ public record DocumentRoutes(Documents documents, BodyParser parser) implements 
     }
 
     static RawJson check(byte[] body) {
-        return Inputs.document(
-                Inputs.orInvalid("invalid-document", () -> RawJson.parse(body, json -> RawJson.skip(body, json))));
+        return Inputs.document(Inputs.orInvalid(
+                "invalid-document", () -> RawJson.parse(body, json -> RawJson.skip(body, json))));
     }
 
     private CompletableFuture<Reply> delete(Call call) {

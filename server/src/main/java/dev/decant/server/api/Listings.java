@@ -45,6 +45,8 @@ record Listings(String noun) {
             throw Problem.invalid("invalid-prefix", "a prefix must be the start of a table's name");
         }
         String granted = call.grant().prefix();
-        return asked.startsWith(granted) ? Optional.of(asked) : Optional.of(granted).filter(it -> it.startsWith(asked));
+        return asked.startsWith(granted)
+                ? Optional.of(asked)
+                : Optional.of(granted).filter(it -> it.startsWith(asked));
     }
 }

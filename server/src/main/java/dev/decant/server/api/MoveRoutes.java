@@ -49,7 +49,10 @@ public record MoveRoutes(Moves moves) implements RouteGroup {
     private CompletableFuture<MoveStatus> start(Call call) {
         Wanted wanted = call.body(Wanted.class);
         Order.Terms terms = new Order.Terms(
-                requireNonNullElse(wanted.retain(), Inputs.USUAL_RETAIN), requireNonNullElse(wanted.hold(), false), 0, "");
+                requireNonNullElse(wanted.retain(), Inputs.USUAL_RETAIN),
+                requireNonNullElse(wanted.hold(), false),
+                0,
+                "");
         MoveRequest request = new MoveRequest(
                 Optional.ofNullable(wanted.placement()),
                 Optional.ofNullable(wanted.shards()),

@@ -108,7 +108,8 @@ record Op(Kind kind, String table, Key key, RawJson document, Problem problem) {
                         default -> throw Problem.invalid("invalid-op", "\"op\" must be \"get\", \"put\" or \"delete\"");
                     };
             call.require(kind == Kind.GET ? Role.READER : Role.WRITER);
-            return new Op(kind, call.table(table), Inputs.key(key), kind == Kind.PUT ? Inputs.document(doc) : null, null);
+            return new Op(
+                    kind, call.table(table), Inputs.key(key), kind == Kind.PUT ? Inputs.document(doc) : null, null);
         }
     }
 }

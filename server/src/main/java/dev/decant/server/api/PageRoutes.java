@@ -3,11 +3,11 @@ package dev.decant.server.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import dev.decant.server.json.Json;
 import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
+import dev.decant.server.json.Json;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
 import java.io.InputStream;

@@ -29,7 +29,8 @@ public record RepairRoutes(Repairs repairs) implements RouteGroup {
     }
 
     private CompletableFuture<Reply> start(Call call) {
-        Optional<List<String>> tables = Optional.ofNullable(call.body(Wanted.class).tables())
+        Optional<List<String>> tables = Optional.ofNullable(
+                        call.body(Wanted.class).tables())
                 .map(names -> names.stream().map(call::table).toList());
         if (tables.isEmpty() && !call.grant().coversAllTables()) {
             throw new Problem(403, "forbidden", "name the tables, or use a token without a prefix");

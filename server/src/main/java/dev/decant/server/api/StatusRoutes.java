@@ -2,6 +2,7 @@ package dev.decant.server.api;
 
 import dev.decant.core.Settings;
 import dev.decant.core.port.Loop;
+import dev.decant.core.repair.Repairs;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.Call;
 import dev.decant.server.http.Reply;
@@ -15,11 +16,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import dev.decant.core.repair.Repairs;
 
 /** The whole system at a glance, as this site has heard it. */
-public record StatusRoutes(Loop loop, Settings settings, SiteReports reports, Repairs repairs)
-        implements RouteGroup {
+public record StatusRoutes(Loop loop, Settings settings, SiteReports reports, Repairs repairs) implements RouteGroup {
     /** An older report still shows its site, but no longer counts as traffic. */
     private static final double RECENT_SECONDS = 15;
 
@@ -38,9 +37,11 @@ public record StatusRoutes(Loop loop, Settings settings, SiteReports reports, Re
 
     private CompletableFuture<Reply> status(Call call) {
         return reports.read()
-                .thenCombine(reports.processes(), (heard, here) -> settings.sites().stream()
-                        .map(name -> site(name, heard.get(name), here))
-                        .toList())
+                .thenCombine(
+                        reports.processes(),
+                        (heard, here) -> settings.sites().stream()
+                                .map(name -> site(name, heard.get(name), here))
+                                .toList())
                 .thenCombine(repairs.agreement(), this::summarize)
                 .thenApply(status -> Reply.json(200, status));
     }
@@ -71,7 +72,8 @@ public record StatusRoutes(Loop loop, Settings settings, SiteReports reports, Re
                 .filter(disk -> name.equals(disk.placement()))
                 .toList();
         long used = disks.stream().mapToLong(Disk::usedBytes).sum();
-        return new Placement(name, used, disks.stream().mapToLong(Disk::freeBytes).sum(), agreedUpTo);
+        return new Placement(
+                name, used, disks.stream().mapToLong(Disk::freeBytes).sum(), agreedUpTo);
     }
 
     /** Every site copies the same bytes for itself, so moves advance at about the sites' mean, not at their sum. */
@@ -79,7 +81,8 @@ public record StatusRoutes(Loop loop, Settings settings, SiteReports reports, Re
         List<Site> recent = sites.stream()
                 .filter(site -> site.newsAgeSeconds() != null && site.newsAgeSeconds() < RECENT_SECONDS)
                 .toList();
-        List<Process> all = recent.stream().flatMap(site -> site.processes().stream()).toList();
+        List<Process> all =
+                recent.stream().flatMap(site -> site.processes().stream()).toList();
         return new Traffic(
                 all.stream().mapToDouble(Process::requestsPerSecond).sum(),
                 all.stream().mapToDouble(Process::readP99Millis).max().orElse(0),

@@ -52,13 +52,18 @@ public record TableRoutes(Tables tables) implements RouteGroup {
 
     private CompletableFuture<Reply> create(Call call) {
         Shape shape = call.body(Shape.class);
-        return tables.create(call.table(), shape.placement(), shape.shards(), call.grant().actor())
+        return tables.create(
+                        call.table(),
+                        shape.placement(),
+                        shape.shards(),
+                        call.grant().actor())
                 .thenApply(created -> Reply.json(created.isNew() ? 202 : 200, TableJson.of(created.table())));
     }
 
     private CompletableFuture<Reply> delete(Call call) {
         Duration retain = Inputs.orInvalid(
-                "invalid-retain", () -> call.query("retain").map(Durations::parse).orElse(Inputs.USUAL_RETAIN));
+                "invalid-retain",
+                () -> call.query("retain").map(Durations::parse).orElse(Inputs.USUAL_RETAIN));
         return tables.delete(call.table(), retain, call.grant().actor())
                 .thenApply(deleted -> Reply.json(202, new Deleted(call.table(), retain)));
     }

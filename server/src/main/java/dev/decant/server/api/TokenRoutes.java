@@ -55,7 +55,8 @@ public record TokenRoutes(Tokens tokens) implements RouteGroup {
     private CompletableFuture<Reply> list(Call call) {
         Comparator<Token> byName = Comparator.comparing(Token::name).thenComparing(Token::id);
         return tokens.list()
-                .thenApply(all -> Reply.json(200, Map.of("tokens", all.stream().sorted(byName).toList())));
+                .thenApply(all -> Reply.json(
+                        200, Map.of("tokens", all.stream().sorted(byName).toList())));
     }
 
     private CompletableFuture<Reply> revoke(Call call) {

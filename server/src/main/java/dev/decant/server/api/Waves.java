@@ -99,7 +99,8 @@ final class Waves {
 
     private CompletableFuture<Void> startWave() {
         if (bytesRead > 0) {
-            gets = (int) Math.max(FEWEST_GETS, Math.min(Math.min(OPS, 4L * gets), gets * (WAVE_BYTES / 2L) / bytesRead));
+            gets = (int)
+                    Math.max(FEWEST_GETS, Math.min(Math.min(OPS, 4L * gets), gets * (WAVE_BYTES / 2L) / bytesRead));
         }
         bytesRead = 0;
         call.letGo();
@@ -125,7 +126,10 @@ final class Waves {
         return completedFuture(op)
                 .thenCompose(valid -> switch (op.kind()) {
                     case GET -> documents.get(op.table(), op.key()).thenApply(row -> read(row, itsTurn));
-                    case PUT -> documents.put(op.table(), op.key(), op.document().bytes()).thenApply(Waves::stored);
+                    case PUT ->
+                        documents
+                                .put(op.table(), op.key(), op.document().bytes())
+                                .thenApply(Waves::stored);
                     case DELETE -> documents.delete(op.table(), op.key()).thenApply(Waves::stored);
                 })
                 .exceptionally(failure -> failed(call.problemOf(failure)));

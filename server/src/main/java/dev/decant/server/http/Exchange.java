@@ -1,6 +1,5 @@
 package dev.decant.server.http;
 
-
 import dev.decant.core.port.Unavailable;
 import dev.decant.server.access.Grant;
 import io.netty.buffer.ByteBuf;
@@ -92,7 +91,8 @@ final class Exchange {
             grant = identified;
             table = listener.gate().authorize(grant, this);
             route.requireRoomFor(length);
-            return share.enter(route.lane(), length).thenRun(() -> body = length == 0 ? NO_BODY : new byte[(int) length]);
+            return share.enter(route.lane(), length)
+                    .thenRun(() -> body = length == 0 ? NO_BODY : new byte[(int) length]);
         });
     }
 

@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 /** All that a process answers. The first route that matches wins. */
 public final class Routes {
     private final List<Route> routes = new ArrayList<>();
-    private final Route unknown = new Route(HttpMethod.GET, "/unknown", Role.READER, this::refuseUnknown)
-            .checkingPrefixItself();
+    private final Route unknown =
+            new Route(HttpMethod.GET, "/unknown", Role.READER, this::refuseUnknown).checkingPrefixItself();
 
     public Routes(List<RouteGroup> groups) {
         groups.forEach(group -> group.addTo(this));

@@ -21,7 +21,8 @@ record Target(String path, List<String> segments, String query) {
         }
         int mark = uri.indexOf('?', start);
         String path = uri.substring(start, mark < 0 ? uri.length() : mark);
-        List<String> segments = path.startsWith("/") ? Arrays.asList(path.substring(1).split("/", -1)) : List.of();
+        List<String> segments =
+                path.startsWith("/") ? Arrays.asList(path.substring(1).split("/", -1)) : List.of();
         return new Target(path, segments, mark < 0 ? "" : uri.substring(mark + 1));
     }
 

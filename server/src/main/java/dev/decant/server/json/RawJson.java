@@ -57,7 +57,9 @@ public record RawJson(byte[] source, int from, int to) {
             }
             return value;
         } catch (JsonProcessingException e) {
-            String where = e.getLocation() == null ? "" : " near byte " + e.getLocation().getCharOffset();
+            String where = e.getLocation() == null
+                    ? ""
+                    : " near byte " + e.getLocation().getCharOffset();
             throw new IllegalArgumentException("mend the JSON" + where + ": " + e.getOriginalMessage(), e);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

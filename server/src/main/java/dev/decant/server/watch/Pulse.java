@@ -58,7 +58,8 @@ public final class Pulse {
         this.traffic = traffic;
         this.copiedBytes = Meters.copiedBytes(meters);
         this.beats = new Routine(ports, () -> EVERY, this::beat);
-        this.run = who.name() + "/" + HexFormat.of().toHexDigits(ports.loop().random().nextInt());
+        this.run = who.name() + "/"
+                + HexFormat.of().toHexDigits(ports.loop().random().nextInt());
         this.lastAt = ports.loop().nanos();
         Gauge.builder("decant.ready", () -> ready.getAsBoolean() ? 1 : 0)
                 .description("Whether /readyz says yes; for a server, that it holds its lease")

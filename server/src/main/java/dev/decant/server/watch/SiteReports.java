@@ -80,7 +80,8 @@ public final class SiteReports {
     /** For a mover to call regularly. It writes only if no mover that is heard from comes before it by name. */
     public CompletableFuture<Void> publish(List<Process> processes) {
         boolean anotherDoes = processes.stream()
-                .anyMatch(it -> it.ready() && "mover".equals(it.role()) && it.name().compareTo(settings.name()) < 0);
+                .anyMatch(it ->
+                        it.ready() && "mover".equals(it.role()) && it.name().compareTo(settings.name()) < 0);
         return anotherDoes ? Async.done() : disks().thenCompose(disks -> write(processes, disks));
     }
 
@@ -121,7 +122,8 @@ public final class SiteReports {
             return before;
         }
         long claimedAge = Math.max(0, ports.loop().wallMicros() / 1000 - beat.atMillis());
-        long at = ports.loop().nanos() - Duration.ofMillis(Math.min(claimedAge, Integer.MAX_VALUE)).toNanos();
+        long at = ports.loop().nanos()
+                - Duration.ofMillis(Math.min(claimedAge, Integer.MAX_VALUE)).toNanos();
         return new Sighting(line.stamp(), before == null ? at : Math.max(at, lookedAt));
     }
 
@@ -142,11 +144,14 @@ public final class SiteReports {
 
     /** Only a ring with the bulk service tells of its disks. */
     private CompletableFuture<List<Disk>> disks() {
-        List<String> served = placements.get().stream().filter(ports.bulk()::serves).sorted().toList();
-        return Async.map(served, placement -> ports.bulk()
-                        .disk(placement)
-                        .handle((disk, failure) -> Optional.ofNullable(disk)
-                                .map(it -> new Disk(placement, it.usedBytes(), it.freeBytes()))))
+        List<String> served =
+                placements.get().stream().filter(ports.bulk()::serves).sorted().toList();
+        return Async.map(
+                        served,
+                        placement -> ports.bulk()
+                                .disk(placement)
+                                .handle((disk, failure) -> Optional.ofNullable(disk)
+                                        .map(it -> new Disk(placement, it.usedBytes(), it.freeBytes()))))
                 .thenApply(disks -> disks.stream().flatMap(Optional::stream).toList());
     }
 }

@@ -31,13 +31,35 @@ class InputsTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "", " ", "[]", "1", "null", "\"a\"", "{", "{}{}", "{} x", "{},", "{a:1}", "{'a':1}", "{\"a\":01}",
-                "{\"a\":NaN}", "{\"a\":1,}", "{\"a\":\"\\x\"}", "{\"a\":\"\n\"}", "{}//", "{}\0", "{\0}\0",
-                "\u00ef\u00bb\u00bf{}", "{\"a\":\"\u00ff\"}", "{\"\u00c0\u00af\":1}", "{\"a\":\"\u00ed\u00a0\u0080\"}"
+                "",
+                " ",
+                "[]",
+                "1",
+                "null",
+                "\"a\"",
+                "{",
+                "{}{}",
+                "{} x",
+                "{},",
+                "{a:1}",
+                "{'a':1}",
+                "{\"a\":01}",
+                "{\"a\":NaN}",
+                "{\"a\":1,}",
+                "{\"a\":\"\\x\"}",
+                "{\"a\":\"\n\"}",
+                "{}//",
+                "{}\0",
+                "{\0}\0",
+                "\u00ef\u00bb\u00bf{}",
+                "{\"a\":\"\u00ff\"}",
+                "{\"\u00c0\u00af\":1}",
+                "{\"a\":\"\u00ed\u00a0\u0080\"}"
             })
     void onlyOneObjectInUtf8IsADocument(String bytes) {
         assertThatThrownBy(() -> DocumentRoutes.check(bytes.getBytes(ISO_8859_1)))
-                .isInstanceOfSatisfying(Problem.class, it -> assertThat(it.code()).isEqualTo("invalid-document"));
+                .isInstanceOfSatisfying(
+                        Problem.class, it -> assertThat(it.code()).isEqualTo("invalid-document"));
     }
 
     @Test
@@ -48,7 +70,8 @@ class InputsTest {
                 "{\"a\":" + "[".repeat(500_000) + "]".repeat(500_000) + "}",
                 "{\"a\":" + "9".repeat(1_000_000) + "e999999999999}",
                 "{\"" + "k".repeat(1_000_000) + "\":1}")) {
-            assertThat(DocumentRoutes.check((" " + document + "\n").getBytes(UTF_8)).bytes())
+            assertThat(DocumentRoutes.check((" " + document + "\n").getBytes(UTF_8))
+                            .bytes())
                     .isEqualTo(document.getBytes(UTF_8));
         }
     }
@@ -70,7 +93,9 @@ class InputsTest {
 
     private static boolean isObject(byte[] bytes) {
         try {
-            return PLAIN.readTree(UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString()).isObject();
+            return PLAIN.readTree(
+                            UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString())
+                    .isObject();
         } catch (IOException e) {
             return false;
         }
@@ -86,7 +111,8 @@ class InputsTest {
 
     @Property
     void aDamagedCursorIsRefused(@ForAll @IntRange(max = 100) int at, @ForAll char damage) {
-        char[] cursor = CURSORS.seal(new Position(Span.slice(3, 7), "a key").toString()).toCharArray();
+        char[] cursor =
+                CURSORS.seal(new Position(Span.slice(3, 7), "a key").toString()).toCharArray();
         if (cursor[at % cursor.length] != damage) {
             cursor[at % cursor.length] = damage;
             assertThatThrownBy(() -> CURSORS.open(new String(cursor))).isInstanceOf(Problem.class);
@@ -96,7 +122,8 @@ class InputsTest {
     @Property
     void aForgedCursorIsAPositionOrARefusal(@ForAll String forged) {
         try {
-            assertThat(Position.parse(CURSORS.open(CURSORS.seal(forged))).span().isEmpty()).isFalse();
+            assertThat(Position.parse(CURSORS.open(CURSORS.seal(forged))).span().isEmpty())
+                    .isFalse();
         } catch (Problem problem) {
             assertThat(problem.code()).isEqualTo("invalid-cursor");
         }
@@ -104,7 +131,8 @@ class InputsTest {
 
     @Test
     void aCursorBelongsToOneTable() {
-        assertThatThrownBy(() -> new Cursors("docs of answers").open(CURSORS.seal("0 1 "))).isInstanceOf(Problem.class);
+        assertThatThrownBy(() -> new Cursors("docs of answers").open(CURSORS.seal("0 1 ")))
+                .isInstanceOf(Problem.class);
     }
 
     @Test
@@ -115,6 +143,7 @@ class InputsTest {
         Position start = new Position(Span.ALL.startingAt(5), "");
 
         assertThat(start.unseen(page)).containsExactly(first, second);
-        assertThat(Position.parse(start.after(first.key()).toString()).unseen(page)).containsExactly(second);
+        assertThat(Position.parse(start.after(first.key()).toString()).unseen(page))
+                .containsExactly(second);
     }
 }

@@ -122,7 +122,8 @@ class ListenerTest {
     void whatIsNotHttpGetsAProblemToo() throws IOException {
         assertThat(ask("hello\r\n\r\n").body()).contains("malformed-request");
         assertThat(ask(get("/name/" + "k".repeat(9000))).status()).isEqualTo(414);
-        assertThat(ask("GET / HTTP/1.1\r\nX: " + "y".repeat(9000) + "\r\n\r\n").status()).isEqualTo(431);
+        assertThat(ask("GET / HTTP/1.1\r\nX: " + "y".repeat(9000) + "\r\n\r\n").status())
+                .isEqualTo(431);
     }
 
     @Test

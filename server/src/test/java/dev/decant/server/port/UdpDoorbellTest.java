@@ -20,7 +20,8 @@ class UdpDoorbellTest {
             door.onRing(rings::release);
 
             String guessed = "0".repeat(32) + door.address().substring(32);
-            loop.execute(() -> List.of("", guessed + "99", guessed, door.address()).forEach(visitor::ring));
+            loop.execute(
+                    () -> List.of("", guessed + "99", guessed, door.address()).forEach(visitor::ring));
 
             rings.acquire();
             loop.netty().submit(() -> {}).sync();
