@@ -495,7 +495,9 @@ components:
         hold: {type: boolean}
         retain: {$ref: "#/components/schemas/Duration"}
         batch: {type: [string, "null"]}
-        ordered: {type: object, properties: {by: {type: string}, site: {type: string}, at: {type: string, format: date-time}}}
+        orderedBy: {type: string}
+        orderedIn: {type: string, description: A site.}
+        orderedAt: {type: string, format: date-time}
         timeline:
           type: array
           description: When each site confirmed each step, by its own clock.

@@ -25,10 +25,10 @@ record MoveJson(
         boolean hold,
         Duration retain,
         String batch,
-        Origin ordered,
+        String orderedBy,
+        String orderedIn,
+        Instant orderedAt,
         List<Confirmation> timeline) {
-
-    record Origin(String by, String site, Instant at) {}
 
     record Confirmation(Step step, String site, Instant at) {
         static Confirmation of(Fact.Confirmed fact) {
@@ -54,7 +54,9 @@ record MoveJson(
                 terms.hold(),
                 terms.retain(),
                 terms.batch().isEmpty() ? null : terms.batch(),
-                new Origin(origin.by(), origin.site(), instant(origin.micros())),
+                origin.by(),
+                origin.site(),
+                instant(origin.micros()),
                 move.timeline().stream().map(Confirmation::of).toList());
     }
 
