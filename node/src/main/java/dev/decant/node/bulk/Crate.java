@@ -43,6 +43,9 @@ final class Crate implements AutoCloseable {
     /** Marks a file as loaded, for {@link PatientCompaction}. Unified compaction has no use for a file's level. */
     static final int LEVEL = 1;
 
+    /** A read looks at the Bloom filter of every loaded file, so these are sized to be wrong far less than usual. */
+    private static final int FILTER_SLACK = 4;
+
     private static final int PIECE_BYTES = 400 << 10;
 
     /** Nothing in a crate needs a transaction log. */
@@ -89,7 +92,7 @@ final class Crate implements AutoCloseable {
                 true, store.metadata(), store.metadata().regularAndStaticColumns(), EncodingStats.NO_STATS);
         return SimpleSSTableMultiWriter.create(
                 descriptor,
-                partitions,
+                (long) partitions * FILTER_SLACK,
                 ActiveRepairService.UNREPAIRED_SSTABLE,
                 null,
                 false,

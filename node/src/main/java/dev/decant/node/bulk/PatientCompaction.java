@@ -3,7 +3,9 @@ package dev.decant.node.bulk;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.compaction.UnifiedCompactionStrategy;
 import org.apache.cassandra.db.compaction.unified.UnifiedCompactionTask;
@@ -18,7 +20,7 @@ import org.apache.cassandra.schema.CompactionParams;
  * Left to itself, compaction would rewrite a moved table several times over, on every replica.
  */
 public final class PatientCompaction extends UnifiedCompactionStrategy {
-    private static final int MOST_LOADED_FILES = Integer.getInteger("decant.bulk.patience", 64);
+    private static final int MOST_LOADED_FILES = Integer.getInteger("decant.bulk.patience", 128);
 
     private boolean choosing;
 
@@ -52,10 +54,15 @@ public final class PatientCompaction extends UnifiedCompactionStrategy {
         if (!choosing) {
             return all;
         }
-        Set<SSTableReader> compacting = cfs.getTracker().getCompacting();
-        Set<SSTableReader> others = all.stream()
-                .filter(file -> file.getSSTableLevel() != Crate.LEVEL || compacting.contains(file))
-                .collect(Collectors.toSet());
-        return all.size() - others.size() < MOST_LOADED_FILES ? others : all;
+        List<SSTableReader> loaded = all.stream()
+                .filter(file -> file.getSSTableLevel() == Crate.LEVEL)
+                .filter(file -> !cfs.getTracker().getCompacting().contains(file))
+                .sorted(Comparator.comparingLong(SSTableReader::onDiskLength).reversed())
+                .toList();
+        // The smaller half goes first: merging it makes as much room, for the least work.
+        int spared = loaded.size() < MOST_LOADED_FILES ? loaded.size() : MOST_LOADED_FILES / 2;
+        Set<SSTableReader> due = new HashSet<>(all);
+        loaded.subList(0, spared).forEach(due::remove);
+        return due;
     }
 }
