@@ -48,7 +48,7 @@ public interface BulkNode {
 
     /** Says to copy spans of a source, which lies as {@code sources} says, to replicas that all hold those spans. */
     record Load(Shelf from, Layout sources, Shelf to, List<Span> spans, Holders targets, long expectedBytes) {
-        public static final long SMALL_BYTES = 2 << 20;
+        public static final long SMALL_BYTES = 3 << 20;
 
         /** Small loads that reach one node at about the same time share a file. */
         public boolean isSmall() {

@@ -1,5 +1,6 @@
 package dev.decant.bulk;
 
+import dev.decant.bulk.BulkNode.Load;
 import dev.decant.bulk.BulkNode.Sample;
 import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.core.row.Span;
@@ -20,7 +21,13 @@ record Reach(Replicas source, Replicas target, Span span, long rows, long bytes)
         Tally met = sample.tally().plus(new Tally(1, 0));
         double rowsPerHash = met.rows() / sampled;
         double bytesPerHash = met.weight() / sampled;
-        long width = Math.min(source.layout().end(), target.layout().end()) - span.from();
+        long end = Math.min(source.layout().end(), target.layout().end());
+        // Large shards go one by one: a file of one partition overlaps no other, and need not be compacted soon.
+        Span shard = to.spanOf(to.shardOf(span.from()));
+        if ((shard.to() - shard.from()) * bytesPerHash > Math.max(bytes / 3.0, Load.SMALL_BYTES)) {
+            end = Math.min(end, shard.to());
+        }
+        long width = end - span.from();
         // Taking up to half as much again spares a last call, and a last file, for a sliver.
         if (width * bytesPerHash > 1.5 * bytes) {
             width = Math.min(width, Math.max(1, (long) (bytes / bytesPerHash)));

@@ -80,9 +80,19 @@ public interface Limits {
         return 1 << 20;
     }
 
-    /** What one call to the bulk port covers. */
+    /** What one comparison by the bulk port covers. */
     default long stretchBytes() {
         return 16 << 20;
+    }
+
+    /** What one load covers. Each makes a file. */
+    default long loadBytes() {
+        return 2 * stretchBytes();
+    }
+
+    /** What either covers before anything is known of a table's size. For most tables that is all. */
+    default long firstStretchBytes() {
+        return Math.max(1, stretchBytes() / 8);
     }
 
     /** A table is cut into slices of about this size, each with its own checkpoint. */
@@ -95,11 +105,33 @@ public interface Limits {
         return 16;
     }
 
+    // Pace. A byte counts once when it is copied, and again when it is swept.
+
+    /** By how much a copy may raise clients' 99th percentile. */
+    default double tolerableSlowdown() {
+        return 1.2;
+    }
+
+    /** One mover's rate before it has heard what clients make of it. */
+    default long firstBytesPerSecond() {
+        return 32 << 20;
+    }
+
+    /** Clients may be slow for reasons of their own, and a move must end all the same. */
+    default long leastBytesPerSecond() {
+        return 4 << 20;
+    }
+
+    /** How often a long copy takes a break of a few seconds, to hear what clients see without it. */
+    default Duration listenEvery() {
+        return Duration.ofMinutes(3);
+    }
+
     // Movers
 
     /** Pages or stretches that one mover has in flight. */
     default int lanes() {
-        return 4;
+        return 8;
     }
 
     /** Moves toward one placement that one mover lets out of the queue. This also caps the tables at COPIED. */

@@ -18,6 +18,8 @@ import java.util.stream.Stream;
  * saves effort: nothing goes wrong while they disagree about who is there.
  */
 public final class Crew {
+    private record Word(boolean copying, List<Pass> offered) {}
+
     private final Limits limits;
     private final String run;
     private final Runs runs;
@@ -26,6 +28,8 @@ public final class Crew {
     private final List<Runnable> listeners = new ArrayList<>();
     private List<String> members = List.of();
     private List<Pass> wanted = List.of();
+    private boolean copying;
+    private boolean othersAreCopying;
     private long counter;
 
     public Crew(Ports ports, Limits limits, String run) {
@@ -76,8 +80,19 @@ public final class Crew {
         return wanted;
     }
 
+    void setCopying(boolean copying) {
+        this.copying = copying;
+    }
+
+    boolean othersAreCopying() {
+        return othersAreCopying;
+    }
+
     private CompletableFuture<?> beat() {
-        byte[] value = Wire.out().list(offered, (out, pass) -> pass.write(out)).seal();
+        byte[] value = Wire.out()
+                .flag(copying)
+                .list(offered, (out, pass) -> pass.write(out))
+                .seal();
         return runs.write(run, ++counter, value)
                 .thenCompose(written -> runs.read())
                 .thenCompose(seen -> {
@@ -90,9 +105,11 @@ public final class Crew {
     }
 
     private void meet(List<Runs.Seen> others) {
-        wanted = others.stream()
-                .flatMap(it -> Wire.read(it.line().value(), in -> in.list(Pass::read)).stream())
+        List<Word> words = others.stream()
+                .map(it -> Wire.read(it.line().value(), in -> new Word(in.flag(), in.list(Pass::read))))
                 .toList();
+        wanted = words.stream().flatMap(word -> word.offered().stream()).toList();
+        othersAreCopying = words.stream().anyMatch(Word::copying);
         List<String> now = Stream.concat(
                         Stream.of(run), others.stream().map(it -> it.line().key()))
                 .map(Runs::nameOf)

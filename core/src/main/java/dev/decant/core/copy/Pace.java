@@ -2,54 +2,116 @@ package dev.decant.core.copy;
 
 import dev.decant.core.flow.Async;
 import dev.decant.core.flow.Gate;
-import dev.decant.core.port.Bulk;
+import dev.decant.core.port.Bulk.Stretch;
 import dev.decant.core.port.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Bounds the stretches in flight and their bytes a second. They take turns, so a huge table holds up no small one. */
+/**
+ * Bounds the stretches in flight and their bytes a second. A stretch pays before it begins, so that they start evenly
+ * and never in a burst. Small stretches wait only for each other: a huge table holds up no small one.
+ */
 public final class Pace {
     public static final long UNLIMITED = Long.MAX_VALUE;
 
+    /** A small stretch spends most of its time waiting for a disk, so it takes more of them to fill the same room. */
+    private static final int SMALL_LANES_A_LANE = 4;
+
+    /** The rate may rise, or a stretch turn out cheaper than it paid, while another waits. */
+    private static final Duration LONGEST_REST = Duration.ofMillis(50);
+
     private final Loop loop;
-    private final IntSupplier lanes;
+    private final int lanes;
     private final LongSupplier bytesPerSecond;
-    private final Gate gate;
+    private final Queue large;
+    private final Queue small;
+    private int running;
+    private int resting;
+    private long started;
+    private long rests;
 
-    /** When the bytes so far will have been paid for. */
-    private long freeAt;
-
-    public Pace(Loop loop, IntSupplier lanes, LongSupplier bytesPerSecond) {
+    /** At a rate of zero no stretch begins. */
+    public Pace(Loop loop, int lanes, LongSupplier bytesPerSecond) {
         this.loop = loop;
         this.lanes = lanes;
         this.bytesPerSecond = bytesPerSecond;
-        this.gate = new Gate(lanes);
-        this.freeAt = loop.nanos();
+        this.large = new Queue(lanes);
+        this.small = new Queue(lanes * SMALL_LANES_A_LANE);
+    }
+
+    /** What happened since the last look: whether any stretch ran, and whether the rate held one back. */
+    record Use(boolean worked, boolean heldBack) {}
+
+    Use look() {
+        Use use = new Use(started > 0, rests > 0);
+        started = running;
+        rests = 0;
+        return use;
     }
 
     int lanes() {
-        return lanes.getAsInt();
+        return lanes;
     }
 
     boolean isThrottling() {
-        return freeAt - loop.nanos() > 0;
+        return resting > 0;
     }
 
-    CompletableFuture<Bulk.Stretch> run(Supplier<CompletableFuture<Bulk.Stretch>> stretch) {
-        return gate.pass(() -> Async.repeatWhile(this::isThrottling, this::rest).thenCompose(rested -> {
-            long began = loop.nanos();
-            return stretch.get().thenApply(done -> {
-                long cost = (long) (done.bytes() * 1e9 / bytesPerSecond.getAsLong());
-                freeAt = (freeAt - began > 0 ? freeAt : began) + cost;
-                return done;
-            });
-        }));
+    CompletableFuture<Stretch> run(boolean isSmall, long expectedBytes, Supplier<CompletableFuture<Stretch>> stretch) {
+        Queue queue = isSmall ? small : large;
+        return queue.lanes.pass(() -> queue.turnstile
+                .pass(() -> Async.repeatWhile(queue::mustWait, queue::rest).thenRun(() -> charge(queue, expectedBytes)))
+                .thenCompose(paid -> {
+                    running++;
+                    started++;
+                    return Async.call(stretch).whenComplete((done, failure) -> {
+                        running--;
+                        charge(queue, (done == null ? 0 : done.bytes()) - expectedBytes);
+                    });
+                }));
     }
 
-    private CompletableFuture<Void> rest() {
-        return Async.sleep(loop, Duration.ofNanos(freeAt - loop.nanos()));
+    /** The large stretches get what the small ones leave. */
+    private void charge(Queue queue, long bytes) {
+        large.owe(bytes);
+        if (queue == small) {
+            small.owe(bytes);
+        }
+    }
+
+    private final class Queue {
+        final Gate lanes;
+        final Gate turnstile = new Gate(() -> 1);
+        private double owedBytes;
+        private long owedAt = loop.nanos();
+
+        Queue(int lanes) {
+            this.lanes = new Gate(() -> lanes);
+        }
+
+        void owe(long bytes) {
+            long now = loop.nanos();
+            long rate = bytesPerSecond.getAsLong();
+            // Never a credit: a quiet spell must not be made up for in a rush.
+            owedBytes =
+                    rate == UNLIMITED ? 0 : Math.max(0, Math.max(0, owedBytes - (now - owedAt) / 1e9 * rate) + bytes);
+            owedAt = now;
+        }
+
+        boolean mustWait() {
+            owe(0);
+            return owedBytes > 0 || bytesPerSecond.getAsLong() == 0;
+        }
+
+        CompletableFuture<Void> rest() {
+            long rate = bytesPerSecond.getAsLong();
+            double nanos = rate == 0 ? Double.MAX_VALUE : 1e6 + owedBytes * 1e9 / rate;
+            resting++;
+            rests++;
+            return Async.sleep(loop, Duration.ofNanos((long) Math.min(nanos, LONGEST_REST.toNanos())))
+                    .thenRun(() -> resting--);
+        }
     }
 }

@@ -78,7 +78,7 @@ public final class Passes {
                 () -> at[0].next() < pass.span().to() && at[0].tally().bytes() < limits.pageBytes();
         return Async.repeatWhile(
                         tooEarlyToTell,
-                        () -> advance(walker, at[0], pass.span(), wanted).thenAccept(next -> at[0] = next))
+                        () -> advance(walker, at[0], pass.span(), true, wanted).thenAccept(next -> at[0] = next))
                 .thenCompose(sampled -> at[0].next() == pass.span().to()
                         ? CompletableFuture.completedFuture(at[0].tally())
                         : cut(pass, at[0], wanted));
@@ -88,7 +88,9 @@ public final class Passes {
     private CompletableFuture<Tally> cut(Pass pass, Checkpoint sample, BooleanSupplier wanted) {
         double samples = sample.share() / sample.tally().covered();
         double wantedSlices = Math.ceil(samples * sample.tally().bytes() / limits.sliceBytes());
-        int slices = (int) Math.max(1, Math.min(Math.min(wantedSlices, samples - 1), MAX_SLICES));
+        // A power of two, so that slices end where shards do.
+        int slices =
+                Integer.highestOneBit((int) Math.max(1, Math.min(Math.min(wantedSlices, samples - 1), MAX_SLICES)));
         Checkpoint first = checkpoints.start(pass, slices, 0).advance(sample.next(), sample.tally());
         return checkpoints.save(pass, first).thenCompose(saved -> runSlices(pass, slices, wanted));
     }
@@ -136,7 +138,7 @@ public final class Passes {
             Checkpoint[] at = {start};
             return Async.repeatWhile(
                             () -> at[0].next() < slice.to(),
-                            () -> advance(walker, at[0], slice, wanted).thenCompose(next -> {
+                            () -> advance(walker, at[0], slice, false, wanted).thenCompose(next -> {
                                 at[0] = next;
                                 return Async.bestEffort(checkpoints.save(pass, next));
                             }))
@@ -144,11 +146,21 @@ public final class Passes {
         });
     }
 
-    private CompletableFuture<Checkpoint> advance(Walker walker, Checkpoint at, Span span, BooleanSupplier wanted) {
+    private CompletableFuture<Checkpoint> advance(
+            Walker walker, Checkpoint at, Span span, boolean first, BooleanSupplier wanted) {
         Span rest = span.startingAt(at.next());
-        return pace.run(() -> wanted.getAsBoolean()
-                        ? walker.next(rest)
-                        : CompletableFuture.<Stretch>failedFuture(new Unavailable("the pass is no longer wanted")))
+        long reach = walker.reach(first);
+        Tally soFar = at.tally();
+        long expected = soFar.covered() == 0
+                ? reach
+                : (long) Math.min(reach, soFar.bytes() * rest.fraction() / soFar.covered());
+        return pace.run(
+                        first,
+                        expected,
+                        () -> wanted.getAsBoolean()
+                                ? walker.next(rest, reach)
+                                : CompletableFuture.<Stretch>failedFuture(
+                                        new Unavailable("the pass is no longer wanted")))
                 .thenApply(done -> {
                     if (done.end() <= rest.from() || done.end() > rest.to()) {
                         throw new IllegalStateException("a stretch of " + rest + " ended at " + done.end());

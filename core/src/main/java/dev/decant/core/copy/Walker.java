@@ -35,14 +35,30 @@ final class Walker {
         this.size = new PageSize(limits, ports.witness());
     }
 
-    CompletableFuture<Stretch> next(Span rest) {
-        boolean bulk = pagesWithoutBulk-- <= 0
+    /** About the most that the next stretch will cover. */
+    long reach(boolean first) {
+        if (!usesBulk()) {
+            return limits.pageBytes();
+        }
+        return first
+                ? limits.firstStretchBytes()
+                : pass.kind() == Pass.Kind.LOAD ? limits.loadBytes() : limits.stretchBytes();
+    }
+
+    private boolean usesBulk() {
+        return pagesWithoutBulk <= 0
+                && (pass.kind() == Pass.Kind.LOAD || pass.kind() == Pass.Kind.SWEEP)
                 && ports.bulk().serves(pass.from().placement())
                 && ports.bulk().serves(pass.to().placement());
+    }
+
+    CompletableFuture<Stretch> next(Span rest, long reach) {
+        boolean bulk = usesBulk();
+        pagesWithoutBulk--;
         return switch (pass.kind()) {
-            case LOAD -> bulk ? load(rest) : copyPage(rest);
+            case LOAD -> bulk ? load(rest, reach) : copyPage(rest);
             case COPY -> copyPage(rest);
-            case SWEEP -> bulk ? compare(rest) : sweepPage(rest);
+            case SWEEP -> bulk ? compare(rest, reach) : sweepPage(rest);
             case SETTLE ->
                 size.read(rows -> ports.rows().settle(pass.from(), rest, rows)).thenApply(Walker::stretchOf);
         };
@@ -52,17 +68,17 @@ final class Walker {
      * A load reads one replica, and a quorum may well have the row intact. But a load that is refused, as by a full
      * destination, must not come in by the other door.
      */
-    private CompletableFuture<Stretch> load(Span rest) {
+    private CompletableFuture<Stretch> load(Span rest, long reach) {
         return ports.bulk()
-                .load(pass.from(), pass.to(), rest, limits.stretchBytes())
+                .load(pass.from(), pass.to(), rest, reach)
                 .exceptionallyCompose(failure -> Async.cause(failure) instanceof CorruptRow
                         ? withoutBulk(rest, failure)
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<Stretch> compare(Span rest) {
+    private CompletableFuture<Stretch> compare(Span rest, long reach) {
         return ports.bulk()
-                .compare(pass.from(), pass.to(), rest, limits.stretchBytes())
+                .compare(pass.from(), pass.to(), rest, reach)
                 .handle((stretch, failure) -> failure == null ? settleDoubts(stretch) : withoutBulk(rest, failure))
                 .thenCompose(stretch -> stretch);
     }
@@ -74,7 +90,7 @@ final class Walker {
                         pass.subject(),
                         String.valueOf(Async.cause(why).getMessage()));
         pagesWithoutBulk = PAGES_WITHOUT_BULK;
-        return next(rest);
+        return next(rest, limits.pageBytes());
     }
 
     private CompletableFuture<Stretch> settleDoubts(Stretch stretch) {

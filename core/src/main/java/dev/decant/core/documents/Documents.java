@@ -9,6 +9,8 @@ import dev.decant.core.catalog.View;
 import dev.decant.core.flow.Async;
 import dev.decant.core.flow.PageSize;
 import dev.decant.core.lease.Lease;
+import dev.decant.core.lease.Stopwatch;
+import dev.decant.core.lease.Stopwatch.Lap;
 import dev.decant.core.lease.ViewCache;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Unavailable;
@@ -37,6 +39,7 @@ public final class Documents {
     private final Catalog catalog;
     private final Guard guard;
     private final Mirrors mirrors;
+    private final Stopwatch stopwatch;
 
     public Documents(Ports ports, Limits limits, Catalog catalog, Lease lease, ViewCache cache) {
         this.ports = ports;
@@ -44,20 +47,22 @@ public final class Documents {
         this.catalog = catalog;
         this.guard = new Guard(lease, cache, limits, ports.witness());
         this.mirrors = new Mirrors(ports, limits);
+        this.stopwatch = lease.stopwatch();
     }
 
     /** Empty if there is no such document, or it has been deleted. */
     public CompletableFuture<Optional<Row>> get(String table, Key key) {
-        return guard.run(table, view -> live(view).read(key))
+        return stopwatch
+                .time(Lap::reads, guard.run(table, view -> live(view).read(key)))
                 .thenApply(found -> found.filter(row -> !row.isDeletion()));
     }
 
     public CompletableFuture<Version> put(String table, Key key, byte[] document) {
-        return write(table, key, version -> Row.document(key, version, document));
+        return stopwatch.time(Lap::writes, write(table, key, version -> Row.document(key, version, document)));
     }
 
     public CompletableFuture<Version> delete(String table, Key key) {
-        return write(table, key, version -> Row.deletion(key, version));
+        return stopwatch.time(Lap::writes, write(table, key, version -> Row.deletion(key, version)));
     }
 
     /** The first documents of a span. The scan goes on at the page's end, on any server and in any later storage. */

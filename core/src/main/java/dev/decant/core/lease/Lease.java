@@ -39,6 +39,7 @@ public final class Lease {
     private final Roster roster;
     private final Bulletin bulletin;
     private final Routine heartbeats;
+    private final Stopwatch stopwatch;
     private final Map<String, Long> applied = new TreeMap<>();
     private Optional<Moment> renewed = Optional.empty();
     private CompletableFuture<Void> nextRenewal = new CompletableFuture<>();
@@ -53,6 +54,12 @@ public final class Lease {
         this.roster = new Roster(ports, settings.limits());
         this.bulletin = new Bulletin(ports, settings.limits());
         this.heartbeats = new Routine(ports, settings.limits()::heartbeat, this::round);
+        this.stopwatch = new Stopwatch(ports.loop());
+    }
+
+    /** What it times goes out with the heartbeats. */
+    public Stopwatch stopwatch() {
+        return stopwatch;
     }
 
     public void start() {
@@ -95,8 +102,11 @@ public final class Lease {
     /** The time is noted first: the lease must not outlast what the bulletin said, however long the calls take. */
     private CompletableFuture<Void> renew() {
         Moment noted = Moment.now(ports.loop());
-        Roster.Heartbeat heartbeat =
-                new Roster.Heartbeat(settings.lease(), ports.doorbell().address(), applied);
+        Roster.Heartbeat heartbeat = new Roster.Heartbeat(
+                settings.lease(),
+                ports.doorbell().address(),
+                applied,
+                stopwatch.latest(settings.limits().heartbeat()));
         return roster.beat(run, ++counter, heartbeat)
                 .thenCompose(written -> applyBulletin())
                 .thenAccept(foundNews -> {

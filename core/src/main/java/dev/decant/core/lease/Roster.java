@@ -17,8 +17,9 @@ public final class Roster {
      *
      * @param lease how long its leases are, so that no mover has to be configured to match
      * @param applied how far it has applied each log of the bulletin
+     * @param clients how long its latest requests took
      */
-    public record Heartbeat(Duration lease, String doorbell, Map<String, Long> applied) {}
+    public record Heartbeat(Duration lease, String doorbell, Map<String, Long> applied, Stopwatch.Lap clients) {}
 
     public record Server(String run, Heartbeat heartbeat, Duration still) {
         public String name() {
@@ -38,14 +39,15 @@ public final class Roster {
     }
 
     CompletableFuture<Void> beat(String run, long counter, Heartbeat heartbeat) {
-        byte[] value = Wire.out()
+        Wire.Out value = Wire.out()
                 .number(heartbeat.lease().toMillis())
                 .text(heartbeat.doorbell())
                 .list(
                         heartbeat.applied().entrySet(),
-                        (out, log) -> out.text(log.getKey()).number(log.getValue()))
-                .seal();
-        return runs.write(run, counter, value);
+                        (out, log) -> out.text(log.getKey()).number(log.getValue()));
+        heartbeat.clients().reads().write(value);
+        heartbeat.clients().writes().write(value);
+        return runs.write(run, counter, value.seal());
     }
 
     CompletableFuture<Void> leave(String run, long counter) {
@@ -73,6 +75,6 @@ public final class Roster {
         String doorbell = in.text();
         Map<String, Long> applied = new TreeMap<>();
         in.list(log -> Map.entry(log.text(), log.number())).forEach(log -> applied.put(log.getKey(), log.getValue()));
-        return new Heartbeat(lease, doorbell, applied);
+        return new Heartbeat(lease, doorbell, applied, new Stopwatch.Lap(Latencies.read(in), Latencies.read(in)));
     }
 }

@@ -5,6 +5,7 @@ import dev.decant.core.Settings;
 import dev.decant.core.catalog.Books;
 import dev.decant.core.catalog.Catalog;
 import dev.decant.core.copy.Crew;
+import dev.decant.core.copy.Governor;
 import dev.decant.core.copy.Pace;
 import dev.decant.core.copy.Passes;
 import dev.decant.core.flow.Routine;
@@ -45,7 +46,8 @@ public final class MoverRole {
 
         Handshake handshake = new Handshake(ports, limits, run);
         Announcer announcer = new Announcer(handshake, ports.witness());
-        Passes passes = new Passes(ports, settings, crew, new Pace(ports.loop(), limits::lanes, () -> Pace.UNLIMITED));
+        Governor governor = new Governor(ports, limits, crew, () -> Pace.UNLIMITED);
+        Passes passes = new Passes(ports, settings, crew, governor.pace());
         Purge purge = new Purge(ports, settings, crew);
         Steps steps = new Steps(ports, settings, books, announcer, passes, purge);
         mover = new Mover(ports, settings, books, crew, announcer, steps);
@@ -58,6 +60,7 @@ public final class MoverRole {
         routines.add(crew.routine());
         routines.addAll(handshake.routines());
         routines.addAll(new Lookout(ports, limits, mover, books.news(), crew).routines());
+        routines.add(governor.routine());
         routines.add(passes.helping());
         routines.add(purge.routine());
         routines.add(continuousRepair.routine());
@@ -81,7 +84,7 @@ public final class MoverRole {
     }
 
     private TableRepair tableRepair(Catalog catalog, int lanes, long bytesPerSecond) {
-        Pace pace = new Pace(ports.loop(), () -> lanes, () -> bytesPerSecond);
+        Pace pace = new Pace(ports.loop(), lanes, () -> bytesPerSecond);
         return new TableRepair(catalog, new Passes(ports, settings, crew, pace), ports.witness());
     }
 }

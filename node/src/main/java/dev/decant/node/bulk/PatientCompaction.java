@@ -1,11 +1,12 @@
 package dev.decant.node.bulk;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.compaction.UnifiedCompactionStrategy;
 import org.apache.cassandra.db.compaction.unified.UnifiedCompactionTask;
@@ -20,7 +21,11 @@ import org.apache.cassandra.schema.CompactionParams;
  * Left to itself, compaction would rewrite a moved table several times over, on every replica.
  */
 public final class PatientCompaction extends UnifiedCompactionStrategy {
-    private static final int MOST_LOADED_FILES = Integer.getInteger("decant.bulk.patience", 128);
+    /** A read looks at every file whose tokens lie on both sides of its own. */
+    private static final int MOST_OF_SEVERAL = 128;
+
+    /** Reads of other partitions never look at these, so they cost only their memory and file handles. */
+    private static final int MOST_OF_ONE_PARTITION = 2048;
 
     private boolean choosing;
 
@@ -54,15 +59,19 @@ public final class PatientCompaction extends UnifiedCompactionStrategy {
         if (!choosing) {
             return all;
         }
-        List<SSTableReader> loaded = all.stream()
+        Map<Boolean, List<SSTableReader>> loaded = all.stream()
                 .filter(file -> file.getSSTableLevel() == Crate.LEVEL)
                 .filter(file -> !cfs.getTracker().getCompacting().contains(file))
                 .sorted(Comparator.comparingLong(SSTableReader::onDiskLength).reversed())
-                .toList();
-        // The smaller half goes first: merging it makes as much room, for the least work.
-        int spared = loaded.size() < MOST_LOADED_FILES ? loaded.size() : MOST_LOADED_FILES / 2;
+                .collect(Collectors.partitioningBy(file -> file.getFirst().equals(file.getLast())));
         Set<SSTableReader> due = new HashSet<>(all);
-        loaded.subList(0, spared).forEach(due::remove);
+        spared(loaded.get(true), MOST_OF_ONE_PARTITION).forEach(due::remove);
+        spared(loaded.get(false), MOST_OF_SEVERAL).forEach(due::remove);
         return due;
+    }
+
+    /** Once there are too many the smaller half goes: merging it makes as much room, for the least work. */
+    private static List<SSTableReader> spared(List<SSTableReader> largestFirst, int most) {
+        return largestFirst.size() < most ? largestFirst : largestFirst.subList(0, most / 2);
     }
 }

@@ -1,0 +1,89 @@
+package dev.decant.core.copy;
+
+import dev.decant.core.Limits;
+import dev.decant.core.flow.Routine;
+import dev.decant.core.lease.Roster;
+import dev.decant.core.lease.Stopwatch.Lap;
+import dev.decant.core.port.Loop;
+import dev.decant.core.port.Ports;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/**
+ * Sets one mover's {@link Pace} by what its site's servers say of their clients. Every mover of the site hears the
+ * same, so they speed up and slow down together without a word between them.
+ */
+public final class Governor {
+    /** A lap is heard of up to this many heartbeats after it began. */
+    private static final int LAG = 4;
+
+    private final Loop loop;
+    private final Limits limits;
+    private final Crew crew;
+    private final Roster roster;
+    private final Throttle throttle;
+    private final Pace pace;
+    private final Routine routine;
+    private long lastQuiet;
+    private int idleBeats;
+    private boolean hasClients;
+
+    /** @param cap an operator's limit on this mover's bytes a second */
+    public Governor(Ports ports, Limits limits, Crew crew, LongSupplier cap) {
+        this.loop = ports.loop();
+        this.limits = limits;
+        this.crew = crew;
+        this.roster = new Roster(ports, limits);
+        this.throttle = new Throttle(limits);
+        this.pace = new Pace(
+                loop, limits.lanes(), () -> isListening() ? 0 : Math.min(cap.getAsLong(), throttle.bytesPerSecond()));
+        this.routine = new Routine(ports, limits::heartbeat, this::round);
+        this.lastQuiet = loop.nanos();
+    }
+
+    public Pace pace() {
+        return pace;
+    }
+
+    public Routine routine() {
+        return routine;
+    }
+
+    private CompletableFuture<Void> round() {
+        return roster.read().thenAccept(servers -> {
+            Lap lap = latestLaps(servers);
+            Pace.Use use = pace.look();
+            crew.setCopying(use.worked());
+            idleBeats = use.worked() || crew.othersAreCopying() ? 0 : Math.min(LAG + 1, idleBeats + 1);
+            hasClients = Throttle.hasClients(lap);
+            if (idleBeats > LAG && (isListening() || !use.heldBack())) {
+                throttle.quiet(lap);
+                lastQuiet = isListening() ? lastQuiet : loop.nanos();
+            } else if ((use.worked() || use.heldBack()) && !isListening()) {
+                throttle.busy(lap, use.heldBack());
+            }
+        });
+    }
+
+    private Lap latestLaps(List<Roster.Server> servers) {
+        Lap site = Lap.empty();
+        servers.stream()
+                .filter(server -> server.still().compareTo(limits.heartbeat().multipliedBy(2)) < 0)
+                .forEach(server -> site.add(server.heartbeat().clients()));
+        return site;
+    }
+
+    /**
+     * A batch may run for days, while clients' own latency changes. So a copy that has had no break takes one now and
+     * then, to hear what they see without it. The wall clock lets all movers take it together; a skewed one only blurs
+     * what they hear.
+     */
+    private boolean isListening() {
+        long period = limits.listenEvery().toNanos();
+        long intoPeriod = Math.floorMod(loop.wallMicros() * 1000, period);
+        return hasClients
+                && loop.nanos() - lastQuiet > period / 2
+                && intoPeriod < limits.heartbeat().toNanos() * 3 * LAG;
+    }
+}
