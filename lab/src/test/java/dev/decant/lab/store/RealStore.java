@@ -1,0 +1,133 @@
+package dev.decant.lab.store;
+
+import static org.assertj.core.api.Assertions.fail;
+
+import dev.decant.bulk.BulkClient;
+import dev.decant.cassandra.Placement.Profile;
+import dev.decant.cassandra.RingConfig;
+import dev.decant.cassandra.Schema;
+import dev.decant.cassandra.Store;
+import dev.decant.cassandra.StoreConfig;
+import dev.decant.cassandra.Wiring;
+import dev.decant.cluster.LocalCluster;
+import dev.decant.cluster.Member;
+import dev.decant.cluster.Shape;
+import dev.decant.core.port.Ports;
+import dev.decant.core.port.Sheet;
+import dev.decant.server.port.NettyLoop;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.io.Reader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import dev.decant.cassandra.Placement;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+
+/** One ring of real nodes in two sites, and the ports of a process in each. */
+final class RealStore implements Subject, AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    final LocalCluster cluster;
+
+    private final NettyLoop loop = new NettyLoop(Clock.systemUTC());
+    private final List<Store> stores = new ArrayList<>();
+    private final List<BulkClient> bulks = new ArrayList<>();
+    private final List<Ports> ports = new ArrayList<>();
+
+    RealStore(Path dir, int nodes) {
+        cluster = LocalCluster.up(
+                dir, new Shape().sites(2).nodes(nodes).sharedRing(true).servers(0).movers(0).nodeHeapMiB(512));
+        for (int site = 0; site < 2; site++) {
+            Store store = Store.open(config(site), loop, new Wiring(loop.netty(), channel -> {}));
+            stores.add(store);
+            BulkClient bulk = new BulkClient(loop, store::bulkRing, () -> {});
+            bulks.add(bulk);
+            ports.add(new Ports(loop, store.ledger(), store.rows(), bulk, null, null));
+        }
+        awaitSettling();
+    }
+
+    List<Member> nodes(int site) {
+        return cluster.processes(Member.Role.STORAGE, cluster.sites().get(site));
+    }
+
+    StoreConfig config(int site) {
+        String ring = nodes(site).get(0).ring();
+        List<String> contactPoints = nodes(site).stream().map(Member::cql).toList();
+        return new StoreConfig(
+                cluster.sites().get(site),
+                Map.of(ring, new RingConfig(contactPoints, null, null, null, bulkPort())),
+                ring,
+                Map.of(
+                        "hot", new Placement(ring, "decant_hot", Profile.HOT),
+                        "cold", new Placement(ring, "decant_cold", Profile.COLD)));
+    }
+
+    private RingConfig.BulkPort bulkPort() {
+        Path folder = cluster.dir().resolve("conf").resolve(nodes(0).get(0).name());
+        try (Reader reader = Files.newBufferedReader(folder.resolve("node.properties"))) {
+            Properties node = new Properties();
+            node.load(reader);
+            return new RingConfig.BulkPort(Integer.parseInt(node.getProperty("bulk.port")), node.getProperty("secret"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public <T> T call(int site, Function<Ports, CompletableFuture<T>> call) {
+        return CompletableFuture.supplyAsync(() -> call.apply(ports.get(site)), loop)
+                .thenCompose(result -> result)
+                .join();
+    }
+
+    /** Repeats a call for as long as it fails: the store may be away for a while, but may not answer wrongly. */
+    <T> T callUntilAnswered(int site, Function<Ports, CompletableFuture<T>> call) {
+        Instant deadline = Instant.now().plus(PATIENCE);
+        while (true) {
+            try {
+                return call(site, call);
+            } catch (CompletionException failure) {
+                if (Instant.now().isAfter(deadline)) {
+                    return fail("no answer within " + PATIENCE, failure);
+                }
+                LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+            }
+        }
+    }
+
+    @Override
+    public void whileCut(Runnable steps) {
+        cluster.cut(cluster.sites().get(0));
+        try {
+            steps.run();
+        } finally {
+            cluster.heal();
+            awaitSettling();
+        }
+    }
+
+    void awaitSettling() {
+        for (int site = 0; site < 2; site++) {
+            callUntilAnswered(site, each -> each.ledger().settle(Sheet.everywhere("probe"), "", 1));
+        }
+    }
+
+    @Override
+    public void close() {
+        stores.forEach(store -> CompletableFuture.supplyAsync(store::close, loop).join().join());
+        bulks.forEach(BulkClient::close);
+        loop.close();
+        cluster.close();
+    }
+}

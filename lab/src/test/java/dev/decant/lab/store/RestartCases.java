@@ -1,0 +1,163 @@
+package dev.decant.lab.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import dev.decant.cassandra.Schema;
+import dev.decant.cassandra.Sessions;
+import dev.decant.cassandra.StoreConfig;
+import dev.decant.cassandra.Wiring;
+import dev.decant.cluster.LocalCluster;
+import dev.decant.cluster.Member;
+import dev.decant.core.port.Line;
+import dev.decant.core.port.Sheet;
+import dev.decant.core.port.Unavailable;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The three replicas of one site die and return, with their disks as a careless operator might leave them. */
+@Timeout(600)
+abstract class RestartCases {
+    private final RealStore store;
+    private final LocalCluster cluster;
+    private final Member a;
+    private final Member b;
+    private final Member c;
+
+    private final Storage storage = Samples.storage("hot", 1);
+    private final List<Row> rows = Samples.rows(100, 1);
+    private final Sheet sheet = Sheet.ofSite(storage.id());
+
+    RestartCases(RealStore store) {
+        this.store = store;
+        this.cluster = store.cluster;
+        this.a = store.nodes(0).get(0);
+        this.b = store.nodes(0).get(1);
+        this.c = store.nodes(0).get(2);
+    }
+
+    @AfterEach
+    void awaitTheSite() {
+        cluster.heal();
+        awaitReady(a, b, c);
+        store.awaitSettling();
+    }
+
+    @Test
+    void anEmptiedNodeBesideAStaleOneAnswersNothingUntilItHasHeardFromTheThird() {
+        kill(c);
+        write();
+        kill(a, b);
+        cluster.emptyDisk(a.name());
+
+        // The intact one needs nobody's leave to return. A write that succeeds shows that both are up, and a quorum.
+        start(a, c);
+        awaitReady(c);
+        store.callUntilAnswered(0, ports -> ports.rows().write(Samples.storage("hot", 1), rows));
+        assertThatThrownBy(() ->
+                        store.call(0, ports -> ports.rows().read(storage, rows.get(0).key())))
+                .hasCauseInstanceOf(Unavailable.class);
+
+        start(b);
+        awaitReady(a);
+        assertThat(countOn(a, "decant_hot.rows", rowsOfStorage())).isEqualTo(rows.size());
+        assertThat(countOn(a, Schema.catalogOf(a.site()) + ".lines", "sheet = '" + sheet.name() + "'"))
+                .isOne();
+    }
+
+    @Test
+    void whenBothHoldersOfAWriteLoseItTheyGetItFromTheOtherSite(@TempDir Path copies) throws Exception {
+        Path old = copies.resolve("old");
+        // Taken from the running node. A file that vanishes meanwhile is an error to cp, and part of the test.
+        new ProcessBuilder("cp", "-a", a.dataDir(), old.toString()).start().waitFor();
+        kill(c);
+        write();
+        Samples.all(Span.ALL, span -> store.callUntilAnswered(0, ports -> ports.rows().settle(storage, span, 500)));
+        kill(a, b);
+        cluster.emptyDisk(a.name());
+        cluster.emptyDisk(b.name());
+        Files.move(old, Path.of(a.dataDir()));
+
+        start(a, b, c);
+        assertEveryRowIsRead();
+        awaitReady(a, b, c);
+        // The one that caught up last may have pulled from the first instead. Either way both have it all.
+        assertThat(countOn(a, "decant_hot.rows", rowsOfStorage())).isEqualTo(rows.size());
+        assertThat(countOn(b, "decant_hot.rows", rowsOfStorage())).isEqualTo(rows.size());
+    }
+
+    @Test
+    void aSiteThatLosesPowerWhileCutOffComesBackByItself() throws IOException {
+        write();
+        cluster.cut(a.site());
+        kill(a, b, c);
+        for (Member node : List.of(a, b, c)) {
+            // As after a reboot, nothing vouches for the disk.
+            Files.delete(cluster.dir().resolve("run").resolve(node.name()).resolve("pulse"));
+        }
+
+        start(a, b, c);
+        assertEveryRowIsRead();
+        awaitReady(a, b, c);
+    }
+
+    private void write() {
+        store.callUntilAnswered(0, ports -> ports.rows().write(storage, rows));
+        store.callUntilAnswered(0, ports -> ports.ledger().write(sheet, List.of(new Line("a", 1, new byte[1]))));
+    }
+
+    /** From the very first answer on. */
+    private void assertEveryRowIsRead() {
+        for (Row row : rows) {
+            Optional<Row> found = store.callUntilAnswered(0, ports -> ports.rows().read(storage, row.key()));
+            assertThat(found).contains(row);
+        }
+    }
+
+    private String rowsOfStorage() {
+        return "storage = 0x" + storage.id() + " AND shard = 0";
+    }
+
+    /** What that one node holds: at this level, a node reads itself alone. */
+    private long countOn(Member member, String table, String where) {
+        StoreConfig config = store.config(0);
+        try (CqlSession session = Sessions.builder(config.site(), config.rings().get(member.ring()), Wiring.OWN)
+                .build()) {
+            Node node = session.getMetadata().getNodes().values().stream()
+                    .filter(each -> each.getEndPoint().toString().endsWith(member.cql()))
+                    .findAny()
+                    .orElseThrow();
+            return session.execute(SimpleStatement.newInstance("SELECT count(*) FROM " + table + " WHERE " + where)
+                            .setNode(node)
+                            .setConsistencyLevel(ConsistencyLevel.LOCAL_ONE))
+                    .one()
+                    .getLong(0);
+        }
+    }
+
+    private void kill(Member... nodes) {
+        List.of(nodes).forEach(node -> cluster.kill(node.name()));
+    }
+
+    private void start(Member... nodes) {
+        List.of(nodes).forEach(node -> cluster.start(node.name()));
+    }
+
+    private void awaitReady(Member... nodes) {
+        List.of(nodes).forEach(node -> cluster.awaitReady(node.name()));
+    }
+}

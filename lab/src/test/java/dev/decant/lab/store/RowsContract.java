@@ -1,0 +1,165 @@
+package dev.decant.lab.store;
+
+import static dev.decant.lab.store.Samples.row;
+import static dev.decant.lab.store.Samples.rows;
+import static dev.decant.lab.store.Samples.storage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Page;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import dev.decant.core.row.Version;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What {@link dev.decant.core.port.Rows} promises, of any store. */
+abstract class RowsContract {
+    private final Subject subject;
+    private final Storage storage = storage("hot", 4);
+
+    RowsContract(Subject subject) {
+        this.subject = subject;
+    }
+
+    @Test
+    void keepsTheGreaterVersionInWhateverOrderWritesCome() {
+        Row highTag = row("k\u00e9y", 20, -1);
+        write(storage, List.of(row("k\u00e9y", 20, 1)));
+        write(storage, List.of(highTag, row("k\u00e9y", 20, 2)));
+        write(storage, List.of(row("k\u00e9y", 19, -1)));
+
+        assertThat(read(storage, highTag.key())).contains(highTag);
+        assertThat(read(storage, Key.of("other"))).isEmpty();
+        assertThat(read(storage("hot", 4), highTag.key())).isEmpty();
+    }
+
+    @Test
+    void returnsDeletionMarkersAndDamagedCellsAsTheyAre() {
+        Row deletion = Row.deletion(Key.of("gone"), new Version(5, 5));
+        Row damaged = new Row(Key.of("damaged"), 5, new byte[] {1, 2, 3});
+        write(storage, List.of(deletion, damaged));
+
+        assertThat(read(storage, deletion.key())).contains(deletion);
+        assertThat(Samples.scan(subject, 0, storage)).containsExactlyInAnyOrder(deletion, damaged);
+    }
+
+    @Test
+    void callsMadeTogetherEachGetTheirOwnAnswer() {
+        List<Row> rows = rows(400, 1);
+        subject.call(0, ports -> all(rows.stream().map(row -> ports.rows().write(storage, List.of(row)))));
+
+        List<Row> asked = Stream.of(rows, rows.subList(0, 9), List.of(row("absent", 1, 1)))
+                .flatMap(List::stream)
+                .toList();
+        List<Optional<Row>> answers =
+                subject.call(0, ports -> all(asked.stream().map(row -> ports.rows().read(storage, row.key()))));
+        assertThat(answers)
+                .isEqualTo(asked.stream()
+                        .map(row -> Optional.of(row).filter(rows::contains))
+                        .toList());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 300, 7", "16, 20, 1", "16, 900, 100", "256, 900, 1000", "4096, 30, 10"})
+    void aScanReturnsEveryRowOnceInKeyOrder(int shards, int count, int limit) {
+        Storage sharded = storage("cold", shards);
+        List<Row> rows = rows(count, 1);
+        write(sharded, rows);
+
+        assertThat(Samples.all(Span.ALL, span -> {
+                    Page page = scan(sharded, span, limit);
+                    assertThat(page.rows()).hasSizeLessThanOrEqualTo(limit);
+                    return page;
+                }))
+                .isEqualTo(rows);
+    }
+
+    @Test
+    void aSpanIncludesItsStartAndNotItsEnd() {
+        List<Row> rows = rows(60, 1);
+        write(storage, rows);
+        Span span = new Span(rows.get(10).key().hash(), rows.get(50).key().hash());
+
+        assertThat(Samples.all(span, rest -> scan(storage, rest, 25))).isEqualTo(rows.subList(10, 50));
+    }
+
+    @Test
+    void aPageKeepsTheRowsOfOneHashTogether() {
+        List<Row> rows = IntStream.range(0, 30)
+                .mapToObj(n -> Row.document(new Key(n / 10, "key-" + n), new Version(1, n), new byte[1]))
+                .toList();
+        write(storage, rows);
+
+        assertThat(Samples.all(Span.ALL, span -> scan(storage, span, 2))).isEqualTo(rows);
+        assertThat(read(storage, rows.get(13).key())).contains(rows.get(13));
+    }
+
+    @Test
+    void takesMoreOfTheLargestDocumentsThanOneStatementCould() {
+        Storage single = storage("hot", 1);
+        List<Row> rows = Samples.sorted(IntStream.range(0, 20)
+                .mapToObj(n -> Row.document(Key.of("big-" + n), new Version(1, n), new byte[1 << 20]))
+                .toList());
+        write(single, rows);
+
+        assertThat(Samples.all(Span.ALL, span -> scan(single, span, 8))).isEqualTo(rows);
+    }
+
+    @Test
+    void aPurgeHidesRowsUpToItsTimestampAlsoThoseWrittenLater() {
+        Storage sharded = storage("hot", 256);
+        Row newer = row("newer", 11, 1);
+        write(sharded, rows(300, 10));
+        write(sharded, List.of(newer));
+        write(storage, List.of(row("bystander", 10, 1)));
+
+        subject.call(0, ports -> ports.rows().purge(sharded, 10));
+        write(sharded, List.of(row("late", 10, 1)));
+
+        assertThat(Samples.scan(subject, 0, sharded)).containsExactly(newer);
+        assertThat(Samples.scan(subject, 0, storage)).hasSize(1);
+    }
+
+    @Test
+    void settlingBringsEachSitesWritesToTheOther() {
+        List<Row> rows = rows(200, 1);
+        subject.whileCut(() -> {
+            write(storage, rows.subList(0, 120));
+            subject.call(1, ports -> ports.rows().write(storage, rows.subList(120, 200)));
+            assertThat(Samples.scan(subject, 0, storage)).isEqualTo(rows.subList(0, 120));
+        });
+
+        assertThat(Samples.all(Span.ALL, span -> subject.call(0, ports -> ports.rows().settle(storage, span, 90))))
+                .isEqualTo(rows);
+        subject.whileCut(() -> {
+            assertThat(Samples.scan(subject, 0, storage)).isEqualTo(rows);
+            assertThat(Samples.scan(subject, 1, storage)).isEqualTo(rows);
+        });
+    }
+
+    private void write(Storage to, List<Row> rows) {
+        subject.call(0, ports -> ports.rows().write(to, rows));
+    }
+
+    private Optional<Row> read(Storage from, Key key) {
+        return subject.call(0, ports -> ports.rows().read(from, key));
+    }
+
+    private Page scan(Storage from, Span span, int limit) {
+        return subject.call(0, ports -> ports.rows().scan(from, span, limit));
+    }
+
+    private static <T> CompletableFuture<List<T>> all(Stream<CompletableFuture<T>> calls) {
+        List<CompletableFuture<T>> started = calls.toList();
+        return CompletableFuture.allOf(started.toArray(CompletableFuture[]::new))
+                .thenApply(done -> started.stream().map(CompletableFuture::join).toList());
+    }
+}

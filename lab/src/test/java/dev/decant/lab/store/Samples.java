@@ -1,0 +1,61 @@
+package dev.decant.lab.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Page;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import dev.decant.core.row.Version;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Storages and rows to test with. */
+final class Samples {
+    private static final AtomicInteger STORAGES = new AtomicInteger();
+
+    private Samples() {}
+
+    static Storage storage(String placement, int shards) {
+        return new Storage("%032x".formatted(STORAGES.incrementAndGet()), placement, shards);
+    }
+
+    static Row row(String key, long micros, long tag) {
+        return Row.document(Key.of(key), new Version(micros, tag), (key + "@" + micros).getBytes(UTF_8));
+    }
+
+    /** In key order. */
+    static List<Row> rows(int count, long micros) {
+        return sorted(IntStream.range(0, count)
+                .mapToObj(n -> row("key-" + n, micros, n))
+                .toList());
+    }
+
+    static List<Row> sorted(List<Row> rows) {
+        return rows.stream().sorted(Comparator.comparing(Row::key)).toList();
+    }
+
+    /** Pages through a span, and holds each page to the contract. */
+    static List<Row> all(Span span, Function<Span, Page> next) {
+        List<Row> rows = new ArrayList<>();
+        for (Span rest = span; !rest.isEmpty(); ) {
+            Page page = next.apply(rest);
+            assertThat(page.end()).isGreaterThan(rest.from()).isLessThanOrEqualTo(rest.to());
+            Span covered = rest.endingAt(page.end());
+            assertThat(page.rows()).allMatch(row -> covered.contains(row.key().hash()));
+            rows.addAll(page.rows());
+            rest = rest.startingAt(page.end());
+        }
+        return rows;
+    }
+
+    static List<Row> scan(Subject subject, int site, Storage storage) {
+        return all(Span.ALL, span -> subject.call(site, ports -> ports.rows().scan(storage, span, 500)));
+    }
+}

@@ -1,0 +1,14 @@
+package dev.decant.lab.store;
+
+import dev.decant.core.port.Ports;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A store of two sites, with the placements {@code hot} and {@code cold}, whose contracts are under test. */
+interface Subject {
+    /** Makes the call on the loop of a process in that site, and waits for it. */
+    <T> T call(int site, Function<Ports, CompletableFuture<T>> call);
+
+    /** Runs the steps while the sites do not hear each other, and returns when they do again. */
+    void whileCut(Runnable steps);
+}
