@@ -39,11 +39,12 @@ final class Ring {
     private Metadata known;
     private List<Node> nodes = List.of();
 
-    Ring(String name, StoreConfig config, Loop loop, Wiring wiring) {
+    Ring(String name, StoreConfig config, Loop loop, Wiring wiring, Runnable onNodeReturn) {
         this.name = name;
         this.site = config.site();
         this.loop = loop;
-        this.builder = () -> Sessions.builder(site, config.rings().get(name), wiring);
+        this.builder = () -> Sessions.builder(site, config.rings().get(name), wiring)
+                .withNodeStateListener(new Returns(site, () -> loop.execute(onNodeReturn)));
         this.hedging = new Hedging<>(loop);
         connect();
     }

@@ -32,7 +32,10 @@ public final class Schema {
 
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-    private static final String QUORUM_OPTIONS = "read_repair = 'BLOCKING' AND speculative_retry = 'MIN(99p,10ms)'"
+    /** The percentile alone would creep up while a replica is paused, since the waits count toward it. */
+    static final String SPECULATIVE_RETRY = "MIN(99p,10ms)";
+
+    private static final String QUORUM_OPTIONS = "read_repair = 'BLOCKING' AND speculative_retry = '" + SPECULATIVE_RETRY + "'"
             + " AND additional_write_policy = '" + SPARE_REPAIR_AFTER.toMillis() + "ms'";
 
     private static final String ROWS =
@@ -71,6 +74,21 @@ public final class Schema {
     /** The keyspace that only this site has. */
     public static String catalogOf(String site) {
         return CATALOG + "_" + site.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
+    }
+
+    /** What {@link #create} would run on each ring. */
+    public static Map<String, List<String>> statements(StoreConfig config) {
+        Map<String, List<String>> statements = new TreeMap<>();
+        for (String ring : config.rings().keySet()) {
+            try (CqlSession session = Sessions.connect(config, ring)) {
+                statements.put(
+                        ring,
+                        parts(config, ring, session).stream()
+                                .flatMap(part -> part.statements().stream())
+                                .toList());
+            }
+        }
+        return statements;
     }
 
     /** Makes what is missing, for all sites, on every ring. Blocks until all nodes agree. Safe to repeat. */

@@ -18,6 +18,11 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import dev.decant.core.port.Unavailable;
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
@@ -118,6 +123,25 @@ public final class Sessions {
 
     /** For tools that may block. */
     static CqlSession connect(StoreConfig config, String ring) {
-        return builder(config.site(), config.rings().get(ring), Wiring.OWN).build();
+        RingConfig reach = config.rings().get(ring);
+        CqlSession session;
+        try {
+            session = builder(config.site(), reach, Wiring.OWN).build();
+        } catch (AllNodesFailedException e) {
+            String reason = e.getAllErrors().values().stream()
+                    .flatMap(List::stream)
+                    .map(Throwable::getMessage)
+                    .findFirst()
+                    .orElse(e.getMessage());
+            throw new Unavailable("cannot connect to ring %s at %s: %s".formatted(ring, reach, reason), e);
+        }
+        Set<String> datacenters = new TreeSet<>();
+        session.getMetadata().getNodes().values().forEach(node -> datacenters.add(node.getDatacenter()));
+        if (!datacenters.contains(config.site())) {
+            session.close();
+            throw new IllegalArgumentException("a site takes its datacenter's name, and ring %s has %s but no %s"
+                    .formatted(ring, datacenters, config.site()));
+        }
+        return session;
     }
 }

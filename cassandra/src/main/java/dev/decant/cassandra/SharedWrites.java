@@ -24,12 +24,19 @@ final class SharedWrites {
     /** Each partition is a message to every replica, and the batch waits for the slowest. */
     private static final int MAX_BATCH_PARTITIONS = 32;
 
-    private static final int QUICK_BYTES = 32 << 10;
+    /** Only a batch this small takes in more partitions. By default Cassandra refuses such a batch over 50 KiB. */
+    private static final int SMALL_BYTES = 32 << 10;
+
+    private static final int OVERHEAD_BYTES = 64;
 
     /** {@code partition} is any value that is equal for the writes of one partition. */
     record Write(Object partition, BoundStatement statement, int bytes) {}
 
-    private record Part(Write write, Caller caller) {}
+    private record Part(Write write, Caller caller) {
+        int bytes() {
+            return write.bytes() + OVERHEAD_BYTES;
+        }
+    }
 
     private static final class Caller {
         final CompletableFuture<Void> done = new CompletableFuture<>();
@@ -66,7 +73,8 @@ final class SharedWrites {
         gathered = new LinkedHashMap<>();
         Batch batch = new Batch();
         for (List<Part> parts : partitions.values()) {
-            if (batch.partitions == MAX_BATCH_PARTITIONS || batch.bytes > QUICK_BYTES) {
+            long bytes = parts.stream().mapToLong(Part::bytes).sum();
+            if (batch.partitions == MAX_BATCH_PARTITIONS || (batch.bytes > 0 && batch.bytes + bytes > SMALL_BYTES)) {
                 batch = batch.send();
             }
             batch.partitions++;
@@ -75,7 +83,7 @@ final class SharedWrites {
                     batch = batch.send();
                 }
                 batch.parts.add(part);
-                batch.bytes += part.write().bytes();
+                batch.bytes += part.bytes();
             }
         }
         batch.send();
@@ -88,7 +96,7 @@ final class SharedWrites {
 
         /** Returns the next batch, empty. */
         Batch send() {
-            keyspace.execute(statement(), bytes <= QUICK_BYTES ? Pace.QUICK : Pace.HEAVY)
+            keyspace.execute(statement(), bytes <= SMALL_BYTES ? Pace.QUICK : Pace.HEAVY)
                     .whenComplete((answer, failure) -> parts.forEach(part -> answer(part.caller(), failure)));
             return new Batch();
         }

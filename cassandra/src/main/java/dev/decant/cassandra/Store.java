@@ -18,10 +18,11 @@ public final class Store {
     private final Ledger ledger;
     private final Rows rows;
     private volatile StoreConfig config;
+    private volatile Runnable onNodeReturn = () -> {};
 
     private Store(StoreConfig config, Loop loop, Wiring wiring) {
         this.config = config;
-        config.rings().keySet().forEach(name -> rings.put(name, new Ring(name, config, loop, wiring)));
+        config.rings().keySet().forEach(name -> rings.put(name, new Ring(name, config, loop, wiring, () -> onNodeReturn.run())));
         config.rings().forEach((name, ring) -> {
             if (ring.bulk() != null) {
                 bulkAccess.put(
@@ -72,6 +73,11 @@ public final class Store {
     /** Takes effect from the next call. Each placement must be on a configured ring. */
     public void setPlacements(Map<String, Placement> placements) {
         config = config.withPlacements(placements);
+    }
+
+    /** The listener runs on the loop whenever a node of this site that was down takes connections again. */
+    public void onNodeReturn(Runnable listener) {
+        onNodeReturn = listener;
     }
 
     /** The result completes on a thread of the driver. Keep {@link Wiring#io} running until then. */

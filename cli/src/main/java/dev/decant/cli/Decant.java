@@ -9,6 +9,8 @@ import dev.decant.cli.verb.ApplyVerb;
 import dev.decant.cli.verb.AuditVerb;
 import dev.decant.cli.verb.BatchVerbs;
 import dev.decant.cli.verb.DocVerbs;
+import dev.decant.cli.verb.DoctorVerb;
+import dev.decant.cli.verb.InitVerb;
 import dev.decant.cli.verb.MoveVerbs;
 import dev.decant.cli.verb.PlacementVerbs;
 import dev.decant.cli.verb.PlanVerbs;
@@ -57,6 +59,8 @@ import picocli.CommandLine.ScopeType;
             DeployCommand.class,
             DaemonCommand.Server.class,
             DaemonCommand.Mover.class,
+            InitVerb.class,
+            DoctorVerb.class,
             Lab.class,
             Completion.class,
             HelpCommand.class,

@@ -31,7 +31,7 @@ public final class Pulse implements AutoCloseable {
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
     private static final long BEAT_MILLIS = 10;
     /** The node itself may write this long after its last beat. If it wrote later, it merely catches up in vain. */
-    private static final long SLACK_MILLIS = 50;
+    static final long SLACK_MILLIS = 50;
 
     private record Beat(UUID boot, long nanos, long wallMillis) {
         static final int BYTES = 4 * Long.BYTES;
@@ -114,18 +114,23 @@ public final class Pulse implements AutoCloseable {
         MappedByteBuffer kept = map(onDisk);
         MappedByteBuffer witnessed = map(witness);
         Runnable beat = () -> {
-            Beat now = new Beat(boot, System.nanoTime(), System.currentTimeMillis());
+            Beat now = now();
             // The disk first, so that a kill between the two leaves it ahead of the witness and not behind.
             now.writeTo(kept);
             now.writeTo(witnessed);
         };
-        beat.run();
+        now().writeTo(kept);
         // Were the file lost with the power, the disk would pass for an emptied one.
         kept.force();
         try (FileChannel folder = FileChannel.open(dataDir, READ)) {
             folder.force(true);
         }
-        heart.scheduleWithFixedDelay(beat, 0, BEAT_MILLIS, TimeUnit.MILLISECONDS);
+        beat.run();
+        heart.scheduleWithFixedDelay(beat, BEAT_MILLIS, BEAT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private Beat now() {
+        return new Beat(boot, System.nanoTime(), System.currentTimeMillis());
     }
 
     private static MappedByteBuffer map(Path file) throws IOException {

@@ -1,0 +1,54 @@
+package dev.decant.cassandra;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RuleTest {
+    private static final List<Rule> ALL =
+            Stream.concat(Rule.OF_NODES.stream(), Rule.OF_TABLES.stream()).toList();
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            commitlog_sync                          | periodic                    | group
+            disk_failure_policy                     | best_effort                 | stop
+            tombstone_failure_threshold             | 100000                      | 2000000000
+            partition_keys_in_select_fail_threshold | 20                          | -1
+            batch_size_fail_threshold               | 5KiB                        | 12MiB
+            max_mutation_size                       | 8192KiB                     | 16384KiB
+            read_consistency_levels_disallowed      | [EACH_QUORUM]               | [ALL]
+            endpoint_snitch                         | GossipingPropertyFileSnitch | dev.decant.node.SteeringSnitch
+            default_time_to_live                    | 86400                       | 0
+            additional_write_policy                 | 99p                         | 12000.00ms
+            additional_write_policy                 | MIN(99p,20000ms)            | 12000ms
+            additional_write_policy                 | 50ms                        | 60000ms
+            """)
+    void namesTheBadValueAndPassesTheGoodOne(String setting, String bad, String good) {
+        assertThat(Rule.check(ALL, "here", Map.of(setting, bad)))
+                .singleElement()
+                .matches(found -> found.setting().equals(setting) && found.value().equals(bad));
+        assertThat(Rule.check(ALL, "here", Map.of(setting, good))).isEmpty();
+    }
+
+    @Test
+    void replicationMustBeWholeAndInExactlyTheSites() {
+        assertThat(replication("NetworkTopologyStrategy", "a", "3", "b", "3")).isEmpty();
+        assertThat(replication("NetworkTopologyStrategy", "a", "3", "b", "1")).containsExactly(Finding.Severity.WARNS);
+        assertThat(replication("NetworkTopologyStrategy", "a", "3", "b", "3/1"))
+                .containsExactly(Finding.Severity.BREAKS);
+        assertThat(replication("NetworkTopologyStrategy", "a", "3", "c", "3")).containsExactly(Finding.Severity.BREAKS);
+        assertThat(replication("SimpleStrategy", "a", "3", "b", "3")).containsExactly(Finding.Severity.BREAKS);
+    }
+
+    private static Stream<Finding.Severity> replication(String strategy, String... sites) {
+        Schema.Part part = new Schema.Part("keyspace", Map.of("a", 3, "b", 3), "rows", "", "");
+        Map<String, String> found =
+                Map.of("class", "org.apache.cassandra.locator." + strategy, sites[0], sites[1], sites[2], sites[3]);
+        return Doctor.examineReplication("here", part, found).stream().map(Finding::severity);
+    }
+}

@@ -1,0 +1,61 @@
+package dev.decant.cli.verb;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.decant.cassandra.StoreConfig;
+import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.Terminal;
+import dev.decant.core.port.Unavailable;
+import dev.decant.server.json.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** For the verbs that talk to Cassandra itself, since they are needed before any server runs. */
+final class StorageOptions {
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
+    @Option(
+            names = "--config",
+            required = true,
+            paramLabel = "FILE",
+            description = "The configuration of any server or mover. Only its \"storage\" is read.")
+    private Path file;
+
+    @Option(names = "--json", description = "Print the result as one line of JSON.")
+    private boolean json;
+
+    Terminal terminal() {
+        return new Terminal(command.commandLine(), json);
+    }
+
+    <T> T ask(Function<StoreConfig, T> question) {
+        StoreConfig config = read();
+        try {
+            return question.apply(config);
+        } catch (Unavailable | CompletionException e) {
+            Throwable cause = e instanceof Unavailable ? e : e.getCause();
+            throw (cause instanceof Unavailable ? Exit.UNREACHABLE : Exit.FAILED).because(cause.getMessage());
+        }
+    }
+
+    private StoreConfig read() {
+        try {
+            JsonNode storage = Json.read(Files.readAllBytes(file), JsonNode.class).path("storage");
+            if (!storage.isObject()) {
+                throw Exit.USAGE.because(file + " has no \"storage\"");
+            }
+            return Json.read(Json.write(storage), StoreConfig.class);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (IllegalArgumentException e) {
+            throw Exit.USAGE.because(file + ": " + e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package dev.decant.node.catchup;
+
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PulseTest {
+    @TempDir
+    private Path data;
+
+    @TempDir
+    private Path run;
+
+    @TempDir
+    private Path elsewhere;
+
+    private UUID boot = new UUID(0, 1);
+    private Path commitLog;
+
+    @BeforeEach
+    void writeSomething() throws IOException {
+        commitLog = Files.writeString(Files.createDirectory(data.resolve("commitlog")).resolve("1.log"), "first");
+    }
+
+    @Test
+    void aDiskLeftAloneIsIntact() throws Exception {
+        runAndDie();
+        assertThat(judge()).isEqualTo(Disk.INTACT);
+    }
+
+    @Test
+    void aDiskThatNeverCaughtUpIsDamaged() throws IOException {
+        assertThat(judge()).isEqualTo(Disk.DAMAGED);
+    }
+
+    @Test
+    void aRebootProvesNothing() throws Exception {
+        runAndDie();
+        boot = new UUID(0, 2);
+        assertThat(judge()).isEqualTo(Disk.UNPROVEN);
+    }
+
+    @Test
+    void aDiskRolledBackBeneathTheFileSystemIsNotIntact() throws Exception {
+        runAndDie();
+        // A later run on another disk moves the witness on, and leaves this disk's files and their times as they were.
+        try (Pulse later = new Pulse(elsewhere, run, boot)) {
+            later.start();
+        }
+        assertThat(judge()).isEqualTo(Disk.UNPROVEN);
+    }
+
+    @Test
+    void aFileRestoredInPlaceShowsThoughItsTimesWereKept() throws Exception {
+        Path copy = Files.copy(commitLog, elsewhere.resolve("1.log"), COPY_ATTRIBUTES);
+        runAndDie();
+        Files.copy(copy, commitLog, COPY_ATTRIBUTES, REPLACE_EXISTING);
+        assertThat(judge()).isEqualTo(Disk.DAMAGED);
+    }
+
+    @Test
+    void damageIsRememberedThroughACrashWhileCatchingUp() throws Exception {
+        runAndDie();
+        Files.delete(commitLog);
+        assertThat(judge()).isEqualTo(Disk.DAMAGED);
+        assertThat(judge()).isEqualTo(Disk.DAMAGED);
+    }
+
+    @Test
+    void aProofServesOneStart() throws Exception {
+        runAndDie();
+        judge();
+        assertThat(judge()).isEqualTo(Disk.UNPROVEN);
+    }
+
+    private void runAndDie() throws IOException, InterruptedException {
+        try (Pulse pulse = new Pulse(data, run, boot)) {
+            pulse.start();
+        }
+        Thread.sleep(3 * Pulse.SLACK_MILLIS);
+    }
+
+    private Disk judge() throws IOException {
+        return new Pulse(data, run, boot).judge();
+    }
+}
