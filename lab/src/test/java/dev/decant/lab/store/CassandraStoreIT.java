@@ -1,6 +1,17 @@
 package dev.decant.lab.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import dev.decant.cassandra.Doctor;
+import dev.decant.cassandra.Finding;
+import dev.decant.cassandra.Placement;
+import dev.decant.cassandra.Schema;
+import dev.decant.cassandra.StoreConfig;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
@@ -19,6 +30,29 @@ class CassandraStoreIT {
     @AfterAll
     static void stop() {
         store.close();
+    }
+
+    @Test
+    void theDoctorNamesAMissingTableUntilInitMakesItAndThenWhatIsAltered() {
+        StoreConfig config = store.config(0);
+        assertThat(Doctor.examine(config)).isEmpty();
+
+        String ring = config.catalogRing();
+        StoreConfig grown = config.withPlacements(Map.of("new", new Placement(ring, "added", Placement.Profile.HOT)));
+        assertThat(Doctor.examine(grown)).extracting(Finding::value).containsExactly("missing");
+        Schema.create(grown);
+        assertThat(Doctor.examine(grown)).isEmpty();
+
+        try (CqlSession session = store.connect()) {
+            session.execute(SimpleStatement.newInstance(
+                            "ALTER TABLE added.rows WITH read_repair = 'NONE' AND additional_write_policy = '99p'")
+                    .setTimeout(Duration.ofMinutes(1)));
+        }
+        // It leaves an existing table as it is, and returns once every node has the change.
+        Schema.create(grown);
+        assertThat(Doctor.examine(grown))
+                .extracting(Finding::setting)
+                .containsExactly("read_repair", "additional_write_policy");
     }
 
     @Nested

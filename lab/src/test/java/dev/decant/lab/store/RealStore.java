@@ -22,6 +22,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import com.datastax.oss.driver.api.core.CqlSession;
+import dev.decant.cassandra.Sessions;
 import java.util.Properties;
 import java.io.Reader;
 import java.io.IOException;
@@ -82,6 +84,12 @@ final class RealStore implements Subject, AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** The bare driver, in the first site. */
+    CqlSession connect() {
+        StoreConfig config = config(0);
+        return Sessions.builder(config.site(), config.rings().get(config.catalogRing()), Wiring.OWN).build();
     }
 
     @Override

@@ -134,9 +134,7 @@ abstract class RestartCases {
 
     /** What that one node holds: at this level, a node reads itself alone. */
     private long countOn(Member member, String table, String where) {
-        StoreConfig config = store.config(0);
-        try (CqlSession session = Sessions.builder(config.site(), config.rings().get(member.ring()), Wiring.OWN)
-                .build()) {
+        try (CqlSession session = store.connect()) {
             Node node = session.getMetadata().getNodes().values().stream()
                     .filter(each -> each.getEndPoint().toString().endsWith(member.cql()))
                     .findAny()
