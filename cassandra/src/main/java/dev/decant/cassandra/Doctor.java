@@ -51,9 +51,10 @@ public final class Doctor {
         for (Node node : session.getMetadata().getNodes().values()) {
             if (config.site().equals(node.getDatacenter())) {
                 String address = node.getEndPoint().toString().replaceFirst("^/", "");
-                examine(node).forEach(finding -> nodesWith
-                        .computeIfAbsent(finding, unused -> new TreeSet<>())
-                        .add(address));
+                examine(node)
+                        .forEach(finding -> nodesWith
+                                .computeIfAbsent(finding, unused -> new TreeSet<>())
+                                .add(address));
             }
         }
         List<Finding> findings = new ArrayList<>();
@@ -91,8 +92,8 @@ public final class Doctor {
         if (keyspace == null || table == null) {
             return List.of(new Finding(BREAKS, where, "table", "missing", "Run decant init"));
         }
-        List<Finding> findings =
-                new ArrayList<>(examineReplication(where, part, keyspace.getMap("replication", String.class, String.class)));
+        List<Finding> findings = new ArrayList<>(
+                examineReplication(where, part, keyspace.getMap("replication", String.class, String.class)));
         Map<String, String> options = new HashMap<>();
         for (Row row : List.of(keyspace, table)) {
             row.getColumnDefinitions()

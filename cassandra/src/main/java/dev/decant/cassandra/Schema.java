@@ -35,8 +35,8 @@ public final class Schema {
     /** The percentile alone would creep up while a replica is paused, since the waits count toward it. */
     static final String SPECULATIVE_RETRY = "MIN(99p,10ms)";
 
-    private static final String QUORUM_OPTIONS = "read_repair = 'BLOCKING' AND speculative_retry = '" + SPECULATIVE_RETRY + "'"
-            + " AND additional_write_policy = '" + SPARE_REPAIR_AFTER.toMillis() + "ms'";
+    private static final String QUORUM_OPTIONS = "read_repair = 'BLOCKING' AND speculative_retry = '"
+            + SPECULATIVE_RETRY + "'" + " AND additional_write_policy = '" + SPARE_REPAIR_AFTER.toMillis() + "ms'";
 
     private static final String ROWS =
             "(storage blob, shard int, hash bigint, key text, cell blob, PRIMARY KEY ((storage, shard), hash, key))";

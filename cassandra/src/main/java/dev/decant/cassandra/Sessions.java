@@ -2,6 +2,7 @@ package dev.decant.cassandra;
 
 import static com.datastax.oss.driver.api.core.config.DefaultDriverOption.*;
 
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
@@ -11,6 +12,7 @@ import com.datastax.oss.driver.api.core.ssl.ProgrammaticSslEngineFactory;
 import com.datastax.oss.driver.internal.core.context.DefaultDriverContext;
 import com.datastax.oss.driver.internal.core.context.DefaultNettyOptions;
 import com.datastax.oss.driver.internal.core.context.NettyOptions;
+import dev.decant.core.port.Unavailable;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.JdkSslContext;
@@ -21,8 +23,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import dev.decant.core.port.Unavailable;
-import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 

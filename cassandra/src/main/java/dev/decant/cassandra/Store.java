@@ -22,7 +22,9 @@ public final class Store {
 
     private Store(StoreConfig config, Loop loop, Wiring wiring) {
         this.config = config;
-        config.rings().keySet().forEach(name -> rings.put(name, new Ring(name, config, loop, wiring, () -> onNodeReturn.run())));
+        config.rings()
+                .keySet()
+                .forEach(name -> rings.put(name, new Ring(name, config, loop, wiring, () -> onNodeReturn.run())));
         config.rings().forEach((name, ring) -> {
             if (ring.bulk() != null) {
                 bulkAccess.put(

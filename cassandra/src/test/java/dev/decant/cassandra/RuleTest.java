@@ -31,7 +31,8 @@ class RuleTest {
     void namesTheBadValueAndPassesTheGoodOne(String setting, String bad, String good) {
         assertThat(Rule.check(ALL, "here", Map.of(setting, bad)))
                 .singleElement()
-                .matches(found -> found.setting().equals(setting) && found.value().equals(bad));
+                .matches(found ->
+                        found.setting().equals(setting) && found.value().equals(bad));
         assertThat(Rule.check(ALL, "here", Map.of(setting, good))).isEmpty();
     }
 

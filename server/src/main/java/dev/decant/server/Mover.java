@@ -15,6 +15,7 @@ final class Mover implements Duty {
 
     Mover(Parts parts) {
         this.role = new MoverRole(parts.ports(), parts.settings());
+        parts.store().onNodeReturn(role::suspectLoss);
         this.reporting = new Routine(
                 parts.ports(),
                 () -> reachesCatalog

@@ -34,7 +34,12 @@ public final class DoctorVerb implements Callable<Integer> {
     private static String text(Result result) {
         return result.findings().stream()
                         .map(found -> "%-6s  %s = %s  (%s)%n        %s.%n"
-                                .formatted(found.severity(), found.setting(), found.value(), found.where(), found.advice()))
+                                .formatted(
+                                        found.severity(),
+                                        found.setting(),
+                                        found.value(),
+                                        found.where(),
+                                        found.advice()))
                         .collect(joining())
                 + (result.healthy() ? "Nothing here breaks a promise." : "Do not trust this storage with data yet.");
     }

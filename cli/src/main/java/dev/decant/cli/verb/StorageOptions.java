@@ -47,7 +47,8 @@ final class StorageOptions {
 
     private StoreConfig read() {
         try {
-            JsonNode storage = Json.read(Files.readAllBytes(file), JsonNode.class).path("storage");
+            JsonNode storage =
+                    Json.read(Files.readAllBytes(file), JsonNode.class).path("storage");
             if (!storage.isObject()) {
                 throw Exit.USAGE.because(file + " has no \"storage\"");
             }

@@ -62,8 +62,8 @@ abstract class BulkContract {
         whole((bulk, span) -> bulk.compare(from, to, span, STEP_BYTES))
                 .forEach(stretch -> doubts.addAll(stretch.doubts()));
         assertThat(behind)
-                .allMatch(row ->
-                        doubts.stream().anyMatch(doubt -> doubt.contains(row.key().hash())));
+                .allMatch(row -> doubts.stream()
+                        .anyMatch(doubt -> doubt.contains(row.key().hash())));
     }
 
     @Test

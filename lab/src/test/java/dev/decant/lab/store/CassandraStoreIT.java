@@ -1,10 +1,7 @@
 package dev.decant.lab.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
+
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import dev.decant.cassandra.Doctor;
@@ -12,9 +9,13 @@ import dev.decant.cassandra.Finding;
 import dev.decant.cassandra.Placement;
 import dev.decant.cassandra.Schema;
 import dev.decant.cassandra.StoreConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 

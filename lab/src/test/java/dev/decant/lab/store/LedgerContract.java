@@ -60,9 +60,11 @@ abstract class LedgerContract {
                 .mapToObj(n -> line("%05d".formatted(n), 1, "x"))
                 .toList();
         write(lines.toArray(Line[]::new));
-        subject.call(0, ports -> CompletableFuture.allOf(lines.subList(0, 2990).stream()
-                .map(line -> ports.ledger().erase(sheet, line.key(), line.key(), 1))
-                .toArray(CompletableFuture[]::new)));
+        subject.call(
+                0,
+                ports -> CompletableFuture.allOf(lines.subList(0, 2990).stream()
+                        .map(line -> ports.ledger().erase(sheet, line.key(), line.key(), 1))
+                        .toArray(CompletableFuture[]::new)));
 
         assertThat(read(sheet, 0, "", 8)).isEqualTo(lines.subList(2990, 2998));
     }

@@ -2,10 +2,12 @@ package dev.decant.lab.store;
 
 import static org.assertj.core.api.Assertions.fail;
 
+import com.datastax.oss.driver.api.core.CqlSession;
 import dev.decant.bulk.BulkClient;
+import dev.decant.cassandra.Placement;
 import dev.decant.cassandra.Placement.Profile;
 import dev.decant.cassandra.RingConfig;
-import dev.decant.cassandra.Schema;
+import dev.decant.cassandra.Sessions;
 import dev.decant.cassandra.Store;
 import dev.decant.cassandra.StoreConfig;
 import dev.decant.cassandra.Wiring;
@@ -15,6 +17,10 @@ import dev.decant.cluster.Shape;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Sheet;
 import dev.decant.server.port.NettyLoop;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -22,14 +28,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import com.datastax.oss.driver.api.core.CqlSession;
-import dev.decant.cassandra.Sessions;
 import java.util.Properties;
-import java.io.Reader;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import dev.decant.cassandra.Placement;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
@@ -48,7 +47,14 @@ final class RealStore implements Subject, AutoCloseable {
 
     RealStore(Path dir, int nodes) {
         cluster = LocalCluster.up(
-                dir, new Shape().sites(2).nodes(nodes).sharedRing(true).servers(0).movers(0).nodeHeapMiB(512));
+                dir,
+                new Shape()
+                        .sites(2)
+                        .nodes(nodes)
+                        .sharedRing(true)
+                        .servers(0)
+                        .movers(0)
+                        .nodeHeapMiB(512));
         for (int site = 0; site < 2; site++) {
             Store store = Store.open(config(site), loop, new Wiring(loop.netty(), channel -> {}));
             stores.add(store);
@@ -89,7 +95,8 @@ final class RealStore implements Subject, AutoCloseable {
     /** The bare driver, in the first site. */
     CqlSession connect() {
         StoreConfig config = config(0);
-        return Sessions.builder(config.site(), config.rings().get(config.catalogRing()), Wiring.OWN).build();
+        return Sessions.builder(config.site(), config.rings().get(config.catalogRing()), Wiring.OWN)
+                .build();
     }
 
     @Override
@@ -133,7 +140,8 @@ final class RealStore implements Subject, AutoCloseable {
 
     @Override
     public void close() {
-        stores.forEach(store -> CompletableFuture.supplyAsync(store::close, loop).join().join());
+        stores.forEach(store ->
+                CompletableFuture.supplyAsync(store::close, loop).join().join());
         bulks.forEach(BulkClient::close);
         loop.close();
         cluster.close();

@@ -8,9 +8,6 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import dev.decant.cassandra.Schema;
-import dev.decant.cassandra.Sessions;
-import dev.decant.cassandra.StoreConfig;
-import dev.decant.cassandra.Wiring;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
 import dev.decant.core.port.Line;
@@ -68,8 +65,8 @@ abstract class RestartCases {
         start(a, c);
         awaitReady(c);
         store.callUntilAnswered(0, ports -> ports.rows().write(Samples.storage("hot", 1), rows));
-        assertThatThrownBy(() ->
-                        store.call(0, ports -> ports.rows().read(storage, rows.get(0).key())))
+        assertThatThrownBy(() -> store.call(
+                        0, ports -> ports.rows().read(storage, rows.get(0).key())))
                 .hasCauseInstanceOf(Unavailable.class);
 
         start(b);
@@ -86,7 +83,9 @@ abstract class RestartCases {
         new ProcessBuilder("cp", "-a", a.dataDir(), old.toString()).start().waitFor();
         kill(c);
         write();
-        Samples.all(Span.ALL, span -> store.callUntilAnswered(0, ports -> ports.rows().settle(storage, span, 500)));
+        Samples.all(
+                Span.ALL,
+                span -> store.callUntilAnswered(0, ports -> ports.rows().settle(storage, span, 500)));
         kill(a, b);
         cluster.emptyDisk(a.name());
         cluster.emptyDisk(b.name());
@@ -123,7 +122,8 @@ abstract class RestartCases {
     /** From the very first answer on. */
     private void assertEveryRowIsRead() {
         for (Row row : rows) {
-            Optional<Row> found = store.callUntilAnswered(0, ports -> ports.rows().read(storage, row.key()));
+            Optional<Row> found =
+                    store.callUntilAnswered(0, ports -> ports.rows().read(storage, row.key()));
             assertThat(found).contains(row);
         }
     }

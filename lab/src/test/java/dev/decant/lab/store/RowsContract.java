@@ -59,8 +59,8 @@ abstract class RowsContract {
         List<Row> asked = Stream.of(rows, rows.subList(0, 9), List.of(row("absent", 1, 1)))
                 .flatMap(List::stream)
                 .toList();
-        List<Optional<Row>> answers =
-                subject.call(0, ports -> all(asked.stream().map(row -> ports.rows().read(storage, row.key()))));
+        List<Optional<Row>> answers = subject.call(
+                0, ports -> all(asked.stream().map(row -> ports.rows().read(storage, row.key()))));
         assertThat(answers)
                 .isEqualTo(asked.stream()
                         .map(row -> Optional.of(row).filter(rows::contains))
@@ -137,7 +137,8 @@ abstract class RowsContract {
             assertThat(Samples.scan(subject, 0, storage)).isEqualTo(rows.subList(0, 120));
         });
 
-        assertThat(Samples.all(Span.ALL, span -> subject.call(0, ports -> ports.rows().settle(storage, span, 90))))
+        assertThat(Samples.all(
+                        Span.ALL, span -> subject.call(0, ports -> ports.rows().settle(storage, span, 90))))
                 .isEqualTo(rows);
         subject.whileCut(() -> {
             assertThat(Samples.scan(subject, 0, storage)).isEqualTo(rows);

@@ -27,7 +27,8 @@ class PulseTest {
 
     @BeforeEach
     void writeSomething() throws IOException {
-        commitLog = Files.writeString(Files.createDirectory(data.resolve("commitlog")).resolve("1.log"), "first");
+        commitLog = Files.writeString(
+                Files.createDirectory(data.resolve("commitlog")).resolve("1.log"), "first");
     }
 
     @Test
