@@ -48,7 +48,7 @@ public final class NodeMain {
         if (config.founding()) {
             daemon.awaitAlive(distant, FOR_EVER);
         }
-        BulkService.start(config.bulkPort(), config.secret(), () -> true);
+        BulkService.start(config.bulkPort(), config.secret());
         daemon.openToClients();
     }
 

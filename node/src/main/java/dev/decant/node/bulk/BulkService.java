@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.apache.cassandra.config.DatabaseDescriptor;
@@ -36,7 +35,6 @@ public final class BulkService implements BulkNode {
     private static final Duration LONGEST_QUIESCE = Duration.ofSeconds(100);
     private static final Duration POLL = Duration.ofMillis(50);
 
-    private final BooleanSupplier caughtUp;
     private final Site site;
     private final Dialer dialer;
     private final Courier courier;
@@ -48,8 +46,7 @@ public final class BulkService implements BulkNode {
     private final Background readers = new Background("bulk-read", FBUtilities.getAvailableProcessors());
     private final Background writers = new Background("bulk-write", FBUtilities.getAvailableProcessors());
 
-    private BulkService(int port, Access access, BooleanSupplier caughtUp) {
-        this.caughtUp = caughtUp;
+    private BulkService(int port, Access access) {
         site = new Site(port);
         dialer = new Dialer(access, () -> {});
         Nodes nodes = new Nodes(address -> dialer.dial(BulkNode.class, address));
@@ -58,17 +55,16 @@ public final class BulkService implements BulkNode {
     }
 
     /**
-     * Listens where the node listens for CQL, and with the same TLS.
-     *
-     * @param caughtUp false while the node may lack rows that it once acknowledged
+     * Listens where the node listens for CQL, and with the same TLS. Only once the node has caught up: until then it
+     * may lack rows that it acknowledged, and a comparison would take that for proof that the source has none.
      */
-    public static void start(int port, String secret, BooleanSupplier caughtUp) throws IOException {
+    public static void start(int port, String secret) throws IOException {
         EncryptionOptions encryption = DatabaseDescriptor.getNativeProtocolEncryptionOptions();
         Optional<SSLContext> tls =
                 encryption.getEnabled() ? Optional.of(SSLFactory.createSSLContext(encryption, true)) : Optional.empty();
         Access access = new Access(secret, tls);
         InetSocketAddress address = new InetSocketAddress(DatabaseDescriptor.getRpcAddress(), port);
-        new Listener(address, access, BulkNode.class, new BulkService(port, access, caughtUp));
+        new Listener(address, access, BulkNode.class, new BulkService(port, access));
     }
 
     @Override
@@ -78,7 +74,6 @@ public final class BulkService implements BulkNode {
 
     @Override
     public Layout locate(Shelf shelf, Span span) {
-        requireCaughtUp();
         return site.locate(RowTable.of(shelf.keyspace()), shelf.storage(), span);
     }
 
@@ -103,7 +98,6 @@ public final class BulkService implements BulkNode {
     }
 
     private <T> T scan(Shelf shelf, List<Span> spans, Function<Scans, T> question) {
-        requireCaughtUp();
         RowTable table = RowTable.of(shelf.keyspace());
         T answer = readers.call(() -> question.apply(new Scans(table, shelf.storage())));
         // Afterwards, since a node drops a shard's rows only once it knows that it no longer holds the shard.
@@ -177,11 +171,5 @@ public final class BulkService implements BulkNode {
             FBUtilities.waitOnFutures(CompactionManager.instance.submitBackground(store));
         } while (!store.getTracker().getCompacting().isEmpty()
                 || store.getCompactionStrategyManager().getEstimatedRemainingTasks() > 0);
-    }
-
-    private void requireCaughtUp() {
-        if (!caughtUp.getAsBoolean()) {
-            throw new Unavailable("it is still catching up");
-        }
     }
 }
