@@ -4,6 +4,7 @@ import dev.decant.core.catalog.Facts;
 import dev.decant.core.catalog.Life;
 import dev.decant.core.catalog.Order;
 import dev.decant.core.catalog.Step;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -46,6 +47,11 @@ final class Turn {
         return action instanceof Action.Confirm confirm
                 ? confirm.step()
                 : life.top().step();
+    }
+
+    /** Equal for two turns between which the table has not come any further. */
+    Object point() {
+        return List.of(order().rank(), step(), action.getClass());
     }
 
     String subject() {

@@ -14,6 +14,9 @@ import dev.decant.core.lease.Runs;
 import dev.decant.core.move.Announcer;
 import dev.decant.core.move.Lookout;
 import dev.decant.core.move.Mover;
+import dev.decant.core.move.Notes;
+import dev.decant.core.move.Overseer;
+import dev.decant.core.move.Turns;
 import dev.decant.core.move.Purge;
 import dev.decant.core.move.Steps;
 import dev.decant.core.port.Ports;
@@ -50,7 +53,8 @@ public final class MoverRole {
         Passes passes = new Passes(ports, settings, crew, governor.pace());
         Purge purge = new Purge(ports, settings, crew);
         Steps steps = new Steps(ports, settings, books, announcer, passes, purge);
-        mover = new Mover(ports, settings, books, crew, announcer, steps);
+        Overseer overseer = new Overseer(ports, books.catalog(), announcer, new Notes(ports, settings));
+        mover = new Mover(ports, limits, crew, new Turns(ports.loop(), settings, books, announcer, steps, overseer));
 
         Catalog forRepairs = new Catalog(ports, limits);
         TableRepair routine = tableRepair(forRepairs, 1, limits.routineRepairBytesPerSecond());

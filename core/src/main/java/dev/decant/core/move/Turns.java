@@ -1,0 +1,130 @@
+package dev.decant.core.move;
+
+import dev.decant.core.Limits;
+import dev.decant.core.Settings;
+import dev.decant.core.catalog.Books;
+import dev.decant.core.catalog.Facts;
+import dev.decant.core.catalog.Life;
+import dev.decant.core.catalog.Order;
+import dev.decant.core.catalog.Standing;
+import dev.decant.core.catalog.Step;
+import dev.decant.core.flow.Async;
+import dev.decant.core.port.Loop;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** The shell around the planner: load a table's facts, ask what comes next, and do it. */
+public final class Turns {
+    /** A turn ends with how long the table may rest before its next, or with this for "until somebody asks". */
+    static final Optional<Duration> NO_MORE = Optional.empty();
+
+    static final Optional<Duration> AT_ONCE = Optional.of(Duration.ZERO);
+
+    private final Loop loop;
+    private final Limits limits;
+    private final Planner planner;
+    private final Books books;
+    private final Announcer announcer;
+    private final Steps steps;
+    private final Overseer overseer;
+
+    public Turns(Loop loop, Settings settings, Books books, Announcer announcer, Steps steps, Overseer overseer) {
+        this.loop = loop;
+        this.limits = settings.limits();
+        this.planner = new Planner(settings.site(), settings.sites());
+        this.books = books;
+        this.announcer = announcer;
+        this.steps = steps;
+        this.overseer = overseer;
+    }
+
+    CompletableFuture<Optional<Duration>> take(Job job, Admission admission, BooleanSupplier owned) {
+        return books.catalog().load(job.table()).thenCompose(facts -> {
+            countRoom(facts, admission);
+            List<Turn> turns = plan(job, facts);
+            Action action = turns.isEmpty() ? new Action.Finished() : turns.get(0).action();
+            if (action instanceof Action.Admit && admission.ask(job.table(), turns.get(0).order())) {
+                action = new Action.Confirm(Step.CREATED);
+            }
+            job.setBusy(urgency(action) <= 1);
+            if (action instanceof Action.Confirm confirm) {
+                return work(job, turns.get(0), owned, steps.confirm(turns.get(0), confirm.step()));
+            }
+            announcer.notice(facts, action instanceof Action.Finished || action instanceof Action.Close);
+            if (action instanceof Action.Hold) {
+                return work(job, turns.get(0), owned, steps.reach(turns.get(0), Step.CONSISTENT));
+            }
+            return action instanceof Action.Close
+                    ? close(job, turns)
+                    : CompletableFuture.completedFuture(turns.stream().findFirst().map(turn -> await(job, turn)));
+        });
+    }
+
+    /** What each life of the table needs, the most pressing first. */
+    private List<Turn> plan(Job job, Facts facts) {
+        return facts.driven().stream()
+                .map(life -> new Turn(facts, life, planner.next(life, loop.wallMicros())))
+                .filter(turn -> !(turn.action() instanceof Action.Finished))
+                .filter(turn -> !(turn.action() instanceof Action.Close) || job.mayClose() || turn.life().orders().size() > 1)
+                .sorted(Comparator.comparingInt(turn -> urgency(turn.action())))
+                .toList();
+    }
+
+    private static int urgency(Action action) {
+        if (action instanceof Action.Confirm || action instanceof Action.Hold) {
+            return 0;
+        }
+        return action instanceof Action.AwaitSites ? 1 : action instanceof Action.Work ? 2 : 3;
+    }
+
+    /** A move takes up room from its admission until it is consistent, except while it is paused. */
+    private void countRoom(Facts facts, Admission admission) {
+        Optional<Standing> move = facts.current()
+                .map(Life::top)
+                .filter(top -> top.order().kind() == Order.Kind.MOVE && planner.isHome(top))
+                .filter(top -> !top.reached(Step.CONSISTENT) && !top.isPaused());
+        if (move.isEmpty()) {
+            admission.leave(facts.table());
+        } else if (move.get().reached(Step.CREATED)) {
+            admission.underWay(facts.table(), move.get().order());
+        }
+    }
+
+    private CompletableFuture<Optional<Duration>> work(Job job, Turn turn, BooleanSupplier owned, CompletableFuture<Void> work) {
+        job.setMayClose(true);
+        return overseer.watch(job, turn, owned, work).thenApply(well -> well ? AT_ONCE : Optional.of(job.backOff(turn.point())));
+    }
+
+    private CompletableFuture<Optional<Duration>> close(Job job, List<Turn> turns) {
+        List<Turn> finished = turns.stream().filter(turn -> turn.action() instanceof Action.Close).toList();
+        return Async.forEach(finished, 1, steps::close).thenApply(closed -> {
+            job.setMayClose(false);
+            return finished.size() == turns.size() ? NO_MORE : Optional.of(limits.firstRetry());
+        });
+    }
+
+    private Duration await(Job job, Turn turn) {
+        Duration backOff = job.backOff(turn.point());
+        if (turn.action() instanceof Action.AwaitSites) {
+            if (job.isTimeToSend(limits.sendAgainAfter())) {
+                // Ours may not have reached them, or theirs us. Only the write gets through a one-way cut.
+                Async.bestEffort(books.clerk().sendAgain(job.table(), turn.life().top()));
+                Async.bestEffort(books.catalog().settle(job.table()));
+            }
+            return backOff;
+        }
+        if (turn.action() instanceof Action.AwaitAdmission && job.isTimeToSend(limits.slowPoll())) {
+            // An order whose write failed may have landed anywhere but at its home.
+            Async.bestEffort(books.catalog().settle(job.table()));
+        }
+        if (turn.action() instanceof Action.AwaitRetention retention) {
+            long leftMillis = Math.max(0, retention.untilMicros() - loop.wallMicros()) / 1000 + 1;
+            return Duration.ofMillis(Math.min(leftMillis, limits.slowPoll().toMillis()));
+        }
+        return limits.slowPoll();
+    }
+}
