@@ -86,12 +86,13 @@ public final class Mover {
     }
 
     private void schedule(Job job) {
-        ports.loop().execute(() -> gate.pass(() -> take(job)).whenComplete((rest, failure) -> {
-            if (failure != null) {
-                Routine.reportIfBug(ports, job.table(), failure);
-            }
-            ended(job, failure == null ? rest : Optional.of(job.backOff("the catalog")), failure == null);
-        }));
+        ports.loop()
+                .execute(() -> gate.pass(() -> take(job)).whenComplete((rest, failure) -> {
+                    if (failure != null) {
+                        Routine.reportIfBug(ports, job.table(), failure);
+                    }
+                    ended(job, failure == null ? rest : Optional.of(job.backOff("the catalog")), failure == null);
+                }));
     }
 
     private CompletableFuture<Optional<Duration>> take(Job job) {

@@ -44,6 +44,9 @@ final class Turn {
 
     /** The step that this turn works on. */
     Step step() {
+        if (action instanceof Action.Admit) {
+            return Step.CREATED;
+        }
         return action instanceof Action.Confirm confirm
                 ? confirm.step()
                 : life.top().step();

@@ -46,8 +46,10 @@ public final class Turns {
         return books.catalog().load(job.table()).thenCompose(facts -> {
             countRoom(facts, admission);
             List<Turn> turns = plan(job, facts);
-            Action action = turns.isEmpty() ? new Action.Finished() : turns.get(0).action();
-            if (action instanceof Action.Admit && admission.ask(job.table(), turns.get(0).order())) {
+            Action action =
+                    turns.isEmpty() ? new Action.Finished() : turns.get(0).action();
+            if (action instanceof Action.Admit
+                    && admission.ask(job.table(), turns.get(0).order())) {
                 action = new Action.Confirm(Step.CREATED);
             }
             job.setBusy(urgency(action) <= 1);
@@ -60,7 +62,8 @@ public final class Turns {
             }
             return action instanceof Action.Close
                     ? close(job, turns)
-                    : CompletableFuture.completedFuture(turns.stream().findFirst().map(turn -> await(job, turn)));
+                    : CompletableFuture.completedFuture(
+                            turns.stream().findFirst().map(turn -> await(job, turn)));
         });
     }
 
@@ -69,7 +72,9 @@ public final class Turns {
         return facts.driven().stream()
                 .map(life -> new Turn(facts, life, planner.next(life, loop.wallMicros())))
                 .filter(turn -> !(turn.action() instanceof Action.Finished))
-                .filter(turn -> !(turn.action() instanceof Action.Close) || job.mayClose() || turn.life().orders().size() > 1)
+                .filter(turn -> !(turn.action() instanceof Action.Close)
+                        || job.mayClose()
+                        || turn.life().orders().size() > 1)
                 .sorted(Comparator.comparingInt(turn -> urgency(turn.action())))
                 .toList();
     }
@@ -94,13 +99,17 @@ public final class Turns {
         }
     }
 
-    private CompletableFuture<Optional<Duration>> work(Job job, Turn turn, BooleanSupplier owned, CompletableFuture<Void> work) {
+    private CompletableFuture<Optional<Duration>> work(
+            Job job, Turn turn, BooleanSupplier owned, CompletableFuture<Void> work) {
         job.setMayClose(true);
-        return overseer.watch(job, turn, owned, work).thenApply(well -> well ? AT_ONCE : Optional.of(job.backOff(turn.point())));
+        return overseer.watch(job, turn, owned, work)
+                .thenApply(well -> well ? AT_ONCE : Optional.of(job.backOff(turn.point())));
     }
 
     private CompletableFuture<Optional<Duration>> close(Job job, List<Turn> turns) {
-        List<Turn> finished = turns.stream().filter(turn -> turn.action() instanceof Action.Close).toList();
+        List<Turn> finished = turns.stream()
+                .filter(turn -> turn.action() instanceof Action.Close)
+                .toList();
         return Async.forEach(finished, 1, steps::close).thenApply(closed -> {
             job.setMayClose(false);
             return finished.size() == turns.size() ? NO_MORE : Optional.of(limits.firstRetry());
@@ -112,7 +121,8 @@ public final class Turns {
         if (turn.action() instanceof Action.AwaitSites) {
             if (job.isTimeToSend(limits.sendAgainAfter())) {
                 // Ours may not have reached them, or theirs us. Only the write gets through a one-way cut.
-                Async.bestEffort(books.clerk().sendAgain(job.table(), turn.life().top()));
+                Async.bestEffort(
+                        books.clerk().sendAgain(job.table(), turn.life().top()));
                 Async.bestEffort(books.catalog().settle(job.table()));
             }
             return backOff;
