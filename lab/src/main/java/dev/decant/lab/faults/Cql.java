@@ -8,6 +8,7 @@ import dev.decant.cassandra.RingConfig;
 import dev.decant.cassandra.Sessions;
 import dev.decant.cassandra.Wiring;
 import dev.decant.cluster.Member;
+import dev.decant.lab.load.Persist;
 import java.time.Duration;
 import java.util.List;
 
@@ -27,6 +28,16 @@ public final class Cql implements AutoCloseable {
                         .setConsistencyLevel(ConsistencyLevel.LOCAL_QUORUM)
                         .setTimeout(Duration.ofMinutes(1)))
                 .all();
+    }
+
+    /** Changes the schema, and waits until every node of this site has the change. */
+    public void define(String statement) {
+        run(statement);
+        Persist.await(Duration.ofMinutes(2), () -> session.getMetadata().getNodes().values().stream()
+                .filter(node -> node.getOpenConnections() > 0)
+                .map(node -> session.execute(SimpleStatement.newInstance("SELECT schema_version FROM system.local").setNode(node)).one().getUuid(0))
+                .distinct()
+                .count() == 1);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.decant.lab.faults;
 
+import dev.decant.cluster.ClusterException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -50,6 +51,11 @@ public record Programme(Form form, Path dir, long seed, int soakMoves) {
                     results.add(result);
                     next = take(lane, waiting);
                 } while (next != null && next.layout == layout && result.status() != Result.Status.FAILED);
+            } catch (ClusterException e) {
+                Result result = new Result(next, Result.Status.FAILED, "no cluster", List.of(e.getMessage()), 0, dir);
+                progress.accept(result.toString());
+                results.add(result);
+                next = take(lane, waiting);
             }
         }
         return results;

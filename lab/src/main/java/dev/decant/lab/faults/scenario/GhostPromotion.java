@@ -88,9 +88,9 @@ public final class GhostPromotion {
     }
 
     private static void plant(Trial trial, Cql cql, Member node, Map<Move, Line> ghosts) {
-        cql.run("CREATE KEYSPACE %s WITH replication = {'class': 'NetworkTopologyStrategy', '%s': 3}"
+        cql.define("CREATE KEYSPACE %s WITH replication = {'class': 'NetworkTopologyStrategy', '%s': 3}"
                 .formatted(SCRATCH, node.site()));
-        cql.run("CREATE TABLE " + SCRATCH + ".lines (sheet text, key ascii, value blob, PRIMARY KEY (sheet, key))"
+        cql.define("CREATE TABLE " + SCRATCH + ".lines (sheet text, key ascii, value blob, PRIMARY KEY (sheet, key))"
                 + " WITH memtable_flush_period_in_ms = 500");
         List<String> updates = new ArrayList<>();
         ghosts.forEach((move, line) ->
@@ -98,7 +98,8 @@ public final class GhostPromotion {
                         .formatted(
                                 SCRATCH, line.stamp(), ByteUtils.toHexString(line.value()), sheet(move), line.key())));
         trial.await("the promotions to be in a file", () -> {
-            cql.run("BEGIN UNLOGGED BATCH " + String.join(" ", updates) + " APPLY BATCH");
+            
+cql.run("BEGIN UNLOGGED BATCH " + String.join(" ", updates) + " APPLY BATCH");
             Persist.sleep(Duration.ofSeconds(2));
             return files(node, SCRATCH).stream()
                     .anyMatch(file -> file.toString().endsWith("TOC.txt"));
