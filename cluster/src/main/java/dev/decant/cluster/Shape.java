@@ -63,6 +63,8 @@ public final class Shape {
     @Option(names = "--node-heap", paramLabel = "MiB", description = "A storage node's heap (default: by the machine).")
     private int nodeHeapMiB;
 
+    private boolean frugal;
+
     public Shape sites(int count) {
         sites = count;
         return this;
@@ -116,6 +118,16 @@ public final class Shape {
     public Shape nodeHeapMiB(int heap) {
         nodeHeapMiB = heap;
         return this;
+    }
+
+    /** Processes that start cheaply and never get fast, as on a small machine: for clusters that are not timed. */
+    public Shape frugal(boolean cheap) {
+        frugal = cheap;
+        return this;
+    }
+
+    boolean isFrugal() {
+        return frugal;
     }
 
     public List<String> siteNames() {

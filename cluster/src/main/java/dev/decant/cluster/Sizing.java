@@ -23,7 +23,7 @@ record Sizing(Shape shape, Machine machine) {
     }
 
     private boolean isFrugal() {
-        return machine.cores() < 8;
+        return shape.isFrugal() || machine.cores() < 8 || 2 * machine.cores() < shape.storageNodes() + shape.serversAndMovers();
     }
 
     private static int clamp(long value, int least, int most) {

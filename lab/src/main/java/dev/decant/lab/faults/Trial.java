@@ -77,8 +77,8 @@ public final class Trial {
 
     private List<Table> tables() {
         boolean soak = scenario == Scenario.SOAK || scenario == Scenario.SOAK_RINGS;
-        int count = SUBJECTS + form().of(Form.SMALL_MACHINE ? 4 : 8, soak ? 64 : 16);
-        int largest = form().of(600, 6_000);
+        int count = SUBJECTS + (soak ? 4 * Form.CORES : Math.max(4, Math.min(Form.CORES / 2, form().of(8, 16))));
+        int largest = form().of(600, 3_000);
         return IntStream.range(0, count)
                 .mapToObj(i -> new Table(scenario + "-" + i, "hot", 4, 20 + largest / (i * i + 1)))
                 .toList();
@@ -249,9 +249,9 @@ public final class Trial {
         return random;
     }
 
-    /** The usual requests a second. */
+    /** The usual requests a second. The whole cluster shares this machine, and must have room for its moves as well. */
     public double rate() {
-        return Form.SMALL_MACHINE ? 40 : form().of(200, 600);
+        return Math.min(20 * Form.CORES, form().of(200, 800));
     }
 
     /** The requests that have ended since the last lap. */
