@@ -23,7 +23,9 @@ record Sizing(Shape shape, Machine machine) {
     }
 
     private boolean isFrugal() {
-        return shape.isFrugal() || machine.cores() < 8 || 2 * machine.cores() < shape.storageNodes() + shape.serversAndMovers();
+        return shape.isFrugal()
+                || machine.cores() < 8
+                || 2 * machine.cores() < shape.storageNodes() + shape.serversAndMovers();
     }
 
     private static int clamp(long value, int least, int most) {

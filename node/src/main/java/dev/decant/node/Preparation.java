@@ -32,6 +32,8 @@ final class Preparation {
         System.setProperty("cassandra.start_native_transport", "false");
         // Tokens are assigned beforehand and nothing bootstraps, so there is no change of the ring to wait out.
         System.setProperty("cassandra.ring_delay_ms", "0");
+        // This would follow the delay to zero, and a peer heard before it has tokens would be dropped for good.
+        System.setProperty("cassandra.gossip_quarantine_delay_ms", "60000");
         System.setProperty("cassandra.skip_wait_for_gossip_to_settle", "0");
         System.setProperty("cassandra.allow_unsafe_join", "true");
         // An emptied node that misses the schema at its first try would otherwise wait a minute for the next.

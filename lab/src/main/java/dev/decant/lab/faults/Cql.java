@@ -33,11 +33,18 @@ public final class Cql implements AutoCloseable {
     /** Changes the schema, and waits until every node of this site has the change. */
     public void define(String statement) {
         run(statement);
-        Persist.await(Duration.ofMinutes(2), () -> session.getMetadata().getNodes().values().stream()
-                .filter(node -> node.getOpenConnections() > 0)
-                .map(node -> session.execute(SimpleStatement.newInstance("SELECT schema_version FROM system.local").setNode(node)).one().getUuid(0))
-                .distinct()
-                .count() == 1);
+        Persist.await(
+                Duration.ofMinutes(2),
+                () -> session.getMetadata().getNodes().values().stream()
+                                .filter(node -> node.getOpenConnections() > 0)
+                                .map(node -> session.execute(
+                                                SimpleStatement.newInstance("SELECT schema_version FROM system.local")
+                                                        .setNode(node))
+                                        .one()
+                                        .getUuid(0))
+                                .distinct()
+                                .count()
+                        == 1);
     }
 
     @Override

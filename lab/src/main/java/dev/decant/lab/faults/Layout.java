@@ -11,7 +11,12 @@ public enum Layout {
     RINGS;
 
     Shape shape(Form form) {
-        Shape shape = new Shape().sites(form.of(2, 4)).servers(2).movers(2).frugal(form == Form.SHORT).nodeHeapMiB(form.of(384, 768));
+        Shape shape = new Shape()
+                .sites(form.of(2, 4))
+                .servers(2)
+                .movers(2)
+                .frugal(form == Form.SHORT)
+                .nodeHeapMiB(form.of(384, 768));
         if (form == Form.SHORT && !Form.SMALL_MACHINE) {
             shape.lease(Duration.ofSeconds(4));
         }

@@ -61,14 +61,15 @@ public final class Site implements AutoCloseable {
     private final Vertx vertx =
             Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true));
     private final Context loop = vertx.getOrCreateContext();
-    private final HttpClient http = vertx.httpClientBuilder().with(
-            new HttpClientOptions()
+    private final HttpClient http = vertx.httpClientBuilder()
+            .with(new HttpClientOptions()
                     .setConnectTimeout(2_000)
                     .setKeepAliveTimeout(20)
-                    .setMaxChunkSize(1 << 16)).with(
-            new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_SERVER).setMaxWaitQueueSize(WAITING_PER_SERVER))
-// A broken connection is reported by the request that was on it.
-.withConnectHandler(connection -> connection.exceptionHandler(reset -> {})).build();
+                    .setMaxChunkSize(1 << 16))
+            .with(new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_SERVER).setMaxWaitQueueSize(WAITING_PER_SERVER))
+            // A broken connection is reported by the request that was on it.
+            .withConnectHandler(connection -> connection.exceptionHandler(reset -> {}))
+            .build();
 
     Site(Target target, String name) {
         this.index = target.sites().indexOf(name);

@@ -98,8 +98,7 @@ public final class GhostPromotion {
                         .formatted(
                                 SCRATCH, line.stamp(), ByteUtils.toHexString(line.value()), sheet(move), line.key())));
         trial.await("the promotions to be in a file", () -> {
-            
-cql.run("BEGIN UNLOGGED BATCH " + String.join(" ", updates) + " APPLY BATCH");
+            cql.run("BEGIN UNLOGGED BATCH " + String.join(" ", updates) + " APPLY BATCH");
             Persist.sleep(Duration.ofSeconds(2));
             return files(node, SCRATCH).stream()
                     .anyMatch(file -> file.toString().endsWith("TOC.txt"));

@@ -32,15 +32,19 @@ public final class Networks {
 
     /**
      * Documents cross between sites late while facts cross at once. So moves that retain nothing purge their source
-     * before other sites' writes to it have arrived.
+     * before other sites' writes to it have arrived. The destination lags only once the move is past COPIED, since a
+     * move does not go there without an answer from its destination in every site.
      */
     private static void lag(Trial trial, Duration lag, int times) {
-        trial.cluster().lag("hot", lag);
-        trial.cluster().lag("cold", lag);
-        long began = System.nanoTime();
-        int before = trial.operators().promoted();
         Subject subject = trial.subject(0);
-        subject.await(subject.start("cold", false), "purged");
+        int before = trial.operators().promoted();
+        trial.cluster().lag("hot", lag);
+        long began = System.nanoTime();
+        trial.pass(2, 5);
+        Move move = subject.await(subject.start("cold", true), "consistent");
+        trial.cluster().lag("cold", lag);
+        trial.pass(2, 5);
+        subject.await(subject.tell(move, "promote"), "purged");
         Duration took = Duration.ofNanos(System.nanoTime() - began);
         trial.note("a move was purged %d s into a lag of %d s".formatted(took.toSeconds(), lag.toSeconds()));
         trial.demand(took.compareTo(lag) < 0, "the move waited for replication");
