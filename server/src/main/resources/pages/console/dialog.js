@@ -1,0 +1,35 @@
+// Every change goes through a dialog, which shows a refusal where the operator can act on it.
+
+import { h } from "./dom.js";
+import { button } from "./parts.js";
+
+/** Asks, then calls act with the form's values. The dialog stays open until that has succeeded. */
+export function ask({ title, text, fields, confirm, danger, act }) {
+  const error = h("p.notice.bad", { role: "alert", hidden: "" });
+  const submit = h(`button.${danger ? "danger" : "primary"}`, confirm);
+  const buttons = h("div.buttons", button("Close", () => dialog.close()), submit);
+  const dialog = h("dialog", h("form", { onsubmit }, h("h2", title), h("p", text), fields, error, buttons));
+
+  async function onsubmit(event) {
+    event.preventDefault();
+    submit.disabled = true;
+    try {
+      await act(Object.fromEntries(new FormData(event.target)));
+      dialog.close();
+      dispatchEvent(new Event("decant-changed"));
+    } catch (failure) {
+      const refused = failure.status < 500;
+      error.textContent = refused ? failure.message : `No answer (${failure.message}). It may still take effect.`;
+      error.hidden = submit.disabled = false;
+    }
+  }
+
+  dialog.onclose = () => dialog.remove();
+  document.body.append(dialog);
+  dialog.showModal();
+}
+
+/** A button that asks before it acts. The question is fixed at the click, whatever the page shows later. */
+export function action(label, question) {
+  return button(label, () => ask({ confirm: label, ...question }), question.danger ? "danger" : question.kind);
+}

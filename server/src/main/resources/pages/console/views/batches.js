@@ -1,0 +1,67 @@
+import { get, post, url } from "../api.js";
+import { action } from "../dialog.js";
+import { h } from "../dom.js";
+import { ago, bytes, duration, number, percent } from "../format.js";
+import { badge, bar, card, grid, pageHeading, waitingFor } from "../parts.js";
+import { trafficPlots } from "../plots.js";
+
+const TONES = { promoted: "good", moving: "busy", cancelled: "warn", refused: "bad", waiting: "idle" };
+
+export const hasEnded = (batch) => ["done", "cancelled"].includes(batch.state);
+
+export const batchList = {
+  load: () => get("/v1/batches"),
+
+  render({ batches }) {
+    const columns = {
+      Batch: link,
+      State: ({ state }) => badge(state),
+      Promoted: ({ moves }) => h("div.meter", countsBar(moves), `${number(moves.promoted)} of ${number(moves.total)}`),
+      Size: ({ progress }) => bytes(progress.totalBytes),
+      Applied: ({ createdAt }) => ago(createdAt),
+    };
+    const none = ["No batches yet. Make one with ", h("code", "decant plan"), " and ", h("code", "decant apply"), "."];
+    return [pageHeading("Batches"), h("section.card", grid(batches, columns, none))];
+  },
+};
+
+export const batchPage = {
+  load: ({ name }) => get(url`/v1/batches/${name}`),
+
+  render(batch, status) {
+    const problems = grid(batch.problems, { Line: ({ line }) => line, Reason: ({ message }) => message });
+    return [batchCard(batch), trafficPlots(status), batch.problems.length > 0 && card("Refused", null, problems)];
+  },
+};
+
+export function batchCard(batch) {
+  const { moves, progress } = batch;
+  const legend = Object.entries(TONES)
+    .filter(([kind, tone]) => moves[kind] > 0 || !["warn", "bad"].includes(tone))
+    .map(([kind, tone]) => h("span", h(`span.dot.${tone}`), h("strong", number(moves[kind])), kind));
+  const copied = `${bytes(progress.bytes)} of ${bytes(progress.totalBytes)} copied (${percent(progress.fraction)})`;
+  const eta = batch.state === "running" && h("strong", `ETA ${duration(batch.etaSeconds)}`);
+  return card(
+    [link(batch), badge(batch.state)],
+    h("div.buttons", steering(batch)),
+    countsBar(moves),
+    h("div.legend", legend, h("span.rest", copied), eta),
+    waitingFor(batch.waitingFor),
+  );
+}
+
+function steering({ name, state, moves }) {
+  if (!["running", "paused"].includes(state)) return [];
+  const unfinished = `${number(moves.waiting + moves.moving)} unfinished moves`;
+  const steer = (label, verb, text, danger) =>
+    action(label, { title: name, text, danger, act: () => post(url`/v1/batches/${name}/${verb}`) });
+  return [
+    state === "paused"
+      ? steer("Resume", "resume", `Let ${unfinished} go on.`)
+      : steer("Pause", "pause", `Stop ${unfinished} where they are.`),
+    steer("Cancel batch", "cancel", `Cancel ${unfinished}, and erase what they have copied. Promoted moves stay.`, true),
+  ];
+}
+
+const link = ({ name }) => h("a", { href: url`#/batches/${name}` }, name);
+const countsBar = (moves) => bar(...Object.entries(TONES).map(([kind, tone]) => [moves[kind] / moves.total, tone]));

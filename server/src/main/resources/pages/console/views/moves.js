@@ -1,0 +1,36 @@
+import { get, url } from "../api.js";
+import { h } from "../dom.js";
+import { percent, shape } from "../format.js";
+import { badge, bar, grid, pageHeading } from "../parts.js";
+
+export const STEPS = ["created", "mirroring", "copied", "consistent", "promoted", "expired", "dropped", "purged"];
+const PAGE = 50;
+
+export const route = ({ from, to }) => `${shape(from)} → ${shape(to)}`;
+export const stateBadges = (move) => h("span.badges", badge(move.state), move.paused && badge("paused"));
+
+export const moveList = {
+  load: ({ query }) => get(`/v1/moves?${new URLSearchParams({ ...query, limit: PAGE })}`),
+
+  render({ moves, cursor }, status, { query }) {
+    const filters = [undefined, "queued", ...STEPS].map((state) =>
+      h("a", { href: state ? url`#/moves?state=${state}` : "#/moves", "aria-current": state === query.state }, state ?? "all"),
+    );
+    const columns = {
+      Table: ({ table, id }) => h("a", { href: url`#/tables/${table}?move=${id}` }, table),
+      Route: route,
+      State: stateBadges,
+      Copied: ({ progress: { fraction } }) => h("div.meter", bar([fraction, "busy"]), percent(fraction)),
+      "Waiting for": ({ waitingFor }) => waitingFor,
+    };
+    const none = cursor ? "None on this page." : "No such moves.";
+    return [
+      pageHeading("Moves", h("div.filters", filters)),
+      h("section.card", grid(moves, columns, none), nextPage("moves", query, cursor)),
+    ];
+  },
+};
+
+export function nextPage(section, query, cursor) {
+  return cursor && h("a.more", { href: `#/${section}?${new URLSearchParams({ ...query, cursor })}` }, "Next page →");
+}

@@ -1,0 +1,34 @@
+import { h } from "../dom.js";
+import { duration, number } from "../format.js";
+import { badge, card } from "../parts.js";
+
+/** Sites report every few seconds, so news this old means trouble. */
+const OLD_NEWS_SECONDS = 15;
+
+const isOld = (site) => (site.newsAgeSeconds ?? Infinity) > OLD_NEWS_SECONDS;
+
+export const siteCards = (status) => h("div.sites", status.sites.map(siteCard));
+
+/** Shown on every page, since all that a page says of such a site is as old. */
+export function oldNews(status) {
+  return status.sites.filter(isOld).map((site) => {
+    const since = site.newsAgeSeconds == null ? "yet" : `for ${duration(site.newsAgeSeconds)}`;
+    const meaning = " It may be cut off and serving on its own. Moves wait for it.";
+    return h("p.notice", h("strong", `No news from ${site.name} ${since}.`), meaning);
+  });
+}
+
+function siteCard(site) {
+  const lag = isOld(site) ? badge("old news", "warn") : `lag ${duration(site.newsAgeSeconds)}`;
+  const members = site.processes.toSorted((a, b) => b.role.localeCompare(a.role) || a.name.localeCompare(b.name));
+  return card(site.name, lag, h(`ul.members.${isOld(site) ? "old" : ""}`, members.map((m) => member(m, site))));
+}
+
+function member({ name, role, ready, requestsPerSecond, moveMbPerSecond }, site) {
+  const server = role === "server";
+  const state = server ? (ready ? "leased" : "no lease") : ready ? "ready" : "silent";
+  const load = server ? `${number(requestsPerSecond)} req/s` : `${number(moveMbPerSecond)} MB/s`;
+  const tone = isOld(site) ? "" : ready ? "good" : "bad";
+  const shortName = name.replace(`${site.name}-`, "");
+  return h("li", { title: name }, h(`span.dot.${tone}`), h("span.name", shortName), h("span", state), h("span", load));
+}

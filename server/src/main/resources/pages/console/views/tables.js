@@ -1,0 +1,33 @@
+import { get, url } from "../api.js";
+import { h } from "../dom.js";
+import { shape } from "../format.js";
+import { grid, pageHeading } from "../parts.js";
+import { nextPage, route, stateBadges } from "./moves.js";
+
+const PAGE = 25;
+
+/** The server searches, by prefix in its sorted index of names, so the cost does not grow with the catalog. */
+export const tableSearch = {
+  load: ({ query }) => get(`/v1/tables?${new URLSearchParams({ ...query, limit: PAGE })}`),
+
+  render({ tables, cursor }, status, { query }) {
+    const search = h("input.search", {
+      type: "search",
+      placeholder: "Name starts with…",
+      "aria-label": "Search tables",
+      value: query.prefix,
+      oninput: ({ target }) => location.replace(url`#/tables?prefix=${target.value.trim().toLowerCase()}`),
+    });
+    const columns = {
+      Table: ({ name }) => h("a", { href: url`#/tables/${name}` }, name),
+      Primary: ({ primary }) => (primary ? shape(primary) : "being created"),
+      Copies: ({ storages }) => storages.length,
+      "Latest move": ({ move }) => move && route(move),
+      State: ({ move }) => move && stateBadges(move),
+    };
+    return [
+      pageHeading("Tables", search),
+      h("section.card", grid(tables, columns, "No such tables."), nextPage("tables", query, cursor)),
+    ];
+  },
+};
