@@ -1,12 +1,16 @@
 package dev.decant.client;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A move of a table from one storage to another. A cancel or a rollback is a move too.
  *
  * @param waitingFor what holds it up, in words, or null
+ * @param undoable whether a cancel or rollback would still be taken
  */
 public record Move(
         String id,
@@ -16,10 +20,30 @@ public record Move(
         State state,
         boolean paused,
         String waitingFor,
-        Progress progress) {
+        Progress progress,
+boolean undoable,
+String kind,
+boolean hold,
+String retain,
+String batch,
+String orderedBy,
+String orderedIn,
+String orderedAt,
+List<Confirmation> timeline) {
+
+    /** Whether no server of any site reads the old copy any more. The state says so of the answering site only. */
+    public boolean isPromotedEverywhere() {
+        Set<String> sites = timeline.stream().map(Confirmation::site).collect(Collectors.toSet());
+        long promoted = timeline.stream().filter(fact -> fact.step() == State.PROMOTED).count();
+        // Every site confirmed the earlier steps, so the timeline names them all.
+        return state.hasReached(State.EXPIRED) || (state == State.PROMOTED && promoted > 0 && promoted == sites.size());
+    }
 
     /** How far the copy has come. */
     public record Progress(long rows, long bytes, double fraction) {}
+
+    /** A site did all that a step asks of it, at this time by its own clock. */
+    public record Confirmation(State step, String site, String at) {}
 
     /** In the order that a move takes them. From {@link #EXPIRED} on, they speak of the old copy. */
     public enum State {

@@ -12,7 +12,7 @@ final class MoveText {
     private MoveText() {}
 
     static String route(Move move) {
-        return (move.from() == null ? "(new)" : move.from().shape()) + " -> "
+        return move.from().shape() + " -> "
                 + move.to().shape();
     }
 
@@ -20,7 +20,7 @@ final class MoveText {
         return move.state() + (move.paused() ? " (paused)" : "");
     }
 
-    static String holdUp(Move move) {
+    private static String holdUp(Move move) {
         return move.waitingFor() == null ? null : "waiting for " + move.waitingFor();
     }
 
@@ -37,7 +37,9 @@ final class MoveText {
         Move.Progress copied = move.progress();
         return columns.row("move", move.id())
                 .row("route", route(move))
-                .row("state", state(move))
+                .row("order", "%s by %s in %s, at %s".formatted(move.kind(), move.orderedBy(), move.orderedIn(), move.orderedAt()))
+.field("batch", move.batch())
+.row("state", state(move))
                 .row(
                         "copied",
                         Units.percent(copied.fraction()) + ", " + Units.count(copied.rows(), "row") + ", "
@@ -61,14 +63,14 @@ final class MoveText {
     }
 
     private static String undo(Move move) {
-        if (move.from() == null) {
-            return "no: this order created the table";
+        if (!move.undoable()) {
+            return "no: the old copy has expired. Going back is a new move";
         }
-        return switch (move.state()) {
-            case QUEUED, CREATED, MIRRORING, COPIED, CONSISTENT -> "yes: decant move cancel " + move.table();
-            case PROMOTED -> "yes, until the old copy expires: decant move rollback " + move.table();
-            case EXPIRED, DROPPED, PURGED -> "no: the old copy has expired. Going back is a new move";
-            case SUPERSEDED -> "a later move took over";
-        };
+        if (move.state() == Move.State.SUPERSEDED) {
+            return "a later move took over";
+        }
+        return move.state() == Move.State.PROMOTED
+                ? "yes, until the old copy expires: decant move rollback " + move.table()
+                : "yes: decant move cancel " + move.table();
     }
 }

@@ -75,7 +75,7 @@ public final class MoveVerbs {
                 .moves()
                 .start(table, request, key == null ? UUID.randomUUID().toString() : key)
                 .execute();
-        report(change, watch, move, hold ? State.CONSISTENT : State.PROMOTED);
+        report(change, watch, move, restingState(move));
     }
 
     @Command(description = "Show where a move stands, what it waits for, and whether it can be undone.")
@@ -83,7 +83,7 @@ public final class MoveVerbs {
         session.show(which.find(session), MoveText::details);
     }
 
-    @Command(description = "Show a move's progress until it is promoted. Ctrl-C stops only the watching.")
+    @Command(description = "Show a move's progress until every site has promoted it. Ctrl-C stops only the watching.")
     void watch(
             @Mixin Which which,
             @Option(
@@ -108,15 +108,12 @@ public final class MoveVerbs {
     @Command(aliases = "rollback", description = "Go back to where the table was. No write is lost.")
     void cancel(@Mixin Which which, @Mixin Watch.IfAsked watch, @Mixin Change.Destructive change) {
         Move move = which.find(change);
-        if (move.from() == null) {
-            throw Exit.REFUSED.because(move.table() + " has never been moved");
-        }
         String action = move.state().hasReached(State.PROMOTED)
                 ? "roll " + move.table() + " back from " + move.to().shape() + " to "
                         + move.from().shape()
                 : "keep " + move.table() + " on " + move.from().shape() + ", and erase its copy on "
                         + move.to().shape();
-        if (change.isDryRun() && move.state().hasReached(State.EXPIRED)) {
+        if (change.isDryRun() && !move.undoable()) {
             throw Exit.REFUSED.because("the old copy has expired. Going back is a new move");
         }
         if (change.proceedsTo(action)) {
@@ -144,8 +141,13 @@ public final class MoveVerbs {
     void resume(@Mixin Which which, @Mixin Watch.IfAsked watch, @Mixin Change change) {
         Move move = which.find(change);
         if (change.proceedsTo("resume the move of " + move.table() + ", which is " + MoveText.state(move))) {
-            report(change, watch, moves(change).resume(move.table(), move.id()).execute(), State.PROMOTED);
+            report(change, watch, moves(change).resume(move.table(), move.id()).execute(), restingState(move));
         }
+    }
+
+    /** As far as the move goes without an operator. */
+    private static State restingState(Move move) {
+        return move.hold() ? State.CONSISTENT : State.PROMOTED;
     }
 
     private static void report(Session session, Watch.IfAsked watch, Move move, State goal) {
@@ -156,12 +158,17 @@ public final class MoveVerbs {
         Move last = watch.until(
                 session.terminal(),
                 moves(session).get(move.table(), move.id()),
-                now -> now.state().hasReached(goal) || now.state() == State.SUPERSEDED,
+                now -> hasReached(now, goal) || now.state() == State.SUPERSEDED,
                 MoveText::reading);
         if (!last.state().hasReached(goal)) {
             throw Exit.FAILED.because("a later move or a cancel took over. See: decant move status " + move.table());
         }
         return last;
+    }
+
+    /** A script that goes on to switch the old ring off must not be told "promoted" while a site still reads it. */
+    private static boolean hasReached(Move move, State goal) {
+        return goal == State.PROMOTED ? move.isPromotedEverywhere() : move.state().hasReached(goal);
     }
 
     private static Moves moves(Session session) {

@@ -3,6 +3,7 @@ package dev.decant.cli.verb;
 import dev.decant.cli.terminal.Columns;
 import dev.decant.cli.terminal.Units;
 import dev.decant.client.Batch;
+import dev.decant.client.DecantException.Refused;
 import dev.decant.client.Status;
 import dev.decant.client.Status.Member;
 import dev.decant.client.Status.Site;
@@ -76,9 +77,13 @@ public final class StatusVerb implements Runnable {
     }
 
     private String batches() {
+try {
         List<Batch> unfinished = session.client().batches().list().execute().stream()
                 .filter(batch -> !batch.hasEnded())
                 .toList();
         return unfinished.isEmpty() ? "" : "\n\n" + BatchText.summary(unfinished);
+} catch (Refused notForThisToken) {
+return "";
+}
     }
 }

@@ -130,9 +130,7 @@ public final class TableVerbs {
     }
 
     private static Reading creation(Table table) {
-        return table.primary() != null
-                ? Reading.of("ready")
-                : new Reading("creating", null, table.move() == null ? null : MoveText.holdUp(table.move()));
+        return table.primary() != null ? Reading.of("ready") : new Reading("creating", null, "every site must confirm");
     }
 
     private static Columns summary(List<Table> tables) {
@@ -140,7 +138,7 @@ public final class TableVerbs {
         for (Table table : tables) {
             Move move = table.move();
             String latest =
-                    move == null || move.from() == null ? null : MoveText.state(move) + ", " + MoveText.route(move);
+                    move == null ? null : MoveText.state(move) + ", " + MoveText.route(move);
             columns.row(table.name(), primary(table), table.storages().size(), latest);
         }
         return columns;
