@@ -36,23 +36,35 @@ class ArchitectureTest {
             """)
     void aLayerUsesOnlyThoseBelowIt(String layer, String allowed) {
         DescribedPredicate<JavaClass> ours = JavaClass.Predicates.resideInAPackage("dev.decant..");
-        String[] below = Arrays.stream(allowed.split(" ")).map(ArchitectureTest::packages).toArray(String[]::new);
+        String[] below = Arrays.stream(allowed.split(" "))
+                .map(ArchitectureTest::packages)
+                .toArray(String[]::new);
 
-        noClasses().that().resideInAPackage(packages(layer))
-                .should().dependOnClassesThat(ours.and(JavaClass.Predicates.resideOutsideOfPackages(below)))
+        noClasses()
+                .that()
+                .resideInAPackage(packages(layer))
+                .should()
+                .dependOnClassesThat(ours.and(JavaClass.Predicates.resideOutsideOfPackages(below)))
                 .check(DECANT);
     }
 
     @Test
     void onlyTheAdaptersAndTheLabSpeakCql() {
-        noClasses().that().resideOutsideOfPackages(packages("cassandra"), packages("cluster"), packages("lab"))
-                .should().dependOnClassesThat().resideInAPackage("com.datastax..")
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(packages("cassandra"), packages("cluster"), packages("lab"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("com.datastax..")
                 .check(DECANT);
     }
 
     @Test
     void packagesAreNamedForWhatTheyDo() {
-        classes().should().resideOutsideOfPackages("..util..", "..impl..", "..manager..", "..dao..").check(DECANT);
+        classes()
+                .should()
+                .resideOutsideOfPackages("..util..", "..impl..", "..manager..", "..dao..")
+                .check(DECANT);
     }
 
     private static String packages(String layer) {

@@ -70,13 +70,24 @@ class DeterminismTest {
     @ParameterizedTest
     @EnumSource
     void theBanCatchesAnOffender(Ban ban) {
-        assertThat(ban.rule().evaluate(new ClassFileImporter().importClasses(ban.offender)).hasViolation()).isTrue();
+        assertThat(ban.rule()
+                        .evaluate(new ClassFileImporter().importClasses(ban.offender))
+                        .hasViolation())
+                .isTrue();
     }
 
     @Test
     void coreNeedsOnlyTheJdkAndDoesNoIoOfItsOwn() {
-        classes().should().onlyDependOnClassesThat().resideInAnyPackage("java..", "dev.decant.core..").check(CORE);
-        noClasses().should().dependOnClassesThat().resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..").check(CORE);
+        classes()
+                .should()
+                .onlyDependOnClassesThat()
+                .resideInAnyPackage("java..", "dev.decant.core..")
+                .check(CORE);
+        noClasses()
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..")
+                .check(CORE);
     }
 
     static final class ReadsTheClock {

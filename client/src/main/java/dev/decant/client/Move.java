@@ -21,20 +21,21 @@ public record Move(
         boolean paused,
         String waitingFor,
         Progress progress,
-boolean undoable,
-String kind,
-boolean hold,
-String retain,
-String batch,
-String orderedBy,
-String orderedIn,
-String orderedAt,
-List<Confirmation> timeline) {
+        boolean undoable,
+        String kind,
+        boolean hold,
+        String retain,
+        String batch,
+        String orderedBy,
+        String orderedIn,
+        String orderedAt,
+        List<Confirmation> timeline) {
 
     /** Whether no server of any site reads the old copy any more. The state says so of the answering site only. */
     public boolean isPromotedEverywhere() {
         Set<String> sites = timeline.stream().map(Confirmation::site).collect(Collectors.toSet());
-        long promoted = timeline.stream().filter(fact -> fact.step() == State.PROMOTED).count();
+        long promoted =
+                timeline.stream().filter(fact -> fact.step() == State.PROMOTED).count();
         // Every site confirmed the earlier steps, so the timeline names them all.
         return state.hasReached(State.EXPIRED) || (state == State.PROMOTED && promoted > 0 && promoted == sites.size());
     }

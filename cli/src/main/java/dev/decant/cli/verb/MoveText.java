@@ -12,8 +12,7 @@ final class MoveText {
     private MoveText() {}
 
     static String route(Move move) {
-        return move.from().shape() + " -> "
-                + move.to().shape();
+        return move.from().shape() + " -> " + move.to().shape();
     }
 
     static String state(Move move) {
@@ -37,9 +36,12 @@ final class MoveText {
         Move.Progress copied = move.progress();
         return columns.row("move", move.id())
                 .row("route", route(move))
-                .row("order", "%s by %s in %s, at %s".formatted(move.kind(), move.orderedBy(), move.orderedIn(), move.orderedAt()))
-.field("batch", move.batch())
-.row("state", state(move))
+                .row(
+                        "order",
+                        "%s by %s in %s, at %s"
+                                .formatted(move.kind(), move.orderedBy(), move.orderedIn(), move.orderedAt()))
+                .field("batch", move.batch())
+                .row("state", state(move))
                 .row(
                         "copied",
                         Units.percent(copied.fraction()) + ", " + Units.count(copied.rows(), "row") + ", "

@@ -168,7 +168,9 @@ public final class MoveVerbs {
 
     /** A script that goes on to switch the old ring off must not be told "promoted" while a site still reads it. */
     private static boolean hasReached(Move move, State goal) {
-        return goal == State.PROMOTED ? move.isPromotedEverywhere() : move.state().hasReached(goal);
+        return goal == State.PROMOTED
+                ? move.isPromotedEverywhere()
+                : move.state().hasReached(goal);
     }
 
     private static Moves moves(Session session) {

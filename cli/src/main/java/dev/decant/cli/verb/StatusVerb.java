@@ -77,13 +77,13 @@ public final class StatusVerb implements Runnable {
     }
 
     private String batches() {
-try {
-        List<Batch> unfinished = session.client().batches().list().execute().stream()
-                .filter(batch -> !batch.hasEnded())
-                .toList();
-        return unfinished.isEmpty() ? "" : "\n\n" + BatchText.summary(unfinished);
-} catch (Refused notForThisToken) {
-return "";
-}
+        try {
+            List<Batch> unfinished = session.client().batches().list().execute().stream()
+                    .filter(batch -> !batch.hasEnded())
+                    .toList();
+            return unfinished.isEmpty() ? "" : "\n\n" + BatchText.summary(unfinished);
+        } catch (Refused notForThisToken) {
+            return "";
+        }
     }
 }

@@ -137,8 +137,7 @@ public final class TableVerbs {
         var columns = Columns.headed("TABLE", "PRIMARY", "COPIES", "LATEST MOVE");
         for (Table table : tables) {
             Move move = table.move();
-            String latest =
-                    move == null ? null : MoveText.state(move) + ", " + MoveText.route(move);
+            String latest = move == null ? null : MoveText.state(move) + ", " + MoveText.route(move);
             columns.row(table.name(), primary(table), table.storages().size(), latest);
         }
         return columns;
