@@ -1,0 +1,209 @@
+package dev.decant.sim.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Page;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Version;
+import dev.decant.sim.check.Register.Floor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/**
+ * What clients of one table have been told, checked against P1, P2 and P4 as each answer comes. Each life of the table
+ * has floors of its own. A broken promise is thrown as a {@link Violation}.
+ */
+public final class History {
+    /** When and where a request began. */
+    public record Start(int site, long tick) {}
+
+    /** A put, or a delete, which has no document. */
+    public static final class Write {
+        private final Start start;
+        private final Key key;
+        private final String document;
+        private Version version;
+        private int acknowledgedIn = -1;
+        private boolean isRefused;
+
+        private Write(Start start, Key key, String document) {
+            this.start = start;
+            this.key = key;
+            this.document = document;
+        }
+    }
+
+    private final String table;
+    private final List<String> sites;
+    private final Map<Integer, Map<Key, Register[]>> lives = new TreeMap<>();
+    private final Map<String, Write> puts = new HashMap<>();
+    private final Map<Key, NavigableSet<Version>> markers = new HashMap<>();
+    private final long[] rises;
+    private long tick;
+
+    public History(String table, List<String> sites) {
+        this.table = table;
+        this.sites = sites;
+        rises = new long[sites.size()];
+    }
+
+    public Start start(int site) {
+        return new Start(site, ++tick);
+    }
+
+    /** The document must differ from every other that is put. */
+    public Write put(int site, Key key, String document) {
+        Write write = new Write(start(site), key, document);
+        puts.put(document, write);
+        return write;
+    }
+
+    public Write delete(int site, Key key) {
+        return new Write(start(site), key, null);
+    }
+
+    /** A delete that was not answered tells its client no version, so the checker takes it from the wire. */
+    public void markerSent(Key key, Version version) {
+        markers.computeIfAbsent(key, unused -> new TreeSet<>()).add(version);
+    }
+
+    public void acknowledged(Write write, int life, Version version) {
+        Floor floor = register(life, write.key, write.start.site).before(write.start.tick);
+        if (version.compareTo(floor.version()) <= 0) {
+            throw broken(floor, write.start.site, write.key, "a new write got the version " + version);
+        }
+        if (write.document == null) {
+            markerSent(write.key, version);
+        }
+        write.acknowledgedIn = life;
+        identify(write, version);
+        raise(life, write.key, write.start.site, new Floor(++tick, version, "P2", "acknowledged"));
+    }
+
+    public void refused(Write write) {
+        write.isRefused = true;
+    }
+
+    public void read(Start start, int life, Key key, Optional<Row> answer) {
+        Floor floor = register(life, key, start.site).before(start.tick);
+        Version version = answer.isPresent() ? verify(answer.get(), life, key) : leastAbsence(key, floor);
+        if (version == null || version.compareTo(floor.version()) < 0) {
+            throw broken(floor, start.site, key, "a read returned " + (answer.isPresent() ? version : "nothing"));
+        }
+        raise(life, key, start.site, new Floor(++tick, version, "P4", "read"));
+    }
+
+    /** A page is a read of every key that it covers, also of those that it leaves out. */
+    public void scanned(Start start, int life, Span asked, Page page) {
+        if (page.end() <= asked.from() || page.end() > asked.to()) {
+            throw new Violation("scan", "a page of %s for %s ends at %d", table, asked, page.end());
+        }
+        Span covered = asked.endingAt(page.end());
+        Map<Key, Optional<Row>> answers = new TreeMap<>();
+        keys(life).stream().filter(key -> covered.contains(key.hash())).forEach(key -> answers.put(key, Optional.empty()));
+        Key previous = null;
+        for (Row row : page.rows()) {
+            if (!covered.contains(row.key().hash()) || (previous != null && previous.compareTo(row.key()) >= 0)) {
+                throw new Violation("scan", "a page of %s has %s out of place", table, row);
+            }
+            answers.put(row.key(), Optional.of(row));
+            previous = row.key();
+        }
+        answers.forEach((key, answer) -> read(start, life, key, answer));
+    }
+
+    /** A repair is done: what any site had acknowledged when it began, every site must now return. */
+    public void repaired(Start start, int life) {
+        for (Key key : keys(life)) {
+            for (int from = 0; from < sites.size(); from++) {
+                Version version = register(life, key, from).before(start.tick).version();
+                for (int to = 0; to < sites.size(); to++) {
+                    raise(life, key, to, new Floor(++tick, version, "P1", "repaired from " + sites.get(from)));
+                }
+            }
+        }
+    }
+
+    /** Fails if a read could now return less than the site has promised. */
+    public void expectAtLeastFloors(int site, int life, Function<Key, Optional<Version>> least, String reader) {
+        lives.getOrDefault(life, Map.of()).forEach((key, registers) -> {
+            Floor floor = registers[site].now();
+            Optional<Version> found = least.apply(key);
+            if (found.orElse(Register.NOTHING).compareTo(floor.version()) < 0) {
+                throw broken(floor, site, key, reader + " could return " + found.map(Version::toString).orElse("nothing"));
+            }
+        });
+    }
+
+    /** Grows whenever a floor of the site rises. */
+    public long rises(int site) {
+        return rises[site];
+    }
+
+    /** The least version that explains why a key was not found, or null if none does. */
+    private Version leastAbsence(Key key, Floor floor) {
+        if (floor.version().equals(Register.NOTHING)) {
+            return Register.NOTHING;
+        }
+        return markers.containsKey(key) ? markers.get(key).ceiling(floor.version()) : null;
+    }
+
+    private Version verify(Row row, int life, Key key) {
+        Write write = row.isIntact() ? puts.get(UTF_8.decode(row.document()).toString()) : null;
+        if (write == null || !write.key.equals(key) || !row.key().equals(key)) {
+            throw new Violation("P4", "a read of %s/%s returned %s, which nobody put there", table, key.text(), row);
+        }
+        if (write.isRefused) {
+            throw new Violation("P4", "a read of %s returned %s, whose put was refused", table, row);
+        }
+        if (write.acknowledgedIn >= 0 && write.acknowledgedIn < life) {
+            throw new Violation("P4", "life %d of %s returned %s from life %d", life, table, row, write.acknowledgedIn);
+        }
+        identify(write, row.version());
+        return row.version();
+    }
+
+    private void identify(Write write, Version version) {
+        if (write.version != null && !write.version.equals(version)) {
+            throw new Violation(
+                    "P4", "one write to %s/%s has two versions, %s and %s", table, write.key.text(), write.version, version);
+        }
+        write.version = version;
+    }
+
+    private void raise(int life, Key key, int site, Floor floor) {
+        if (register(life, key, site).raise(floor)) {
+            rises[site]++;
+        }
+    }
+
+    private List<Key> keys(int life) {
+        return new ArrayList<>(lives.getOrDefault(life, Map.of()).keySet());
+    }
+
+    private Register register(int life, Key key, int site) {
+        return lives.computeIfAbsent(life, unused -> new TreeMap<>())
+                .computeIfAbsent(key, unused -> sites.stream().map(name -> new Register()).toArray(Register[]::new))[site];
+    }
+
+    private Violation broken(Floor floor, int site, Key key, String what) {
+        return new Violation(
+                floor.promise(),
+                "in %s, %s/%s was %s at %s, but %s",
+                sites.get(site),
+                table,
+                key.text(),
+                floor.because(),
+                floor.version(),
+                what);
+    }
+}

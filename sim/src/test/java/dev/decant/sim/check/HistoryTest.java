@@ -1,0 +1,154 @@
+package dev.decant.sim.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Page;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Version;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** The checker is shown bad histories, and good ones that look bad. */
+class HistoryTest {
+    private static final int EAST = 0;
+    private static final int WEST = 1;
+    private static final int LIFE = 1;
+    private static final Key KEY = new Key(10, "k");
+
+    private final History history = new History("t", List.of("east", "west"));
+
+    @Test
+    void aStaleReadBreaksP2() {
+        Row old = acknowledge(EAST, 1);
+        acknowledge(EAST, 2);
+        expect("P2", () -> read(EAST, old));
+    }
+
+    @Test
+    void aLostWriteBreaksP2() {
+        acknowledge(EAST, 1);
+        expect("P2", () -> read(EAST, null));
+    }
+
+    @Test
+    void aReadThatOverlapsAWriteMayMissIt() {
+        Row old = acknowledge(EAST, 1);
+        History.Start start = history.start(EAST);
+        acknowledge(EAST, 2);
+        history.read(start, LIFE, KEY, Optional.of(old));
+    }
+
+    @Test
+    void anotherSiteMayLagUntilARepair() {
+        acknowledge(EAST, 1);
+        read(WEST, null);
+        history.repaired(history.start(EAST), LIFE);
+        expect("P1", () -> read(WEST, null));
+    }
+
+    @Test
+    void aRepairOwesNothingThatCameAfterItBegan() {
+        History.Start repair = history.start(EAST);
+        acknowledge(EAST, 1);
+        history.repaired(repair, LIFE);
+        read(WEST, null);
+    }
+
+    @Test
+    void aReadThatGoesBackBreaksP4EvenIfTheWriteWasNeverAnswered() {
+        history.put(EAST, KEY, "1");
+        read(WEST, row(1));
+        expect("P4", () -> read(WEST, null));
+    }
+
+    @Test
+    void aWriteMustGoAboveWhatItsSiteHasSeen() {
+        acknowledge(EAST, 2);
+        acknowledge(WEST, 1);
+        expect("P2", () -> history.acknowledged(history.delete(EAST, KEY), LIFE, version(1)));
+    }
+
+    @Test
+    void aDeletedDocumentMustNotComeBack() {
+        Row old = acknowledge(EAST, 1);
+        history.acknowledged(history.delete(EAST, KEY), LIFE, version(2));
+        read(EAST, null);
+        expect("P2", () -> read(EAST, old));
+    }
+
+    @Test
+    void anUnansweredDeleteExplainsAnAbsenceOnlyIfItIsNewer() {
+        Row old = acknowledge(EAST, 1);
+        history.markerSent(KEY, version(2));
+        read(EAST, null);
+        expect("P4", () -> read(EAST, old));
+        acknowledge(EAST, 3);
+        expect("P2", () -> read(EAST, null));
+    }
+
+    @Test
+    void aDocumentMustBeOneThatWasPut() {
+        expect("P4", () -> read(EAST, row(1)));
+        history.refused(history.put(EAST, KEY, "1"));
+        expect("P4", () -> read(EAST, row(1)));
+    }
+
+    @Test
+    void aDocumentKeepsItsVersion() {
+        acknowledge(EAST, 1);
+        expect("P4", () -> read(WEST, Row.document(KEY, version(2), "1".getBytes(UTF_8))));
+    }
+
+    @Test
+    void aNewLifeStartsEmpty() {
+        Row old = acknowledge(EAST, 1);
+        history.read(history.start(EAST), LIFE + 1, KEY, Optional.empty());
+        expect("P4", () -> history.read(history.start(EAST), LIFE + 1, KEY, Optional.of(old)));
+    }
+
+    @Test
+    void aScanHasEachKeyThatItCoversOnce() {
+        Row row = acknowledge(EAST, 1);
+        scan(new Page(List.of(), KEY.hash()));
+        expect("P2", () -> scan(new Page(List.of(), KEY.hash() + 1)));
+        expect("scan", () -> scan(new Page(List.of(row, row), Span.ALL.to())));
+        expect("scan", () -> scan(new Page(List.of(row), KEY.hash())));
+        expect("scan", () -> scan(new Page(List.of(), 0)));
+    }
+
+    @Test
+    void aReadNeedNotHappenToBeCaught() {
+        acknowledge(EAST, 2);
+        history.expectAtLeastFloors(EAST, LIFE, key -> Optional.of(version(2)), "a server");
+        expect("P2", () -> history.expectAtLeastFloors(EAST, LIFE, key -> Optional.of(version(1)), "a server"));
+    }
+
+    private Row acknowledge(int site, int number) {
+        history.acknowledged(history.put(site, KEY, "" + number), LIFE, version(number));
+        return row(number);
+    }
+
+    private void read(int site, Row row) {
+        history.read(history.start(site), LIFE, KEY, Optional.ofNullable(row));
+    }
+
+    private void scan(Page page) {
+        history.scanned(history.start(EAST), LIFE, Span.ALL, page);
+    }
+
+    private static Row row(int number) {
+        return Row.document(KEY, version(number), ("" + number).getBytes(UTF_8));
+    }
+
+    private static Version version(int number) {
+        return new Version(number, 0);
+    }
+
+    private static void expect(String promise, Runnable step) {
+        assertThatThrownBy(step::run).isInstanceOf(Violation.class).hasMessageStartingWith(promise + ": ");
+    }
+}

@@ -1,0 +1,116 @@
+package dev.decant.sim.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.core.port.Line;
+import dev.decant.core.port.Ports;
+import dev.decant.core.port.Sheet;
+import dev.decant.core.port.Unavailable;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import dev.decant.core.row.Version;
+import dev.decant.sim.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The contract suite shows that this store is as good as the real one. These tests show that it is as bad. */
+class StoreTest {
+    private static final Sheet SHEET = Sheet.everywhere("sheet");
+    private static final Line LINE = new Line("a", 1, new byte[0]);
+    private static final Storage OLD = new Storage("0".repeat(32), "hot", 1);
+    private static final Storage NEW = new Storage("1".repeat(32), "hot", 4);
+
+    private final World world = new World(1, List.of("east", "west"), Map.of("hot", true));
+    private final Store store = world.store();
+    private final Ports east = world.ports(world.boot("e", "east"), (event, subject, detail) -> {});
+    private final Ports west = world.ports(world.boot("w", "west"), (event, subject, detail) -> {});
+
+    @Test
+    void aFailedWriteHidesOnOneReplicaUntilAReadMeetsItAndThenStays() {
+        store.setSaboteur(call -> call.verb() == Call.Verb.WRITE ? Optional.of(Fate.GHOST) : Optional.empty());
+        assertThatThrownBy(() -> world.await(east.ledger().write(SHEET, List.of(LINE))))
+                .hasCauseInstanceOf(Unavailable.class);
+        world.runFor(Duration.ofDays(3));
+        assertThat(lines(east)).isEmpty();
+
+        for (int turn = 0; turn < 3; turn++) {
+            store.ring(Store.CATALOG).turnReads(0);
+            assertThat(lines(east)).containsExactly(LINE);
+        }
+        assertThat(lines(west)).isEmpty();
+        store.ring(Store.CATALOG).repair();
+        assertThat(lines(west)).containsExactly(LINE);
+    }
+
+    @Test
+    void aWriteDuringACutIsLostWithItsHintUntilItIsSettled() {
+        store.replication().setCut(0, 1, true);
+        world.await(east.ledger().write(SHEET, List.of(LINE)));
+        assertThatThrownBy(() -> world.await(west.ledger().settle(SHEET, "", 9)))
+                .hasCauseInstanceOf(Unavailable.class);
+        world.runFor(Duration.ofSeconds(1));
+        store.replication().loseHints();
+        store.heal();
+        world.runFor(Duration.ofHours(1));
+        assertThat(lines(west)).isEmpty();
+
+        world.await(west.ledger().settle(SHEET, "", 9));
+        assertThat(lines(west)).containsExactly(LINE);
+    }
+
+    @Test
+    void anErasureIsForgotten() {
+        world.await(east.ledger().erase(SHEET, "a", "z", 1));
+        world.await(east.ledger().write(SHEET, List.of(LINE)));
+        assertThat(lines(east)).isEmpty();
+
+        world.runFor(Duration.ofHours(1));
+        world.await(east.ledger().write(SHEET, List.of(LINE)));
+        assertThat(lines(east)).containsExactly(LINE);
+    }
+
+    @Test
+    void aLoadMissesRowsAndAComparisonDoubtsJustThose() {
+        List<Row> rows = plant(100);
+        store.setWeather(Weather.CHOPPY);
+        world.await(east.bulk().load(OLD, NEW, Span.ALL, Long.MAX_VALUE));
+
+        List<Long> missing = rows.stream()
+                .filter(row -> store.assured(0, NEW, row.key()).isEmpty())
+                .map(row -> row.key().hash())
+                .toList();
+        assertThat(missing).isNotEmpty().hasSizeLessThan(rows.size());
+        assertThat(world.await(east.bulk().compare(OLD, NEW, Span.ALL, Long.MAX_VALUE)).doubts())
+                .extracting(Span::from)
+                .containsExactlyInAnyOrderElementsOf(missing);
+        assertThat(store.visible(1, NEW)).isEmpty();
+    }
+
+    @Test
+    void aPageThatIsTooLargeFails() {
+        plant(100);
+        store.setWeather(Weather.CALM.withPageBytes(50));
+        assertThatThrownBy(() -> world.await(east.rows().scan(OLD, Span.ALL, 50)))
+                .hasCauseInstanceOf(Unavailable.class);
+        assertThat(world.await(east.rows().scan(OLD, Span.ALL, 5)).rows()).hasSize(5);
+    }
+
+    private List<Line> lines(Ports ports) {
+        return world.await(ports.ledger().read(SHEET, "", 9));
+    }
+
+    private List<Row> plant(int count) {
+        List<Row> rows = IntStream.range(0, count)
+                .mapToObj(number -> Row.document(Key.of("k" + number), new Version(1, 1), new byte[2]))
+                .toList();
+        rows.forEach(row -> store.plant(OLD, row));
+        return rows;
+    }
+}
