@@ -1,0 +1,59 @@
+package dev.decant.sim;
+
+import dev.decant.sim.machine.Machine;
+import java.util.function.Function;
+
+/** A server or a mover of a deployment: one name, and the latest of its runs. */
+public final class Member<R> {
+    private final World world;
+    private final String name;
+    private final String site;
+    private final Function<Machine, R> starter;
+    private Machine machine;
+    private R role;
+
+    Member(World world, String name, String site, Function<Machine, R> starter) {
+        this.world = world;
+        this.name = name;
+        this.site = site;
+        this.starter = starter;
+        boot();
+    }
+
+    public Machine machine() {
+        return machine;
+    }
+
+    public R role() {
+        return role;
+    }
+
+    public int site() {
+        return machine.site();
+    }
+
+    /** Starts a new run, if the last one is over. */
+    public void restart() {
+        if (machine.isCrashed()) {
+            boot();
+            world.trace().note(this, () -> "starts again");
+        }
+    }
+
+    /** Ends whatever ails it, but for its clocks. */
+    public void recover() {
+        restart();
+        machine.wake();
+        machine.setLink(Machine.Link.UP);
+    }
+
+    private void boot() {
+        machine = world.boot(name, site);
+        role = starter.apply(machine);
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

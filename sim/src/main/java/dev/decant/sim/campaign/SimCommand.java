@@ -1,0 +1,146 @@
+package dev.decant.sim.campaign;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "sim",
+        header = "Run the real protocol through simulated faults.",
+        description = "One seed is one run, the same in any JVM. Exits with 1 if a promise was broken, or if "
+                + SimCommand.RUNS_TO_REACH_EVERY_PATH + " runs or more never reached some rare path.")
+public final class SimCommand implements Callable<Integer> {
+    static final int RUNS_TO_REACH_EVERY_PATH = 300;
+
+    private static final int TRACE_TAIL_LINES = 60;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--seeds", paramLabel = "A..B", defaultValue = "1..1000", description = "Default: ${DEFAULT-VALUE}.")
+    private String seeds;
+
+    @Option(
+            names = "--without",
+            paramLabel = "RULE",
+            completionCandidates = RuleNames.class,
+            description = "Remove one safeguard, to see the checks fail: ${COMPLETION-CANDIDATES}.")
+    private String without;
+
+    @Option(names = "--story", paramLabel = "FILE", description = "Play a story, and print what came of each command.")
+    private Path story;
+
+    @Option(names = "--threads", description = "Default: one for each core.")
+    private int threads = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--failures", description = "Stop after this many failed runs. Default: ${DEFAULT-VALUE}.")
+    private int mostFailures = 1;
+
+    @Option(names = "--trace", description = "Tell the whole of the first seed. Twice: with every call to the store.")
+    private boolean[] trace = {};
+
+    @Option(names = "--json", description = "Print the summary as JSON.")
+    private boolean json;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new SimCommand()).execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+        Simulator simulator = without == null ? Rules.all() : Rules.without(without);
+        Seeds range = Seeds.parse(seeds);
+        Simulator.Reader reader = trace.length == 0 ? null : new Simulator.Reader(out()::println, trace.length > 1);
+        if (story != null) {
+            String expected = Files.readString(story);
+            String told = simulator.tell(expected, range.first(), reader);
+            out().print(told);
+            out().flush();
+            return told.equals(expected) ? 0 : 1;
+        }
+        if (reader != null) {
+            return simulator.run(range.first(), reader).failure() == null ? 0 : 1;
+        }
+        Summary summary = new Campaign(simulator, range, mostFailures).run(threads, soFar -> err().println(totals(soFar)));
+        if (json) {
+            out().println(new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(summary));
+        } else {
+            summary.paths().forEach((path, count) -> out().printf(Locale.ROOT, "%,14d  %s%n", count, path));
+            out().println(totals(summary));
+        }
+        return judge(simulator, summary);
+    }
+
+    private int judge(Simulator simulator, Summary summary) {
+        if (!summary.failures().isEmpty()) {
+            long seed = summary.failures().get(0).seed();
+            printEndOfTrace(simulator, seed);
+            summary.failures().forEach(failure -> err().println("seed " + failure.seed() + ": " + failure.message()));
+            String rule = without == null ? "" : " --without " + without;
+            err().println("replay: ./decant lab sim --seeds " + seed + rule + " --trace");
+            return 1;
+        }
+        if (summary.runs() >= RUNS_TO_REACH_EVERY_PATH && !summary.neverReached().isEmpty()) {
+            err().println("never reached: " + String.join(", ", summary.neverReached()));
+            return 1;
+        }
+        return 0;
+    }
+
+    private void printEndOfTrace(Simulator simulator, long seed) {
+        Deque<String> tail = new ArrayDeque<>();
+        simulator.run(seed, new Simulator.Reader(
+                line -> {
+                    tail.addLast(line);
+                    if (tail.size() > TRACE_TAIL_LINES) {
+                        tail.removeFirst();
+                    }
+                },
+                false));
+        tail.forEach(err()::println);
+    }
+
+    private static String totals(Summary summary) {
+        return String.format(
+                Locale.ROOT,
+                "%,d runs, %d failed: %,d moves, %,d requests, %,d events, %,.1f simulated days"
+                        + " in %.1f s (%,.0f moves/s), fingerprint %s",
+                summary.runs(),
+                summary.failures().size(),
+                summary.moves(),
+                summary.requests(),
+                summary.events(),
+                summary.simulatedSeconds() / 86_400.0,
+                summary.wallSeconds(),
+                summary.moves() / summary.wallSeconds(),
+                summary.fingerprint());
+    }
+
+    private PrintWriter out() {
+        return spec.commandLine().getOut();
+    }
+
+    private PrintWriter err() {
+        return spec.commandLine().getErr();
+    }
+
+    static final class RuleNames implements Iterable<String> {
+        @Override
+        public Iterator<String> iterator() {
+            return Rules.names().iterator();
+        }
+    }
+}

@@ -1,0 +1,19 @@
+package dev.decant.sim.campaign;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One build of the protocol, in a simulated world. */
+public interface Simulator {
+    /** Who reads a run's trace, and whether it has the calls that went well too. */
+    record Reader(Consumer<String> lines, boolean everyCall) {}
+
+    /** The reader may be null. */
+    Outcome run(long seed, Reader reader);
+
+    /** Plays a story's commands, and returns the story with the answers that they got. */
+    String tell(String story, long seed, Reader reader);
+
+    /** What a long campaign must have reached at least once. */
+    List<String> rarePaths();
+}

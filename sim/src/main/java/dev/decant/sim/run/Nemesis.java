@@ -1,0 +1,219 @@
+package dev.decant.sim.run;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+
+import dev.decant.core.ServerRole;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.Member;
+import dev.decant.sim.World;
+import dev.decant.sim.machine.Dice;
+import dev.decant.sim.machine.Machine;
+import dev.decant.sim.machine.Trace;
+import dev.decant.sim.store.Ring;
+import dev.decant.sim.store.Store;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The large faults. Each run has only some kinds, so that no kind hides the races of another. */
+final class Nemesis {
+    /** The design lets clocks differ in rate by a tenth. */
+    private static final double MOST_DRIFT = 0.04;
+
+    private final Deployment deployment;
+    private final World world;
+    private final Dice dice;
+    private final Store store;
+    private final Duration longest;
+    private final long meanGapNanos;
+    private final List<Runnable> kinds = new ArrayList<>();
+    private boolean isOver;
+
+    Nemesis(Deployment deployment) {
+        this.deployment = deployment;
+        world = deployment.world();
+        dice = world.dice();
+        store = world.store();
+        longest = ofSeconds(dice.oneOf(3, 15, 60));
+        meanGapNanos = ofMillis(dice.oneOf(700, 3_000, 12_000)).toNanos();
+        // A lease cannot outlive both a sleep and a wall clock that steps back by just as much. The design says so.
+        Runnable clockFault = dice.<Runnable>oneOf(this::suspend, this::stepClock);
+        Stream.<Runnable>of(
+                        clockFault,
+                        this::pause,
+                        this::crash,
+                        this::stopGently,
+                        this::isolate,
+                        this::drift,
+                        this::cutSite,
+                        this::lag,
+                        this::failRing,
+                        this::turnReads,
+                        this::repairRing,
+                        this::replaceNode)
+                .filter(kind -> dice.chance(0.5))
+                .forEach(kinds::add);
+    }
+
+    void start() {
+        if (dice.chance(0.5)) {
+            deployment.members().forEach(member -> member.machine().clocks().stepWall(skew()));
+        }
+        schedule();
+    }
+
+    void stop() {
+        isOver = true;
+    }
+
+    void strike() {
+        if (!isOver && !kinds.isEmpty()) {
+            dice.pick(kinds).run();
+        }
+    }
+
+    private void schedule() {
+        later(dice.nextLong(2 * meanGapNanos), () -> {
+            strike();
+            schedule();
+        });
+    }
+
+    private void pause() {
+        anyMachine().pause(aWhile());
+    }
+
+    private void suspend() {
+        anyMachine().suspend(aWhile());
+    }
+
+    private void crash() {
+        Member<?> member = dice.pick(deployment.members());
+        member.machine().crash();
+        later(aWhile(), member::restart);
+    }
+
+    /** The process gives up its lease, and lingers: requests may still reach it. */
+    private void stopGently() {
+        Member<ServerRole> server = dice.pick(deployment.servers());
+        Machine machine = server.machine();
+        if (machine.isRunning()) {
+            world.trace().note(server, () -> "STOPS");
+            machine.accept(server.role()::stop);
+            later(dice.nextLong(ofSeconds(3).toNanos()), () -> {
+                machine.crash();
+                server.restart();
+            });
+        }
+    }
+
+    private void isolate() {
+        Machine machine = anyMachine();
+        machine.setLink(dice.oneOf(Machine.Link.MUTE, Machine.Link.DEAF));
+        later(aWhile(), () -> machine.setLink(Machine.Link.UP));
+    }
+
+    private void stepClock() {
+        Machine machine = anyMachine();
+        long step = skew();
+        world.trace().note(machine, () -> "has its wall clock STEPPED by " + Trace.span(step));
+        machine.clocks().stepWall(step);
+    }
+
+    private void drift() {
+        anyMachine().clocks().drift(1 + dice.oneOf(-MOST_DRIFT, MOST_DRIFT));
+    }
+
+    private void cutSite() {
+        int site = anySite();
+        boolean outward = dice.chance(0.75);
+        boolean inward = !outward || dice.chance(0.67);
+        note(site, "is CUT OFF" + (outward == inward ? "" : outward ? ", outward only" : ", inward only"));
+        setCuts(site, outward, inward);
+        later(aWhile(), () -> {
+            note(site, "is connected again");
+            setCuts(site, false, false);
+            store.replication().replayHints();
+        });
+    }
+
+    private void setCuts(int site, boolean outward, boolean inward) {
+        for (int other = 0; other < world.sites().size(); other++) {
+            store.replication().setCut(site, other, outward);
+            store.replication().setCut(other, site, inward);
+        }
+    }
+
+    private void lag() {
+        Ring ring = dice.pick(store.rings());
+        int site = anySite();
+        long lag = dice.between(ofSeconds(30), ofMinutes(10));
+        note(site, "LAGS by " + Trace.span(lag) + " on ring " + ring);
+        ring.setLag(site, lag);
+        later(2 * aWhile(), () -> ring.setLag(site, 0));
+    }
+
+    private void failRing() {
+        Ring ring = dice.pick(store.rings());
+        int site = anySite();
+        Ring.Health health = dice.oneOf(Ring.Health.DEAD, Ring.Health.FULL);
+        note(site, "has ring " + ring + " " + health);
+        ring.setHealth(site, health);
+        later(aWhile(), () -> {
+            note(site, "has ring " + ring + " back");
+            ring.setHealth(site, Ring.Health.UP);
+            store.replication().replayHints();
+        });
+    }
+
+    private void turnReads() {
+        int site = anySite();
+        note(site, "turns its reads to other replicas");
+        store.rings().forEach(ring -> ring.turnReads(site));
+    }
+
+    private void repairRing() {
+        Ring ring = dice.pick(store.rings());
+        world.trace().note(ring, () -> "is REPAIRED by the store");
+        ring.repair();
+    }
+
+    private void replaceNode() {
+        Ring ring = dice.pick(store.rings());
+        int site = anySite();
+        note(site, "loses a node of ring " + ring + ", and its hints");
+        ring.replaceNode(site, dice.nextInt(3));
+        store.replication().loseHints();
+    }
+
+    private long skew() {
+        return dice.oneOf(-1, 1) * dice.between(ofMillis(10), Duration.ofDays(2));
+    }
+
+    private long aWhile() {
+        return dice.between(longest.dividedBy(30), longest);
+    }
+
+    private Machine anyMachine() {
+        return dice.pick(deployment.members()).machine();
+    }
+
+    private int anySite() {
+        return dice.nextInt(world.sites().size());
+    }
+
+    private void note(int site, String what) {
+        world.trace().note(world.sites().get(site), () -> what);
+    }
+
+    private void later(long nanos, Runnable action) {
+        world.timeline().after(nanos, () -> {
+            if (!isOver) {
+                action.run();
+            }
+        });
+    }
+}
