@@ -1,6 +1,11 @@
 package dev.decant.sim;
 
+import dev.decant.core.Refusal;
+import dev.decant.core.flow.Async;
+import dev.decant.core.port.Unavailable;
+import dev.decant.core.row.CorruptRow;
 import dev.decant.sim.machine.Machine;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** A server or a mover of a deployment: one name, and the latest of its runs. */
@@ -30,6 +35,26 @@ public final class Member<R> {
 
     public int site() {
         return machine.site();
+    }
+
+    /** Has the process make the call on its loop. There is no answer while it is paused, and none if it crashes. */
+    public <T> CompletableFuture<T> ask(Function<R, CompletableFuture<T>> call) {
+        R asked = role;
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        machine.accept(() -> Async.call(() -> call.apply(asked)).whenComplete((result, failure) -> {
+            if (failure == null) {
+                answer.complete(result);
+                return;
+            }
+            Throwable cause = Async.cause(failure);
+            if (!(cause instanceof Refusal || cause instanceof Unavailable || cause instanceof CorruptRow)) {
+                world.check(() -> {
+                    throw new AssertionError("a request to " + name + " met a bug: " + cause, cause);
+                });
+            }
+            answer.completeExceptionally(cause);
+        }));
+        return answer;
     }
 
     /** Starts a new run, if the last one is over. */

@@ -20,6 +20,7 @@ public final class World {
     private static final Duration LONGEST_WAIT = Duration.ofMinutes(10);
 
     private final List<String> sites;
+    private final List<String> placements;
     private final Timeline timeline = new Timeline();
     private final Trace trace = new Trace(timeline);
     private final Dice dice;
@@ -30,6 +31,7 @@ public final class World {
     /** @param placements each one's name, and whether its ring offers the bulk calls */
     public World(long seed, List<String> sites, Map<String, Boolean> placements) {
         this.sites = List.copyOf(sites);
+        this.placements = placements.keySet().stream().sorted().toList();
         dice = new Dice(seed);
         store = new Store(timeline, dice, trace, sites.size(), placements);
         doorbells = new Doorbells(timeline, dice, () -> store.weather().lostRings());
@@ -37,6 +39,10 @@ public final class World {
 
     public List<String> sites() {
         return sites;
+    }
+
+    public List<String> placements() {
+        return placements;
     }
 
     public Timeline timeline() {
@@ -65,10 +71,14 @@ public final class World {
                 machine, session.ledger(), session.rows(), session.bulk(), doorbells.install(machine), witness);
     }
 
-    /** Ends the run after this event. A checker cannot just throw, as the future that called it would swallow that. */
-    public void halt(Error reason) {
-        if (halt == null) {
-            halt = reason;
+    /** What the check throws ends the run after this event. Thrown on, the future that called it would swallow it. */
+    public void check(Runnable check) {
+        try {
+            check.run();
+        } catch (Error | RuntimeException thrown) {
+            if (halt == null) {
+                halt = thrown instanceof Error error ? error : new AssertionError(thrown);
+            }
         }
     }
 

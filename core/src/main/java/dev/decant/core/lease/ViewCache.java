@@ -10,6 +10,7 @@ import dev.decant.core.port.Witness;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /** A server's views of the tables that it has used. Worth nothing without the {@link Lease}. */
 public final class ViewCache {
@@ -45,6 +46,15 @@ public final class ViewCache {
 
     public int size() {
         return entries.size();
+    }
+
+    /** Shows each table that a request could use without a load. It does not count as a use. */
+    public void forEach(BiConsumer<String, View> visitor) {
+        entries.forEach((table, entry) -> {
+            if (entry.view.isDone()) {
+                visitor.accept(table, entry.view.join());
+            }
+        });
     }
 
     /** Having shown a client newer facts, the server must not go on serving by older ones. */

@@ -4,6 +4,7 @@ import dev.decant.core.Limits;
 import dev.decant.core.Settings;
 import dev.decant.core.catalog.Books;
 import dev.decant.core.catalog.Catalog;
+import dev.decant.core.catalog.View;
 import dev.decant.core.documents.Documents;
 import dev.decant.core.lease.Lease;
 import dev.decant.core.lease.Runs;
@@ -14,6 +15,7 @@ import dev.decant.core.tables.Desk;
 import dev.decant.core.tables.Moves;
 import dev.decant.core.tables.Tables;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /** One run of an API server. It keeps no state but a cache of the catalog, held under a lease. */
 public final class ServerRole {
@@ -53,6 +55,11 @@ public final class ServerRole {
 
     public int cachedTables() {
         return cache.size();
+    }
+
+    /** What this server would answer by, while it is ready. The simulator checks that after every event. */
+    public void forEachCachedView(BiConsumer<String, View> visitor) {
+        cache.forEach(visitor);
     }
 
     public Documents documents() {

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * What clients of one table have been told, checked against P1, P2 and P4 as each answer comes. Each life of the table
@@ -40,6 +41,15 @@ public final class History {
             this.key = key;
             this.document = document;
         }
+
+        public Start start() {
+            return start;
+        }
+
+        @Override
+        public String toString() {
+            return document == null ? "delete " + key.text() : "put " + key.text() + " " + document;
+        }
     }
 
     private final String table;
@@ -48,12 +58,15 @@ public final class History {
     private final Map<String, Write> puts = new HashMap<>();
     private final Map<Key, NavigableSet<Version>> markers = new HashMap<>();
     private final long[] rises;
+    private final List<Map<Integer, Long>> firstServed = new ArrayList<>();
+    private int deletedUpTo;
     private long tick;
 
     public History(String table, List<String> sites) {
         this.table = table;
         this.sites = sites;
         rises = new long[sites.size()];
+        sites.forEach(site -> firstServed.add(new TreeMap<>()));
     }
 
     public Start start(int site) {
@@ -77,6 +90,7 @@ public final class History {
     }
 
     public void acknowledged(Write write, int life, Version version) {
+        served(write.start, life);
         Floor floor = register(life, write.key, write.start.site).before(write.start.tick);
         if (version.compareTo(floor.version()) <= 0) {
             throw broken(floor, write.start.site, write.key, "a new write got the version " + version);
@@ -94,6 +108,7 @@ public final class History {
     }
 
     public void read(Start start, int life, Key key, Optional<Row> answer) {
+        served(start, life);
         Floor floor = register(life, key, start.site).before(start.tick);
         Version version = answer.isPresent() ? verify(answer.get(), life, key) : leastAbsence(key, floor);
         if (version == null || version.compareTo(floor.version()) < 0) {
@@ -122,7 +137,8 @@ public final class History {
     }
 
     /** A repair is done: what any site had acknowledged when it began, every site must now return. */
-    public void repaired(Start start, int life) {
+    public void repaired(Start start) {
+        int life = deletedUpTo + 1; // a life that may have been deleted is owed nothing
         for (Key key : keys(life)) {
             for (int from = 0; from < sites.size(); from++) {
                 Version version = register(life, key, from).before(start.tick).version();
@@ -134,14 +150,45 @@ public final class History {
     }
 
     /** Fails if a read could now return less than the site has promised. */
-    public void expectAtLeastFloors(int site, int life, Function<Key, Optional<Version>> least, String reader) {
+    public void expectAtLeastFloors(int site, int life, Function<Key, Optional<Version>> least, Supplier<String> reader) {
         lives.getOrDefault(life, Map.of()).forEach((key, registers) -> {
             Floor floor = registers[site].now();
             Optional<Version> found = least.apply(key);
             if (found.orElse(Register.NOTHING).compareTo(floor.version()) < 0) {
-                throw broken(floor, site, key, reader + " could return " + found.map(Version::toString).orElse("nothing"));
+                throw broken(floor, site, key, reader.get() + " could return " + found.map(Version::toString).orElse("nothing"));
             }
         });
+    }
+
+    /** The table was not found. Once a site has served it, only a deletion explains that. */
+    public void notFound(Start start) {
+        int life = servedBefore(start);
+        if (life > deletedUpTo) {
+            throw new Violation("P4", "%s has served %s, and now does not find it", sites.get(start.site), table);
+        }
+    }
+
+    public void deletionSent(int life) {
+        deletedUpTo = Math.max(deletedUpTo, life);
+    }
+
+    public boolean isDeletionSent() {
+        return deletedUpTo > 0;
+    }
+
+    private void served(Start start, int life) {
+        if (life < servedBefore(start)) {
+            throw new Violation("P4", "%s has gone back to life %d of %s", sites.get(start.site), life, table);
+        }
+        firstServed.get(start.site).putIfAbsent(life, ++tick);
+    }
+
+    private int servedBefore(Start start) {
+        int latest = 0;
+        for (Map.Entry<Integer, Long> served : firstServed.get(start.site).entrySet()) {
+            latest = served.getValue() < start.tick ? served.getKey() : latest;
+        }
+        return latest;
     }
 
     /** Grows whenever a floor of the site rises. */

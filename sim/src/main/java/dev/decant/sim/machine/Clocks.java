@@ -41,6 +41,11 @@ public final class Clocks {
         wallOffsetMicros += nanos / 1000;
     }
 
+    /** How far the wall clock is ahead of true time. */
+    public long aheadMicros() {
+        return wallMicros() - EPOCH_MICROS - timeline.now() / 1000;
+    }
+
     void sleptFor(long nanos) {
         nanosOffset -= (long) (nanos * rate);
     }

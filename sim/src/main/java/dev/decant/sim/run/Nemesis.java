@@ -4,10 +4,12 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 
-import dev.decant.core.ServerRole;
+import dev.decant.core.role.ServerRole;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.Member;
 import dev.decant.sim.World;
+import dev.decant.sim.check.Graveyard;
+import dev.decant.sim.machine.Clocks;
 import dev.decant.sim.machine.Dice;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.Trace;
@@ -24,15 +26,18 @@ final class Nemesis {
     private static final double MOST_DRIFT = 0.04;
 
     private final Deployment deployment;
+    private final Graveyard graveyard;
     private final World world;
     private final Dice dice;
     private final Store store;
     private final Duration longest;
     private final long meanGapNanos;
     private final List<Runnable> kinds = new ArrayList<>();
+    private long furthestAheadMicros;
     private boolean isOver;
 
-    Nemesis(Deployment deployment) {
+    Nemesis(Deployment deployment, Graveyard graveyard) {
+        this.graveyard = graveyard;
         this.deployment = deployment;
         world = deployment.world();
         dice = world.dice();
@@ -59,14 +64,22 @@ final class Nemesis {
     }
 
     void start() {
-        if (dice.chance(0.5)) {
-            deployment.members().forEach(member -> member.machine().clocks().stepWall(skew()));
+        if (dice.chance(0.3)) {
+            deployment.members().forEach(member -> step(member.machine(), skew()));
         }
         schedule();
     }
 
     void stop() {
         isOver = true;
+    }
+
+    /** Retention is counted by wall clocks. Rather than wait days for the slowest, all jump to the fastest. */
+    void setClocksRight() {
+        for (Member<?> member : deployment.members()) {
+            Clocks clocks = member.machine().clocks();
+            clocks.stepWall(Math.max(0, furthestAheadMicros - clocks.aheadMicros()) * 1000);
+        }
     }
 
     void strike() {
@@ -103,7 +116,7 @@ final class Nemesis {
         if (machine.isRunning()) {
             world.trace().note(server, () -> "STOPS");
             machine.accept(server.role()::stop);
-            later(dice.nextLong(ofSeconds(3).toNanos()), () -> {
+            world.timeline().after(dice.nextLong(ofSeconds(2).toNanos()), () -> {
                 machine.crash();
                 server.restart();
             });
@@ -117,10 +130,14 @@ final class Nemesis {
     }
 
     private void stepClock() {
-        Machine machine = anyMachine();
-        long step = skew();
+        step(anyMachine(), skew());
+    }
+
+    private void step(Machine machine, long step) {
         world.trace().note(machine, () -> "has its wall clock STEPPED by " + Trace.span(step));
         machine.clocks().stepWall(step);
+        furthestAheadMicros = Math.max(furthestAheadMicros, machine.clocks().aheadMicros());
+        graveyard.clocksDisagree();
     }
 
     private void drift() {

@@ -76,6 +76,7 @@ public final class Session {
 
     /** A write of several parts, each of which lands by itself. */
     CompletableFuture<Void> write(Call call, Ring ring, int home, List<IntConsumer> parts) {
+        store.sent(call);
         return send(call, ring, exchange -> {
             if (ring.health(site) == Ring.Health.FULL) {
                 exchange.fail("is full");

@@ -35,6 +35,7 @@ public final class Store {
     private final Map<Storage, Partition<Key, Row>> storages = new LinkedHashMap<>();
     private Weather weather = Weather.CALM;
     private Saboteur saboteur = call -> Optional.empty();
+    private Consumer<Call> onWrite = call -> {};
     private Consumer<Storage> onPurge = storage -> {};
 
     /** @param placements each one's name, and whether its ring offers the bulk calls */
@@ -65,6 +66,11 @@ public final class Store {
 
     public void setSaboteur(Saboteur newSaboteur) {
         saboteur = newSaboteur;
+    }
+
+    /** Told of every write as its process makes it, whatever becomes of it. */
+    public void onWrite(Consumer<Call> listener) {
+        onWrite = onWrite.andThen(listener);
     }
 
     /** Told whenever a purge lands on any replica, which is the only way for a site to lose a row. */
@@ -122,6 +128,10 @@ public final class Store {
 
     Saboteur saboteur() {
         return saboteur;
+    }
+
+    void sent(Call write) {
+        onWrite.accept(write);
     }
 
     void purged(Storage storage) {

@@ -46,7 +46,7 @@ class HistoryTest {
     void anotherSiteMayLagUntilARepair() {
         acknowledge(EAST, 1);
         read(WEST, null);
-        history.repaired(history.start(EAST), LIFE);
+        history.repaired(history.start(EAST));
         expect("P1", () -> read(WEST, null));
     }
 
@@ -54,7 +54,7 @@ class HistoryTest {
     void aRepairOwesNothingThatCameAfterItBegan() {
         History.Start repair = history.start(EAST);
         acknowledge(EAST, 1);
-        history.repaired(repair, LIFE);
+        history.repaired(repair);
         read(WEST, null);
     }
 
@@ -123,8 +123,8 @@ class HistoryTest {
     @Test
     void aReadNeedNotHappenToBeCaught() {
         acknowledge(EAST, 2);
-        history.expectAtLeastFloors(EAST, LIFE, key -> Optional.of(version(2)), "a server");
-        expect("P2", () -> history.expectAtLeastFloors(EAST, LIFE, key -> Optional.of(version(1)), "a server"));
+        history.expectAtLeastFloors(EAST, LIFE, key -> Optional.of(version(2)), () -> "a server");
+        expect("P2", () -> history.expectAtLeastFloors(EAST, LIFE, key -> Optional.of(version(1)), () -> "a server"));
     }
 
     private Row acknowledge(int site, int number) {

@@ -1,0 +1,117 @@
+package dev.decant.sim;
+
+import dev.decant.core.Event;
+import dev.decant.core.Limits;
+import dev.decant.core.Settings;
+import dev.decant.core.port.Ports;
+import dev.decant.core.role.MoverRole;
+import dev.decant.core.role.ServerRole;
+import dev.decant.sim.machine.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/** The production roles, running in every site of a world. They are named like {@code east-s1} and {@code east-m1}. */
+public final class Deployment {
+    /** So many servers and movers in each site. */
+    public record Shape(int servers, int movers, Duration lease, Limits limits) {}
+
+    /** Hears every process's witness. */
+    @FunctionalInterface
+    public interface Listener {
+        void saw(Machine machine, Event event, String subject, String detail);
+    }
+
+    private static final Set<Event> ROUTINE = Set.of(Event.HANDSHAKE_DONE, Event.PASS_DONE, Event.PAGE_HALVED);
+
+    private final World world;
+    private final Shape shape;
+    private final List<Member<ServerRole>> servers = new ArrayList<>();
+    private final List<Member<MoverRole>> movers = new ArrayList<>();
+    private final List<Member<?>> members = new ArrayList<>();
+    private final List<Listener> listeners = new ArrayList<>();
+    private BiConsumer<Machine, ServerRole> afterServerTask = (machine, role) -> {};
+
+    public Deployment(World world, Shape shape) {
+        this.world = world;
+        this.shape = shape;
+        for (String site : world.sites()) {
+            for (int number = 1; number <= shape.servers(); number++) {
+                servers.add(new Member<>(world, site + "-s" + number, site, this::startServer));
+            }
+            for (int number = 1; number <= shape.movers(); number++) {
+                movers.add(new Member<>(world, site + "-m" + number, site, this::startMover));
+            }
+        }
+        members.addAll(servers);
+        members.addAll(movers);
+    }
+
+    public World world() {
+        return world;
+    }
+
+    public Shape shape() {
+        return shape;
+    }
+
+    public List<Member<ServerRole>> servers() {
+        return servers;
+    }
+
+    public List<Member<ServerRole>> serversOf(int site) {
+        return servers.subList(site * shape.servers(), (site + 1) * shape.servers());
+    }
+
+    public List<Member<MoverRole>> movers() {
+        return movers;
+    }
+
+    public List<Member<?>> members() {
+        return members;
+    }
+
+    public void listen(Listener listener) {
+        listeners.add(listener);
+    }
+
+    public void afterEachServerTask(BiConsumer<Machine, ServerRole> check) {
+        afterServerTask = check;
+    }
+
+    private ServerRole startServer(Machine machine) {
+        ServerRole role = new ServerRole(ports(machine), settings(machine));
+        machine.afterEachTask(() -> afterServerTask.accept(machine, role));
+        machine.execute(role::start);
+        return role;
+    }
+
+    private MoverRole startMover(Machine machine) {
+        MoverRole role = new MoverRole(ports(machine), settings(machine));
+        machine.execute(role::start);
+        return role;
+    }
+
+    private Settings settings(Machine machine) {
+        String site = world.sites().get(machine.site());
+        return new Settings(site, world.sites(), machine.toString(), shape.lease(), world::placements, shape.limits());
+    }
+
+    private Ports ports(Machine machine) {
+        return world.ports(machine, (event, subject, detail) -> {
+            if (world.trace().wantsEveryCall() || !ROUTINE.contains(event)) {
+                world.trace().note(machine, () -> String.join(" ", nameOf(event), subject, detail));
+            }
+            for (Listener listener : listeners) {
+                listener.saw(machine, event, subject, detail);
+            }
+        });
+    }
+
+    public static String nameOf(Event event) {
+        return event.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,25 @@
+package dev.decant.sim;
+
+import dev.decant.sim.campaign.Outcome;
+import dev.decant.sim.campaign.Simulator;
+import dev.decant.sim.check.Auditor;
+import dev.decant.sim.run.Run;
+import java.util.List;
+
+/** The way into the simulator, for a campaign that may have loaded it with an altered protocol. */
+public final class Lab implements Simulator {
+    @Override
+    public Outcome run(long seed, Reader reader) {
+        return new Run(seed).play(reader);
+    }
+
+    @Override
+    public String tell(String story, long seed, Reader reader) {
+        return story;
+    }
+
+    @Override
+    public List<String> rarePaths() {
+        return Auditor.rarePaths();
+    }
+}

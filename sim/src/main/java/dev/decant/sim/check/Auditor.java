@@ -1,0 +1,213 @@
+package dev.decant.sim.check;
+
+import dev.decant.core.Event;
+import dev.decant.core.catalog.Catalog;
+import dev.decant.core.catalog.Fact;
+import dev.decant.core.catalog.View;
+import dev.decant.core.port.Line;
+import dev.decant.core.role.ServerRole;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Storage;
+import dev.decant.core.row.Version;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.Member;
+import dev.decant.sim.World;
+import dev.decant.sim.machine.Machine;
+import dev.decant.sim.store.Call;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Watches a deployment. It does not wait for a client to meet a wrong answer: after every event that could matter, it
+ * asks what each server with a lease would return now, by its cached view and from the least informed quorum.
+ */
+public final class Auditor {
+    public static final String GHOST_PROMOTION = "ghost-promotion";
+
+    private static final String FACTS = Catalog.sheetOf("").name();
+
+    /** A view that has passed, while a site's floors and the storages' purges stood at these counts. */
+    private record Passed(View view, long rises, long purges) {}
+
+    private final class Table {
+        final History history;
+        final Orders orders;
+        final Passed[] passed = new Passed[world.sites().size()];
+        Optional<Storage> lastPrimary = Optional.empty();
+        long purges;
+
+        Table(String name) {
+            history = new History(name, world.sites());
+            orders = new Orders(name);
+        }
+    }
+
+    private final Deployment deployment;
+    private final World world;
+    private final Map<String, Table> tables = new HashMap<>();
+    private final Map<Storage, String> owners = new HashMap<>();
+    private final Map<Event, Long> events = new EnumMap<>(Event.class);
+    private long ghostPromotions;
+    private long moves;
+
+    public Auditor(Deployment deployment) {
+        this.deployment = deployment;
+        world = deployment.world();
+        deployment.listen((machine, event, subject, detail) -> world.check(() -> saw(event, subject, detail)));
+        deployment.afterEachServerTask(this::inspect);
+        world.store().onWrite(call -> world.check(() -> sent(call)));
+        world.store().onPurge(storage -> {
+            table(owners.get(storage)).purges++;
+            deployment.servers().forEach(server -> inspect(server.machine(), server.role()));
+        });
+    }
+
+    public static List<String> rarePaths() {
+        List<String> paths = new ArrayList<>(List.of(GHOST_PROMOTION));
+        for (Event event : Event.values()) {
+            // Damage is left to the stories, as it stops a move until an operator acts.
+            if (event != Event.INVARIANT_BROKEN && event != Event.FACT_UNREADABLE && event != Event.CORRUPT_ROW) {
+                paths.add(Deployment.nameOf(event));
+            }
+        }
+        return paths;
+    }
+
+    /** The steps that a call writes, if it writes facts. */
+    public static List<Fact.Reached> stepsIn(Call call) {
+        if (call.verb() != Call.Verb.WRITE || tableOf(call).isEmpty()) {
+            return List.of();
+        }
+        List<Fact.Reached> steps = new ArrayList<>();
+        for (Object line : call.payload()) {
+            if (Fact.of((Line) line).orElse(null) instanceof Fact.Reached reached) {
+                steps.add(reached);
+            }
+        }
+        return steps;
+    }
+
+    /** The table whose facts a call reads or writes, or empty. */
+    public static String tableOf(Call call) {
+        return call.target() instanceof String sheet && sheet.startsWith(FACTS) ? sheet.substring(FACTS.length()) : "";
+    }
+
+    public Deployment deployment() {
+        return deployment;
+    }
+
+    public History history(String table) {
+        return table(table).history;
+    }
+
+    public Orders orders(String table) {
+        return table(table).orders;
+    }
+
+    /** The tables that an order was ever sent for, or a request made of. */
+    public List<String> tables() {
+        return tables.keySet().stream().sorted().toList();
+    }
+
+    public long moves() {
+        return moves;
+    }
+
+    public Map<String, Long> paths() {
+        Map<String, Long> paths = new TreeMap<>(Map.of(GHOST_PROMOTION, ghostPromotions));
+        events.forEach((event, count) -> paths.put(Deployment.nameOf(event), count));
+        return paths;
+    }
+
+    /** For when a site's floors have risen: a server that is paused may hold a lease all the same. */
+    public void inspectSite(int site) {
+        for (Member<ServerRole> server : deployment.serversOf(site)) {
+            inspect(server.machine(), server.role());
+        }
+    }
+
+    private void inspect(Machine machine, ServerRole role) {
+        if (!machine.isCrashed() && role.isReady()) {
+            world.check(() -> role.forEachCachedView((table, view) -> inspect(machine, table(table), view)));
+        }
+    }
+
+    private void inspect(Machine machine, Table table, View view) {
+        int site = machine.site();
+        Passed last = table.passed[site];
+        long rises = table.history.rises(site);
+        if (last != null && last.rises == rises && last.purges == table.purges && last.view.equals(view)) {
+            return;
+        }
+        table.history.expectAtLeastFloors(
+                site,
+                view.life(),
+                key -> least(site, view, key),
+                () -> machine + ", which has a lease and reads " + view.live() + ",");
+        table.passed[site] = new Passed(view, rises, table.purges);
+        if (!view.primary().equals(table.lastPrimary)) {
+            table.lastPrimary = view.primary();
+            ghostPromotions += table.orders.isGhost(view.live().get(0)) ? 1 : 0;
+        }
+    }
+
+    private Optional<Version> least(int site, View view, Key key) {
+        Row newest = null;
+        for (Storage storage : view.live()) {
+            Row row = world.store().assured(site, storage, key).orElse(null);
+            newest = newest == null || (row != null && row.isNewerThan(newest)) ? row : newest;
+        }
+        return Optional.ofNullable(newest).map(Row::version);
+    }
+
+    private void sent(Call call) {
+        for (Fact.Reached step : stepsIn(call)) {
+            Table table = table(tableOf(call));
+            table.orders.sent(step);
+            step.order().target().ifPresent(storage -> owners.put(storage, tableOf(call)));
+            if (step.order().isDeletion()) {
+                table.history.deletionSent(step.rank().life());
+            }
+        }
+        if (call.verb() == Call.Verb.WRITE && call.target() instanceof Storage storage) {
+            for (Object sent : call.payload()) {
+                if (sent instanceof Row row && row.isDeletion()) {
+                    history(owners.get(storage)).markerSent(row.key(), row.version());
+                }
+            }
+        }
+    }
+
+    private void saw(Event event, String subject, String detail) {
+        events.merge(event, 1L, Long::sum);
+        switch (event) {
+            case INVARIANT_BROKEN -> throw new Violation("invariant", "%s %s", subject, detail);
+            case ORDERED -> ordersIn(subject).accepted(idIn(subject));
+            case ORDER_VOID -> ordersIn(subject).voided(idIn(subject));
+            case STEP_REACHED, STEP_CONFIRMED -> {
+                if (detail.equals("promoted") && ordersIn(subject).promoted(idIn(subject))) {
+                    moves++;
+                }
+            }
+            default -> {}
+        }
+    }
+
+    private Orders ordersIn(String subject) {
+        return orders(subject.substring(0, subject.indexOf(' ')));
+    }
+
+    private static String idIn(String subject) {
+        return subject.substring(subject.indexOf(' ') + 1);
+    }
+
+    private Table table(String name) {
+        return tables.computeIfAbsent(name, Table::new);
+    }
+}

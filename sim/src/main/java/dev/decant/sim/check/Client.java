@@ -1,0 +1,143 @@
+package dev.decant.sim.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.decant.core.Refusal;
+import dev.decant.core.flow.Async;
+import dev.decant.core.repair.Repairs;
+import dev.decant.core.role.ServerRole;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Page;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Version;
+import dev.decant.sim.Member;
+import dev.decant.sim.World;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+
+/** Sends requests to servers, and puts every answer before the table's {@link History}. */
+public final class Client {
+    private static final Duration REPAIR_POLL = Duration.ofMillis(500);
+
+    private final Auditor auditor;
+    private final World world;
+    private long answered;
+
+    public Client(Auditor auditor) {
+        this.auditor = auditor;
+        world = auditor.deployment().world();
+    }
+
+    /** How many requests have succeeded. */
+    public long answered() {
+        return answered;
+    }
+
+    public CompletableFuture<Version> put(Member<ServerRole> server, String table, Key key, String document) {
+        History.Write write = auditor.history(table).put(server.site(), key, document);
+        return write(server, table, write, role -> role.documents().put(table, key, document.getBytes(UTF_8)));
+    }
+
+    public CompletableFuture<Version> delete(Member<ServerRole> server, String table, Key key) {
+        History.Write write = auditor.history(table).delete(server.site(), key);
+        return write(server, table, write, role -> role.documents().delete(table, key));
+    }
+
+    public CompletableFuture<Optional<Row>> get(Member<ServerRole> server, String table, Key key) {
+        History history = auditor.history(table);
+        History.Start start = history.start(server.site());
+        return send(
+                server,
+                table,
+                start,
+                "get " + key.text(),
+                role -> role.documents().get(table, key),
+                (row, life) -> history.read(start, life, key, row));
+    }
+
+    public CompletableFuture<Page> scan(Member<ServerRole> server, String table, Span span, int limit) {
+        History history = auditor.history(table);
+        History.Start start = history.start(server.site());
+        return send(
+                server,
+                table,
+                start,
+                "scan",
+                role -> role.documents().scan(table, span, limit),
+                (page, life) -> history.scanned(start, life, span, page));
+    }
+
+    /** Repairs every table. Done when the server says that the repair is, and by then every site must have all. */
+    public CompletableFuture<Void> repair(Member<ServerRole> server) {
+        Map<String, History.Start> starts = new TreeMap<>();
+        auditor.tables().forEach(table -> starts.put(table, auditor.history(table).start(server.site())));
+        world.trace().note(server, () -> "is asked for a repair");
+        return server.ask(role -> role.repairs().start(Optional.empty()))
+                .thenCompose(id -> awaitRepair(server, id))
+                .thenRun(() -> world.check(() -> {
+                    world.trace().note(server, () -> "says that the repair is done");
+                    starts.forEach((table, start) -> auditor.history(table).repaired(start));
+                    for (int site = 0; site < world.sites().size(); site++) {
+                        auditor.inspectSite(site);
+                    }
+                }));
+    }
+
+    private CompletableFuture<Void> awaitRepair(Member<ServerRole> server, String id) {
+        boolean[] isDone = {false};
+        return Async.repeatWhile(() -> !isDone[0], () -> Async.sleep(server.machine(), REPAIR_POLL)
+                .thenCompose(rested -> server.ask(role -> role.repairs().status(id)))
+                .handle((state, failure) -> isDone[0] = state == Repairs.State.DONE));
+    }
+
+    private CompletableFuture<Version> write(
+            Member<ServerRole> server,
+            String table,
+            History.Write write,
+            Function<ServerRole, CompletableFuture<Version>> call) {
+        History history = auditor.history(table);
+        return send(server, table, write.start(), write, call, (version, life) -> history.acknowledged(write, life, version))
+                .whenComplete((version, failure) -> {
+                    if (failure != null && Async.cause(failure) instanceof Refusal) {
+                        history.refused(write);
+                    }
+                });
+    }
+
+    private <T> CompletableFuture<T> send(
+            Member<ServerRole> server,
+            String table,
+            History.Start start,
+            Object request,
+            Function<ServerRole, CompletableFuture<T>> call,
+            ObjIntConsumer<T> judge) {
+        ServerRole asked = server.role();
+        long sentAt = world.timeline().now();
+        return server.ask(call).whenComplete((answer, failure) -> world.check(() -> {
+            world.trace().note(server, () -> "    %s: %s -> %s, after %d ms".formatted(
+                    table, request, failure == null ? answer : failure.getMessage(), (world.timeline().now() - sentAt) / 1_000_000));
+            if (failure instanceof Refusal) {
+                auditor.history(table).notFound(start);
+            } else if (failure == null) {
+                answered++;
+                lifeServedBy(asked, table).ifPresent(life -> judge.accept(answer, life));
+                auditor.inspectSite(start.site());
+            }
+        }));
+    }
+
+    /** An answer does not say which life of the name it is from, but the view that gave it is still in the cache. */
+    private Optional<Integer> lifeServedBy(ServerRole role, String table) {
+        int[] life = {auditor.history(table).isDeletionSent() ? 0 : 1};
+        if (life[0] == 0) {
+            role.forEachCachedView((name, view) -> life[0] = name.equals(table) ? view.life() : life[0]);
+        }
+        return Optional.of(life[0]).filter(known -> known > 0);
+    }
+}

@@ -1,0 +1,191 @@
+package dev.decant.sim.check;
+
+import dev.decant.core.Refusal;
+import dev.decant.core.catalog.Step;
+import dev.decant.core.flow.Async;
+import dev.decant.core.role.ServerRole;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import dev.decant.core.tables.MoveStatus;
+import dev.decant.core.tables.TableStatus;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.Member;
+import dev.decant.sim.World;
+import dev.decant.sim.store.Store;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+
+/** Faults stop, and then everything must come right within minutes. */
+public final class Ending {
+    private static final Duration PATIENCE = Duration.ofMinutes(4);
+    private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+    private static final Duration CALLS_END = Duration.ofSeconds(3);
+
+    private final Auditor auditor;
+    private final Client client;
+    private final Graveyard graveyard;
+    private final Deployment deployment;
+    private final World world;
+    private final Map<String, Optional<Storage>> primaries = new TreeMap<>();
+
+    public Ending(Auditor auditor, Client client, Graveyard graveyard) {
+        this.auditor = auditor;
+        this.client = client;
+        this.graveyard = graveyard;
+        deployment = auditor.deployment();
+        world = deployment.world();
+    }
+
+    public void heal() {
+        world.trace().note("", () -> "ALL FAULTS END");
+        world.store().setSaboteur(call -> Optional.empty());
+        world.store().setWeather(world.store().weather().calmed());
+        world.store().heal();
+        deployment.members().forEach(Member::recover);
+        world.runFor(CALLS_END.plus(deployment.shape().limits().leaseWait()));
+    }
+
+    public void run() {
+        // First with what was lost still lost, and what is slow still on its way: Decant must not count on the store.
+        eventually("P4", this::unfinished);
+        repair();
+
+        world.trace().note("", () -> "EVERY LATE AND HALF-WRITTEN FACT SURFACES");
+        world.store().replication().hurry();
+        world.store().ring(Store.CATALOG).repair();
+        eventually("P4", this::unfinished);
+        Map<String, Optional<Storage>> converged = new TreeMap<>(primaries);
+        converged.forEach((table, primary) -> auditor.orders(table).expectOutcome(primary));
+        eventually("P3", this::staleView);
+        repair();
+        converged.forEach((table, primary) -> primary.ifPresent(storage -> expectSitesEqual(table)));
+
+        Set<Storage> kept = new HashSet<>();
+        converged.values().forEach(primary -> primary.ifPresent(kept::add));
+        eventually("purge", () -> graveyard.leftBeside(kept));
+        if (!unfinished().isEmpty() || !primaries.equals(converged)) {
+            throw new Violation("P3", "with no new order, %s has become %s", converged, primaries);
+        }
+    }
+
+    /** Waits until there is no complaint. */
+    public void eventually(String promise, Supplier<String> complaint) {
+        long deadline = world.timeline().now() + PATIENCE.toNanos();
+        for (String left = complaint.get(); !left.isEmpty(); left = complaint.get()) {
+            if (world.timeline().now() > deadline) {
+                throw new Violation(promise, "after %d calm minutes, %s", PATIENCE.toMinutes(), left);
+            }
+            world.runFor(LOOK_EVERY);
+        }
+    }
+
+    /** Asks every site about every table, and lets held and paused moves go on, as their operators would. */
+    private String unfinished() {
+        List<String> complaints = world.await(Async.map(auditor.tables(), this::unfinished));
+        return complaints.stream().filter(it -> !it.isEmpty()).findFirst().orElse("");
+    }
+
+    private CompletableFuture<String> unfinished(String table) {
+        List<Member<ServerRole>> asked = onePerSite();
+        return Async.map(asked, server -> describe(server, table)).thenApply(seen -> {
+            String complaint = "";
+            primaries.put(table, seen.get(0).flatMap(TableStatus::primary));
+            for (int site = 0; site < seen.size(); site++) {
+                Optional<TableStatus> status = seen.get(site);
+                Optional<MoveStatus> move = status.flatMap(TableStatus::move).filter(it -> it.step() != Step.PURGED);
+                if (move.isPresent()) {
+                    release(asked.get(site), move.get());
+                    complaint = "%s has move %s of %s at %s, waiting for %s".formatted(
+                            asked.get(site), move.get().id(), table, move.get().state(), move.get().waitingFor().orElse("nothing"));
+                } else if (status.isPresent() && (status.get().primary().isEmpty() || status.get().storages().size() > 1)) {
+                    complaint = asked.get(site) + " has " + status.get();
+                } else if (complaint.isEmpty() && !status.flatMap(TableStatus::primary).equals(primaries.get(table))) {
+                    complaint = "the sites disagree on the primary of " + table + ": "
+                            + seen.stream().map(it -> it.flatMap(TableStatus::primary)).toList();
+                }
+            }
+            return complaint;
+        });
+    }
+
+    private static void release(Member<ServerRole> server, MoveStatus move) {
+        if (move.paused()) {
+            server.ask(role -> role.moves().resume(move.table(), move.id()));
+        } else if (move.step() == Step.CONSISTENT) {
+            server.ask(role -> role.moves().promote(move.table(), move.id()));
+        }
+    }
+
+    private static CompletableFuture<Optional<TableStatus>> describe(Member<ServerRole> server, String table) {
+        return server.ask(role -> role.tables().describe(table)).handle((status, failure) -> {
+            if (failure != null && !(failure instanceof Refusal)) {
+                throw new CompletionException(failure);
+            }
+            return Optional.ofNullable(status);
+        });
+    }
+
+    /** A server that still goes by a view that the facts have left behind, in words, or empty. */
+    private String staleView() {
+        List<String> stale = new ArrayList<>();
+        for (Member<ServerRole> server : deployment.servers()) {
+            server.role().forEachCachedView((table, view) -> {
+                if (!view.live().equals(primaries.get(table).stream().toList())) {
+                    stale.add("%s reads %s of %s, whose primary is %s".formatted(server, view.live(), table, primaries.get(table)));
+                }
+            });
+        }
+        return stale.isEmpty() ? "" : stale.get(0);
+    }
+
+    private void repair() {
+        CompletableFuture<Void> repair = client.repair(world.dice().pick(deployment.servers()));
+        if (!world.runUntil(repair::isDone, PATIENCE)) {
+            throw new Violation("P1", "after %d calm minutes, a repair is not done", PATIENCE.toMinutes());
+        }
+        repair.join();
+    }
+
+    /** A write that failed may sit on one replica and show only now, so one more repair may be needed for it. */
+    private void expectSitesEqual(String table) {
+        if (!areSitesEqual(table)) {
+            repair();
+            if (!areSitesEqual(table)) {
+                throw new Violation("P1", "after a repair, the sites differ on %s", table);
+            }
+        }
+    }
+
+    private boolean areSitesEqual(String table) {
+        return Set.copyOf(world.await(Async.map(onePerSite(), server -> scanAll(server, table)))).size() == 1;
+    }
+
+    private CompletableFuture<List<Row>> scanAll(Member<ServerRole> server, String table) {
+        List<Row> rows = new ArrayList<>();
+        Span[] rest = {Span.ALL};
+        return Async.repeatWhile(() -> !rest[0].isEmpty(), () -> client.scan(server, table, rest[0], 100)
+                        .thenAccept(page -> {
+                            rows.addAll(page.rows());
+                            rest[0] = rest[0].startingAt(page.end());
+                        }))
+                .thenApply(ended -> rows);
+    }
+
+    private List<Member<ServerRole>> onePerSite() {
+        List<Member<ServerRole>> servers = new ArrayList<>();
+        for (int site = 0; site < world.sites().size(); site++) {
+            servers.add(deployment.serversOf(site).get(0));
+        }
+        return servers;
+    }
+}

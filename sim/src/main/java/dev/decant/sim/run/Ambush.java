@@ -1,0 +1,105 @@
+package dev.decant.sim.run;
+
+import dev.decant.core.Event;
+import dev.decant.core.catalog.Fact;
+import dev.decant.core.catalog.Step;
+import dev.decant.core.row.Storage;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.World;
+import dev.decant.sim.check.Auditor;
+import dev.decant.sim.machine.Dice;
+import dev.decant.sim.store.Call;
+import dev.decant.sim.store.Fate;
+import dev.decant.sim.store.Saboteur;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Aims trouble at the moments when a move is most exposed. Each run picks one step: its writes land on one replica,
+ * and cancels, faults and requests come thickly around it. Evenly spread faults would seldom meet in such a window.
+ */
+final class Ambush implements Saboteur {
+    private static final Duration SOONEST = Duration.ofNanos(200_000);
+
+    private final World world;
+    private final Dice dice;
+    private final Operators operators;
+    private final Nemesis nemesis;
+    private final Traffic traffic;
+    private final Duration lease;
+    private final Step step;
+    private final Duration window;
+    private final double ghostSteps;
+    private final double ghostOrders;
+    private final double cancels;
+    private final double strikes;
+    private final double rowPauses;
+    private final double rowFailures;
+
+    Ambush(Deployment deployment, Operators operators, Nemesis nemesis, Traffic traffic) {
+        this.operators = operators;
+        this.nemesis = nemesis;
+        this.traffic = traffic;
+        world = deployment.world();
+        dice = world.dice();
+        lease = deployment.shape().lease();
+        step = dice.oneOf(Step.CREATED, Step.COPIED, Step.PROMOTED, Step.PROMOTED, Step.EXPIRED, Step.DROPPED);
+        window = Duration.ofMillis(dice.oneOf(10, 200, 3_000));
+        ghostSteps = dice.oneOf(0.0, 0.0, 0.2, 0.5);
+        ghostOrders = dice.oneOf(0.0, 0.0, 0.1, 0.4);
+        cancels = dice.oneOf(0.0, 0.1, 0.5);
+        strikes = dice.oneOf(0.0, 0.0, 0.05);
+        rowPauses = dice.oneOf(0.0, 0.0, 0.003, 0.02);
+        rowFailures = dice.oneOf(0.0, 0.0, 0.15);
+        deployment.listen((machine, event, subject, detail) -> {
+            if (event == Event.STEP_REACHED && detail.equals(step.toString())) {
+                spring(subject.substring(0, subject.indexOf(' ')));
+            }
+        });
+    }
+
+    @Override
+    public Optional<Fate> fateOf(Call call) {
+        if (call.target() instanceof Storage) {
+            return fateOfRows(call);
+        }
+        List<Fact.Reached> steps = ghostSteps + ghostOrders > 0 ? Auditor.stepsIn(call) : List.of();
+        if (steps.isEmpty()) {
+            return Optional.empty();
+        }
+        Fact.Reached first = steps.get(0);
+        if (first.step() == step && dice.chance(ghostSteps)) {
+            spring(Auditor.tableOf(call));
+            return Optional.of(dice.oneOf(Fate.GHOST, Fate.GHOST, Fate.SCATTERED));
+        }
+        boolean isNewOrder = !first.step().isAtLeast(Step.MIRRORING);
+        return isNewOrder && dice.chance(ghostOrders)
+                ? Optional.of(dice.oneOf(Fate.GHOST, Fate.SCATTERED))
+                : Optional.empty();
+    }
+
+    private Optional<Fate> fateOfRows(Call call) {
+        if (dice.chance(rowPauses)) {
+            call.caller().pause(dice.between(Duration.ofMillis(100), lease.multipliedBy(3)));
+            return Optional.of(dice.oneOf(Fate.HELD, Fate.SMOOTH));
+        }
+        return call.verb() == Call.Verb.WRITE && dice.chance(rowFailures)
+                ? Optional.of(dice.oneOf(Fate.REFUSED, Fate.UNANSWERED, Fate.GHOST, Fate.SCATTERED))
+                : Optional.empty();
+    }
+
+    private void spring(String table) {
+        soon(1, () -> traffic.visit(table));
+        soon(1, () -> traffic.visit(table));
+        soon(cancels, () -> operators.cancel(table));
+        soon(cancels / 2, () -> operators.move(table));
+        soon(strikes, nemesis::strike);
+    }
+
+    private void soon(double chance, Runnable action) {
+        if (dice.chance(chance)) {
+            world.timeline().after(dice.between(SOONEST, window), action);
+        }
+    }
+}

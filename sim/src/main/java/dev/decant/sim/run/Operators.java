@@ -1,0 +1,155 @@
+package dev.decant.sim.run;
+
+import dev.decant.core.Event;
+import dev.decant.core.catalog.Order;
+import dev.decant.core.role.ServerRole;
+import dev.decant.core.tables.MoveRequest;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.Member;
+import dev.decant.sim.World;
+import dev.decant.sim.check.Client;
+import dev.decant.sim.machine.Dice;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** People in every site who give orders about the same few tables, with no word to one another. */
+final class Operators {
+    private static final String BY = "operator";
+
+    private final Deployment deployment;
+    private final World world;
+    private final Dice dice;
+    private final Client client;
+    private final List<String> tables;
+    private final Map<String, List<String>> moveIds = new HashMap<>();
+    private final long meanGapNanos;
+    private final double cancels;
+    private final double deletions;
+    private final double holds;
+    private final double pauses;
+    private final double repairs;
+    private final double rivals;
+    private final List<Duration> retains;
+    private boolean isOver;
+
+    Operators(Deployment deployment, Client client, List<String> tables) {
+        this.deployment = deployment;
+        this.client = client;
+        this.tables = tables;
+        world = deployment.world();
+        dice = world.dice();
+        meanGapNanos = dice.oneOf(500, 1_000, 4_000) * 1_000_000L;
+        cancels = dice.oneOf(0.0, 0.03, 0.15);
+        deletions = dice.oneOf(0.0, 0.0, 0.005, 0.03);
+        holds = dice.oneOf(0.0, 0.0, 0.3);
+        pauses = dice.oneOf(0.0, 0.0, 0.02);
+        repairs = dice.oneOf(0.0, 0.005, 0.03);
+        rivals = dice.oneOf(0.0, 0.1, 0.5);
+        retains = dice.oneOf(List.of(Duration.ZERO), List.of(Duration.ZERO, Duration.ofSeconds(3)));
+        tables.forEach(table -> moveIds.put(table, new ArrayList<>()));
+        deployment.listen((machine, event, subject, detail) -> {
+            if (event == Event.ORDERED) {
+                String[] tableAndId = subject.split(" ");
+                moveIds.get(tableAndId[0]).add(tableAndId[1]);
+            }
+        });
+    }
+
+    void start() {
+        tables.forEach(table -> {
+            withRivals(() -> create(table));
+            attend(table);
+        });
+    }
+
+    void stop() {
+        isOver = true;
+    }
+
+    /** Cancels or rolls back one of the table's latest orders. */
+    void cancel(String table) {
+        steer(table, "cancel", dice.chance(0.8) ? 0 : dice.nextInt(3), (role, id) -> role.moves().cancel(table, id, BY));
+    }
+
+    void move(String table) {
+        Order.Terms terms = new Order.Terms(dice.pick(retains), dice.chance(holds), dice.nextInt(2), "");
+        Optional<String> key = Optional.of("key-" + dice.nextInt(1000)).filter(it -> dice.chance(0.1));
+        MoveRequest request =
+                new MoveRequest(Optional.of(dice.pick(world.placements())), Optional.of(shards()), terms, key);
+        order("move " + table, role -> role.moves().start(table, request, BY));
+    }
+
+    private void attend(String table) {
+        world.timeline().after(dice.nextLong(2 * meanGapNanos), () -> {
+            if (!isOver) {
+                withRivals(() -> act(table));
+                attend(table);
+            }
+        });
+    }
+
+    private void withRivals(Runnable action) {
+        action.run();
+        if (dice.chance(rivals)) {
+            world.timeline().after(dice.between(Duration.ofNanos(100_000), Duration.ofSeconds(2)), action);
+        }
+    }
+
+    private void act(String table) {
+        if (dice.chance(cancels)) {
+            cancel(table);
+        } else if (dice.chance(deletions)) {
+            Duration retain = dice.pick(retains);
+            order("delete " + table, role -> role.tables().delete(table, retain, BY));
+        } else if (dice.chance(pauses)) {
+            steer(table, "pause", 0, (role, id) -> role.moves().pause(table, id));
+        } else if (dice.chance(10 * pauses)) {
+            steer(table, "resume", 0, (role, id) -> role.moves().resume(table, id));
+        } else if (dice.chance(holds)) {
+            steer(table, "promote", 0, (role, id) -> role.moves().promote(table, id));
+        } else if (dice.chance(repairs) && !isOver) {
+            client.repair(dice.pick(deployment.servers()));
+        } else if (moveIds.get(table).isEmpty() || dice.chance(0.02 + 8 * deletions)) {
+            create(table);
+        } else {
+            move(table);
+        }
+    }
+
+    private void create(String table) {
+        String placement = dice.pick(world.placements());
+        int shards = shards();
+        order("create " + table, role -> role.tables().create(table, placement, shards, BY));
+    }
+
+    private interface Steering {
+        CompletableFuture<?> apply(ServerRole role, String id);
+    }
+
+    private void steer(String table, String verb, int age, Steering steering) {
+        List<String> ids = moveIds.get(table);
+        if (age < ids.size()) {
+            String id = ids.get(ids.size() - 1 - age);
+            order(verb + " " + table + " " + id, role -> steering.apply(role, id));
+        }
+    }
+
+    private void order(String what, Function<ServerRole, CompletableFuture<?>> call) {
+        Member<ServerRole> server = dice.pick(deployment.servers());
+        if (!isOver) {
+            server.ask(role -> call.apply(role).thenApply(answer -> "accepted"))
+                    .exceptionally(Throwable::getMessage)
+                    .thenAccept(answer -> world.trace().note(server, () -> "  " + what + " -> " + answer));
+        }
+    }
+
+    private int shards() {
+        return 1 << dice.nextInt(4);
+    }
+}

@@ -1,0 +1,106 @@
+package dev.decant.sim.run;
+
+import dev.decant.sim.Deployment;
+import dev.decant.sim.World;
+import dev.decant.sim.campaign.Outcome;
+import dev.decant.sim.campaign.Simulator;
+import dev.decant.sim.check.Auditor;
+import dev.decant.sim.check.Client;
+import dev.decant.sim.check.Ending;
+import dev.decant.sim.check.Graveyard;
+import dev.decant.sim.check.Violation;
+import dev.decant.sim.machine.Dice;
+import dev.decant.sim.store.Weather;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** One seed, from the first table's creation to the last check. */
+public final class Run {
+    private static final List<String> SITES = List.of("east", "west", "north", "south");
+
+    private final long seed;
+    private final World world;
+    private final Deployment deployment;
+    private final Auditor auditor;
+    private final Client client;
+    private final Graveyard graveyard;
+
+    public Run(long seed) {
+        this.seed = seed;
+        Dice dice = new Dice(~seed);
+        boolean bulk = dice.chance(0.6);
+        world = new World(
+                seed,
+                SITES.subList(0, dice.oneOf(1, 1, 2, 2, 2, 2, 3, 4)),
+                Map.of("hot", bulk, "cold", bulk && dice.chance(0.8)));
+        Duration lease = Duration.ofSeconds(dice.oneOf(3, 3, 10));
+        deployment = new Deployment(
+                world,
+                new Deployment.Shape(dice.oneOf(2, 2, 3), dice.oneOf(1, 2), lease, SmallLimits.draw(dice, lease)));
+        auditor = new Auditor(deployment);
+        client = new Client(auditor);
+        graveyard = new Graveyard(deployment);
+    }
+
+    public Outcome play(Simulator.Reader reader) {
+        if (reader != null) {
+            world.trace().tell(reader.lines(), reader.everyCall());
+        }
+        String failure = failureOf(this::storm);
+        world.trace().note("", () -> failure == null ? "EVERY PROMISE HELD" : failure);
+        return new Outcome(
+                seed,
+                auditor.moves(),
+                client.answered(),
+                world.timeline().events(),
+                Duration.ofNanos(world.timeline().now()).toSeconds(),
+                world.timeline().fingerprint(),
+                auditor.paths(),
+                failure);
+    }
+
+    /** Null if there is none. A crash of the simulator itself fails the seed too, and says where. */
+    public static String failureOf(Runnable play) {
+        try {
+            play.run();
+            return null;
+        } catch (Violation violation) {
+            return violation.getMessage();
+        } catch (RuntimeException | AssertionError | StackOverflowError crash) {
+            Throwable root = crash;
+            while (root.getCause() != null) {
+                root = root.getCause();
+            }
+            return "crash: " + root + List.of(root.getStackTrace()).stream().limit(4).toList();
+        }
+    }
+
+    private void storm() {
+        Dice dice = world.dice();
+        List<String> tables = IntStream.range(0, dice.oneOf(1, 3, 6, 6))
+                .mapToObj(number -> "t" + number)
+                .toList();
+        Traffic traffic = new Traffic(deployment, client, tables);
+        Operators operators = new Operators(deployment, client, tables);
+        Nemesis nemesis = new Nemesis(deployment, graveyard);
+        world.store().setWeather(Weather.draw(dice));
+        world.store().setSaboteur(new Ambush(deployment, operators, nemesis, traffic));
+        world.trace().note("", () -> world.sites() + " " + tables + " " + deployment.shape());
+        world.trace().note("", () -> world.store().weather().toString());
+
+        nemesis.start();
+        operators.start();
+        traffic.start();
+        world.runFor(Duration.ofSeconds(dice.oneOf(30, 120, 240)));
+        traffic.stop();
+        operators.stop();
+        nemesis.stop();
+
+        Ending ending = new Ending(auditor, client, graveyard);
+        ending.heal();
+        nemesis.setClocksRight();
+        ending.run();
+    }
+}

@@ -1,0 +1,64 @@
+package dev.decant.sim.run;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+
+import dev.decant.core.Limits;
+import dev.decant.sim.machine.Dice;
+import java.time.Duration;
+
+/**
+ * Bounds so small, and periods so short, that a few rows and a few minutes reach what takes gigabytes and days. Polls
+ * are mostly slower than in production, as idle polling is what a simulated second costs.
+ */
+record SmallLimits(
+        Duration heartbeat,
+        Duration longLapse,
+        Duration logKeep,
+        int logBacklog,
+        int tablesPerAnnouncement,
+        int cachedTables,
+        long mirrorBytes,
+        int sheetPageLines,
+        int pageRows,
+        long pageBytes,
+        long stretchBytes,
+        long sliceBytes,
+        int slicesToShare,
+        int movesAtOnce,
+        Duration newsPollBusy,
+        Duration newsPollIdle,
+        Duration secondPurgeAfter,
+        Duration roundRest)
+        implements Limits {
+
+    static SmallLimits draw(Dice dice, Duration lease) {
+        Limits real = Limits.STANDARD;
+        boolean slices = dice.chance(0.3);
+        boolean eagerPolls = dice.chance(0.05);
+        return new SmallLimits(
+                ofMillis(dice.oneOf(500, 1000, 1000)),
+                lease.multipliedBy(3).dividedBy(2),
+                lease.multipliedBy(3),
+                dice.oneOf(2, real.logBacklog()),
+                dice.oneOf(1, real.tablesPerAnnouncement()),
+                dice.oneOf(3, real.cachedTables(), real.cachedTables(), real.cachedTables()),
+                dice.oneOf(0L, real.mirrorBytes(), real.mirrorBytes()),
+                dice.oneOf(7, real.sheetPageLines(), real.sheetPageLines(), real.sheetPageLines()),
+                slices ? dice.oneOf(1, 3) : real.pageRows(),
+                slices ? 5 : real.pageBytes(),
+                slices ? 10 : real.stretchBytes(),
+                slices ? 15 : real.sliceBytes(),
+                2,
+                dice.oneOf(1, real.movesAtOnce(), real.movesAtOnce(), real.movesAtOnce()),
+                eagerPolls ? real.newsPollBusy() : ofMillis(150),
+                eagerPolls ? real.newsPollIdle() : ofMillis(700),
+                ofSeconds(20),
+                ofSeconds(dice.oneOf(10, 30)));
+    }
+
+    @Override
+    public int firstPageRows() {
+        return Math.min(pageRows, Limits.super.firstPageRows());
+    }
+}

@@ -1,0 +1,85 @@
+package dev.decant.sim.run;
+
+import dev.decant.core.role.ServerRole;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Span;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.Member;
+import dev.decant.sim.check.Client;
+import dev.decant.sim.machine.Dice;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Clients of every site, who do not wait for one another. Few keys, so that they meet. */
+final class Traffic {
+    private static final List<Key> KEYS =
+            IntStream.range(0, 12).mapToObj(number -> Key.of("k" + number)).toList();
+
+    private final Deployment deployment;
+    private final Client client;
+    private final Dice dice;
+    private final List<String> tables;
+    private final List<Key> keys;
+    private final long meanGapNanos;
+    private final double writeShare;
+    private long documents;
+    private boolean isOver;
+
+    Traffic(Deployment deployment, Client client, List<String> tables) {
+        this.deployment = deployment;
+        this.client = client;
+        this.tables = tables;
+        dice = deployment.world().dice();
+        keys = KEYS.subList(0, dice.oneOf(1, 3, 6, 12));
+        // Heavy writing soon covers up a write that was lost, and light traffic seldom meets a narrow window.
+        meanGapNanos = dice.oneOf(60, 200, 200, 800) * 1_000_000L / tables.size();
+        writeShare = dice.oneOf(0.1, 0.3, 0.6);
+    }
+
+    void start() {
+        deployment.world().timeline().after(dice.nextLong(2 * meanGapNanos), () -> {
+            if (!isOver) {
+                visit(dice.pick(tables));
+                start();
+            }
+        });
+    }
+
+    void stop() {
+        isOver = true;
+    }
+
+    /** One request, or a batch, which is several at once to one server. */
+    void visit(String table) {
+        Member<ServerRole> server = dice.pick(deployment.servers());
+        for (int left = isOver ? 0 : dice.chance(0.05) ? 4 : 1; left > 0; left--) {
+            request(server, table);
+        }
+    }
+
+    private void request(Member<ServerRole> server, String table) {
+        if (!dice.chance(writeShare)) {
+            if (dice.chance(0.1)) {
+                int segments = dice.oneOf(1, 1, 3);
+                scan(server, table, Span.slice(dice.nextInt(segments), segments));
+            } else {
+                client.get(server, table, dice.pick(keys));
+            }
+        } else if (dice.chance(0.2)) {
+            client.delete(server, table, dice.pick(keys));
+        } else {
+            client.put(server, table, dice.pick(keys), "d" + documents++);
+        }
+    }
+
+    /** The cursor goes on at any server. */
+    private void scan(Member<ServerRole> server, String table, Span span) {
+        client.scan(server, table, span, dice.oneOf(2, 100)).thenAccept(page -> {
+            if (page.end() < span.to() && !isOver) {
+                deployment.world().timeline().after(
+                        dice.nextLong(meanGapNanos),
+                        () -> scan(dice.pick(deployment.servers()), table, span.startingAt(page.end())));
+            }
+        });
+    }
+}
