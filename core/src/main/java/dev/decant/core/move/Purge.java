@@ -1,5 +1,6 @@
 package dev.decant.core.move;
 
+import dev.decant.core.flow.PageSize;
 import dev.decant.core.Event;
 import dev.decant.core.Safeguard;
 import dev.decant.core.Settings;
@@ -79,8 +80,8 @@ public final class Purge {
     }
 
     private CompletableFuture<OptionalLong> newestShowing(Storage storage, Span span) {
-        return ports.rows()
-                .scan(storage, span, settings.limits().firstPageRows())
+        return new PageSize(settings.limits(), ports.witness())
+                .read(rows -> ports.rows().scan(storage, span, rows))
                 .thenCompose(page -> page.rows().isEmpty() && page.end() < span.to()
                         ? newestShowing(storage, span.startingAt(page.end()))
                         : CompletableFuture.completedFuture(

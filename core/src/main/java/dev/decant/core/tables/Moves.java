@@ -78,7 +78,7 @@ public final class Moves {
                     if (!Statuses.isUndoable(facts, move, back)) {
                         throw conflict("old-copy-expired", "the old copy has expired; start a new move instead");
                     }
-                    boolean rollback = !life.primary().equals(Optional.of(back));
+                    boolean rollback = !primaryOf(table, life).equals(back);
                     Order order = new Order(
                             life.top().rank().next(ports.loop()),
                             rollback ? Order.Kind.ROLLBACK : Order.Kind.CANCEL,
@@ -127,9 +127,7 @@ public final class Moves {
     }
 
     private Order newMove(String table, Life life, MoveRequest request, Order.Origin origin) {
-        Storage primary = life.primary()
-                .orElseThrow(() ->
-                        conflict("table-not-ready", "table " + table + " is still being created; try again shortly"));
+        Storage primary = primaryOf(table, life);
         String placement = request.placement().orElse(primary.placement());
         int shards = request.shards().orElse(primary.shards());
         desk.checkShape(placement, shards);
@@ -148,6 +146,13 @@ public final class Moves {
         Rank rank = life.top().rank().next(ports.loop());
         Optional<Storage> target = Optional.of(rank.newStorage(placement, shards));
         return new Order(rank, Order.Kind.MOVE, Optional.of(primary), target, request.terms(), origin);
+    }
+
+    /** A site may hear of a table's move before it hears that the table's creation was promoted. */
+    private static Storage primaryOf(String table, Life life) {
+        return life.primary()
+                .orElseThrow(() ->
+                        conflict("table-not-ready", "table " + table + " is still being created; try again shortly"));
     }
 
     private CompletableFuture<MoveStatus> place(Facts facts, Order order, Step first) {
