@@ -58,7 +58,11 @@ public final class Catalog {
     private CompletableFuture<Facts> read(String table, Sheets.Pages pages) {
         return Sheets.all(pages, limits.sheetPageLines()).thenApply(lines -> {
             List<Fact> facts = new ArrayList<>(lines.size());
-            for (Line line : lines) {
+            for (int i = 0; i < lines.size(); i++) {
+                Line line = lines.get(i);
+                if (i + 1 < lines.size() && Fact.implies(lines.get(i + 1), line)) {
+                    continue;
+                }
                 try {
                     Fact.of(line).ifPresent(facts::add);
                 } catch (Unavailable damaged) {

@@ -77,6 +77,12 @@ public sealed interface Fact {
         }));
     }
 
+    /** Whether both are steps of one order, so that the earlier need not be decoded. */
+    static boolean implies(Line later, Line earlier) {
+        return earlier.key().startsWith("s", Rank.KEY_LENGTH)
+                && later.key().regionMatches(0, earlier.key(), 0, Rank.KEY_LENGTH + 1);
+    }
+
     private static Step stepIn(String key) {
         return Step.values()[key.charAt(Rank.KEY_LENGTH + 1) - '0'];
     }

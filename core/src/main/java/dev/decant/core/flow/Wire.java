@@ -142,7 +142,7 @@ public final class Wire {
         }
 
         public <T> Optional<T> optional(Function<In, T> present) {
-            return list(present).stream().findFirst();
+            return flag() ? Optional.of(present.apply(this)) : Optional.empty();
         }
 
         private int length() {
