@@ -5,6 +5,7 @@ import dev.decant.lab.check.CheckCommand;
 import dev.decant.lab.faults.FaultsCommand;
 import dev.decant.lab.load.LoadCommand;
 import dev.decant.lab.load.ReportCommand;
+import dev.decant.sim.campaign.SimCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
 
@@ -14,6 +15,7 @@ import picocli.CommandLine.HelpCommand;
         description = "Simulate, load, break and benchmark Decant.",
         subcommands = {
             HelpCommand.class,
+            SimCommand.class,
             Bench.class,
             FaultsCommand.class,
             LoadCommand.class,

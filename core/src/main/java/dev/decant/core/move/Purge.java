@@ -1,11 +1,11 @@
 package dev.decant.core.move;
 
-import dev.decant.core.flow.PageSize;
 import dev.decant.core.Event;
 import dev.decant.core.Safeguard;
 import dev.decant.core.Settings;
 import dev.decant.core.copy.Crew;
 import dev.decant.core.flow.Async;
+import dev.decant.core.flow.PageSize;
 import dev.decant.core.flow.Routine;
 import dev.decant.core.flow.Wire;
 import dev.decant.core.port.Line;

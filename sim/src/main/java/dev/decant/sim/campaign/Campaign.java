@@ -42,10 +42,10 @@ public final class Campaign {
     }
 
     public Summary run(int threads, Consumer<Summary> progress) throws InterruptedException, ExecutionException {
-        CompletableFuture<Void> all = CompletableFuture.allOf(
-                Stream.generate(() -> CompletableFuture.runAsync(this::work, task -> new Thread(task, "sim").start()))
-                        .limit(threads)
-                        .toArray(CompletableFuture[]::new));
+        CompletableFuture<Void> all = CompletableFuture.allOf(Stream.generate(
+                        () -> CompletableFuture.runAsync(this::work, task -> new Thread(task, "sim").start()))
+                .limit(threads)
+                .toArray(CompletableFuture[]::new));
         while (true) {
             try {
                 all.get(PROGRESS_EVERY.toSeconds(), TimeUnit.SECONDS);

@@ -34,7 +34,8 @@ public final class Rules {
 
     public static Simulator without(String rule) {
         if (!names().contains(rule)) {
-            throw new IllegalArgumentException("no rule is called " + rule + "; there are " + String.join(", ", names()));
+            throw new IllegalArgumentException(
+                    "no rule is called " + rule + "; there are " + String.join(", ", names()));
         }
         return load(new Copy(Safeguard.values()[names().indexOf(rule)].name()));
     }
@@ -82,7 +83,8 @@ public final class Rules {
             ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
             ClassVisitor withoutHolds = new ClassVisitor(Opcodes.ASM9, writer) {
                 @Override
-                public MethodVisitor visitMethod(int access, String name, String type, String generic, String[] thrown) {
+                public MethodVisitor visitMethod(
+                        int access, String name, String type, String generic, String[] thrown) {
                     return name.equals("holds") ? null : super.visitMethod(access, name, type, generic, thrown);
                 }
             };

@@ -30,7 +30,11 @@ public final class SimCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Option(names = "--seeds", paramLabel = "A..B", defaultValue = "1..1000", description = "Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--seeds",
+            paramLabel = "A..B",
+            defaultValue = "1..1000",
+            description = "Default: ${DEFAULT-VALUE}.")
     private String seeds;
 
     @Option(
@@ -74,7 +78,8 @@ public final class SimCommand implements Callable<Integer> {
         if (reader != null) {
             return simulator.run(range.first(), reader).failure() == null ? 0 : 1;
         }
-        Summary summary = new Campaign(simulator, range, mostFailures).run(threads, soFar -> err().println(totals(soFar)));
+        Summary summary =
+                new Campaign(simulator, range, mostFailures).run(threads, soFar -> err().println(totals(soFar)));
         if (json) {
             out().println(new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(summary));
         } else {
@@ -93,7 +98,8 @@ public final class SimCommand implements Callable<Integer> {
             err().println("replay: ./decant lab sim --seeds " + seed + rule + " --trace");
             return 1;
         }
-        if (summary.runs() >= RUNS_TO_REACH_EVERY_PATH && !summary.neverReached().isEmpty()) {
+        if (summary.runs() >= RUNS_TO_REACH_EVERY_PATH
+                && !summary.neverReached().isEmpty()) {
             err().println("never reached: " + String.join(", ", summary.neverReached()));
             return 1;
         }
@@ -102,14 +108,16 @@ public final class SimCommand implements Callable<Integer> {
 
     private void printEndOfTrace(Simulator simulator, long seed) {
         Deque<String> tail = new ArrayDeque<>();
-        simulator.run(seed, new Simulator.Reader(
-                line -> {
-                    tail.addLast(line);
-                    if (tail.size() > TRACE_TAIL_LINES) {
-                        tail.removeFirst();
-                    }
-                },
-                false));
+        simulator.run(
+                seed,
+                new Simulator.Reader(
+                        line -> {
+                            tail.addLast(line);
+                            if (tail.size() > TRACE_TAIL_LINES) {
+                                tail.removeFirst();
+                            }
+                        },
+                        false));
         tail.forEach(err()::println);
     }
 

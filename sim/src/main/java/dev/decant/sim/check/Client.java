@@ -76,7 +76,8 @@ public final class Client {
     /** Repairs every table. Done when the server says that the repair is, and by then every site must have all. */
     public CompletableFuture<Void> repair(Member<ServerRole> server) {
         Map<String, History.Start> starts = new TreeMap<>();
-        auditor.tables().forEach(table -> starts.put(table, auditor.history(table).start(server.site())));
+        auditor.tables()
+                .forEach(table -> starts.put(table, auditor.history(table).start(server.site())));
         world.trace().note(server, () -> "is asked for a repair");
         return server.ask(role -> role.repairs().start(Optional.empty()))
                 .thenCompose(id -> awaitRepair(server, id))
@@ -91,9 +92,11 @@ public final class Client {
 
     private CompletableFuture<Void> awaitRepair(Member<ServerRole> server, String id) {
         boolean[] isDone = {false};
-        return Async.repeatWhile(() -> !isDone[0], () -> Async.sleep(server.machine(), REPAIR_POLL)
-                .thenCompose(rested -> server.ask(role -> role.repairs().status(id)))
-                .handle((state, failure) -> isDone[0] = state == Repairs.State.DONE));
+        return Async.repeatWhile(
+                () -> !isDone[0],
+                () -> Async.sleep(server.machine(), REPAIR_POLL)
+                        .thenCompose(rested -> server.ask(role -> role.repairs().status(id)))
+                        .handle((state, failure) -> isDone[0] = state == Repairs.State.DONE));
     }
 
     private CompletableFuture<Version> write(
@@ -102,7 +105,13 @@ public final class Client {
             History.Write write,
             Function<ServerRole, CompletableFuture<Version>> call) {
         History history = auditor.history(table);
-        return send(server, table, write.start(), write, call, (version, life) -> history.acknowledged(write, life, version))
+        return send(
+                        server,
+                        table,
+                        write.start(),
+                        write,
+                        call,
+                        (version, life) -> history.acknowledged(write, life, version))
                 .whenComplete((version, failure) -> {
                     if (failure != null && Async.cause(failure) instanceof Refusal) {
                         history.refused(write);
@@ -119,17 +128,25 @@ public final class Client {
             ObjIntConsumer<T> judge) {
         ServerRole asked = server.role();
         long sentAt = world.timeline().now();
-        return server.ask(call).whenComplete((answer, failure) -> world.check(() -> {
-            world.trace().note(server, () -> "    %s: %s -> %s, after %d ms".formatted(
-                    table, request, failure == null ? answer : failure.getMessage(), (world.timeline().now() - sentAt) / 1_000_000));
-            if (failure instanceof Refusal) {
-                auditor.history(table).notFound(start);
-            } else if (failure == null) {
-                answered++;
-                lifeServedBy(asked, table).ifPresent(life -> judge.accept(answer, life));
-                auditor.inspectSite(start.site());
-            }
-        }));
+        return server.ask(call)
+                .whenComplete((answer, failure) -> world.check(() -> {
+                    world.trace()
+                            .note(
+                                    server,
+                                    () -> "    %s: %s -> %s, after %d ms"
+                                            .formatted(
+                                                    table,
+                                                    request,
+                                                    failure == null ? answer : failure.getMessage(),
+                                                    (world.timeline().now() - sentAt) / 1_000_000));
+                    if (failure instanceof Refusal) {
+                        auditor.history(table).notFound(start);
+                    } else if (failure == null) {
+                        answered++;
+                        lifeServedBy(asked, table).ifPresent(life -> judge.accept(answer, life));
+                        auditor.inspectSite(start.site());
+                    }
+                }));
     }
 
     /** An answer does not say which life of the name it is from, but the view that gave it is still in the cache. */

@@ -105,13 +105,23 @@ public final class Ending {
                 Optional<MoveStatus> move = status.flatMap(TableStatus::move).filter(it -> it.step() != Step.PURGED);
                 if (move.isPresent()) {
                     release(asked.get(site), move.get());
-                    complaint = "%s has move %s of %s at %s, waiting for %s".formatted(
-                            asked.get(site), move.get().id(), table, move.get().state(), move.get().waitingFor().orElse("nothing"));
-                } else if (status.isPresent() && (status.get().primary().isEmpty() || status.get().storages().size() > 1)) {
+                    complaint = "%s has move %s of %s at %s, waiting for %s"
+                            .formatted(
+                                    asked.get(site),
+                                    move.get().id(),
+                                    table,
+                                    move.get().state(),
+                                    move.get().waitingFor().orElse("nothing"));
+                } else if (status.isPresent()
+                        && (status.get().primary().isEmpty()
+                                || status.get().storages().size() > 1)) {
                     complaint = asked.get(site) + " has " + status.get();
-                } else if (complaint.isEmpty() && !status.flatMap(TableStatus::primary).equals(primaries.get(table))) {
+                } else if (complaint.isEmpty()
+                        && !status.flatMap(TableStatus::primary).equals(primaries.get(table))) {
                     complaint = "the sites disagree on the primary of " + table + ": "
-                            + seen.stream().map(it -> it.flatMap(TableStatus::primary)).toList();
+                            + seen.stream()
+                                    .map(it -> it.flatMap(TableStatus::primary))
+                                    .toList();
                 }
             }
             return complaint;
@@ -141,7 +151,8 @@ public final class Ending {
         for (Member<ServerRole> server : deployment.servers()) {
             server.role().forEachCachedView((table, view) -> {
                 if (!view.live().equals(primaries.get(table).stream().toList())) {
-                    stale.add("%s reads %s of %s, whose primary is %s".formatted(server, view.live(), table, primaries.get(table)));
+                    stale.add("%s reads %s of %s, whose primary is %s"
+                            .formatted(server, view.live(), table, primaries.get(table)));
                 }
             });
         }
@@ -167,14 +178,17 @@ public final class Ending {
     }
 
     private boolean areSitesEqual(String table) {
-        return Set.copyOf(world.await(Async.map(onePerSite(), server -> scanAll(server, table)))).size() == 1;
+        return Set.copyOf(world.await(Async.map(onePerSite(), server -> scanAll(server, table))))
+                        .size()
+                == 1;
     }
 
     private CompletableFuture<List<Row>> scanAll(Member<ServerRole> server, String table) {
         List<Row> rows = new ArrayList<>();
         Span[] rest = {Span.ALL};
-        return Async.repeatWhile(() -> !rest[0].isEmpty(), () -> client.scan(server, table, rest[0], 100)
-                        .thenAccept(page -> {
+        return Async.repeatWhile(
+                        () -> !rest[0].isEmpty(),
+                        () -> client.scan(server, table, rest[0], 100).thenAccept(page -> {
                             rows.addAll(page.rows());
                             rest[0] = rest[0].startingAt(page.end());
                         }))

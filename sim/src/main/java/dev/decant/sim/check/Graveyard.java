@@ -53,7 +53,8 @@ public final class Graveyard {
                 List<Row> left = rows(site, storage);
                 List<Row> due = left.isEmpty() ? left : owed.getOrDefault(new Grave(site, storage.toString()), left);
                 if (left.stream().anyMatch(due::contains)) {
-                    return "%s still has %s in retired storage %s".formatted(world.sites().get(site), left, storage);
+                    return "%s still has %s in retired storage %s"
+                            .formatted(world.sites().get(site), left, storage);
                 }
             }
         }

@@ -124,7 +124,9 @@ public final class History {
         }
         Span covered = asked.endingAt(page.end());
         Map<Key, Optional<Row>> answers = new TreeMap<>();
-        keys(life).stream().filter(key -> covered.contains(key.hash())).forEach(key -> answers.put(key, Optional.empty()));
+        keys(life).stream()
+                .filter(key -> covered.contains(key.hash()))
+                .forEach(key -> answers.put(key, Optional.empty()));
         Key previous = null;
         for (Row row : page.rows()) {
             if (!covered.contains(row.key().hash()) || (previous != null && previous.compareTo(row.key()) >= 0)) {
@@ -150,12 +152,18 @@ public final class History {
     }
 
     /** Fails if a read could now return less than the site has promised. */
-    public void expectAtLeastFloors(int site, int life, Function<Key, Optional<Version>> least, Supplier<String> reader) {
+    public void expectAtLeastFloors(
+            int site, int life, Function<Key, Optional<Version>> least, Supplier<String> reader) {
         lives.getOrDefault(life, Map.of()).forEach((key, registers) -> {
             Floor floor = registers[site].now();
             Optional<Version> found = least.apply(key);
             if (found.orElse(Register.NOTHING).compareTo(floor.version()) < 0) {
-                throw broken(floor, site, key, reader.get() + " could return " + found.map(Version::toString).orElse("nothing"));
+                throw broken(
+                        floor,
+                        site,
+                        key,
+                        reader.get() + " could return "
+                                + found.map(Version::toString).orElse("nothing"));
             }
         });
     }
@@ -222,7 +230,12 @@ public final class History {
     private void identify(Write write, Version version) {
         if (write.version != null && !write.version.equals(version)) {
             throw new Violation(
-                    "P4", "one write to %s/%s has two versions, %s and %s", table, write.key.text(), write.version, version);
+                    "P4",
+                    "one write to %s/%s has two versions, %s and %s",
+                    table,
+                    write.key.text(),
+                    write.version,
+                    version);
         }
         write.version = version;
     }
@@ -239,7 +252,9 @@ public final class History {
 
     private Register register(int life, Key key, int site) {
         return lives.computeIfAbsent(life, unused -> new TreeMap<>())
-                .computeIfAbsent(key, unused -> sites.stream().map(name -> new Register()).toArray(Register[]::new))[site];
+                .computeIfAbsent(
+                        key,
+                        unused -> sites.stream().map(name -> new Register()).toArray(Register[]::new))[site];
     }
 
     private Violation broken(Floor floor, int site, Key key, String what) {

@@ -47,7 +47,8 @@ public final class Orders {
                 && sent.descendingMap().values().stream()
                         .filter(order -> order.moveId().equals(id))
                         .findFirst()
-                        .filter(order -> order.from().isPresent() && order.target().isPresent())
+                        .filter(order ->
+                                order.from().isPresent() && order.target().isPresent())
                         .filter(order -> !order.from().equals(order.target()))
                         .isPresent();
     }
@@ -95,7 +96,8 @@ public final class Orders {
 
     private void expectDeletionsHeld(Order last, Optional<Storage> primary) {
         for (Order order : sent.values()) {
-            boolean endsItsLife = order.isDeletion() && order.rank().life() == last.rank().life();
+            boolean endsItsLife =
+                    order.isDeletion() && order.rank().life() == last.rank().life();
             if (primary.isPresent() && endsItsLife && accepted.contains(order.moveId())) {
                 throw new Violation("P3", "%s was deleted, but lives on in %s", table, primary.get());
             }

@@ -74,7 +74,11 @@ final class Operators {
 
     /** Cancels or rolls back one of the table's latest orders. */
     void cancel(String table) {
-        steer(table, "cancel", dice.chance(0.8) ? 0 : dice.nextInt(3), (role, id) -> role.moves().cancel(table, id, BY));
+        steer(
+                table,
+                "cancel",
+                dice.chance(0.8) ? 0 : dice.nextInt(3),
+                (role, id) -> role.moves().cancel(table, id, BY));
     }
 
     void move(String table) {

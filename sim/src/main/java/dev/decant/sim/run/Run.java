@@ -73,7 +73,8 @@ public final class Run {
             while (root.getCause() != null) {
                 root = root.getCause();
             }
-            return "crash: " + root + List.of(root.getStackTrace()).stream().limit(4).toList();
+            return "crash: " + root
+                    + List.of(root.getStackTrace()).stream().limit(4).toList();
         }
     }
 

@@ -76,9 +76,12 @@ final class Traffic {
     private void scan(Member<ServerRole> server, String table, Span span) {
         client.scan(server, table, span, dice.oneOf(2, 100)).thenAccept(page -> {
             if (page.end() < span.to() && !isOver) {
-                deployment.world().timeline().after(
-                        dice.nextLong(meanGapNanos),
-                        () -> scan(dice.pick(deployment.servers()), table, span.startingAt(page.end())));
+                deployment
+                        .world()
+                        .timeline()
+                        .after(
+                                dice.nextLong(meanGapNanos),
+                                () -> scan(dice.pick(deployment.servers()), table, span.startingAt(page.end())));
             }
         });
     }

@@ -87,7 +87,8 @@ class StoreTest {
                 .map(row -> row.key().hash())
                 .toList();
         assertThat(missing).isNotEmpty().hasSizeLessThan(rows.size());
-        assertThat(world.await(east.bulk().compare(OLD, NEW, Span.ALL, Long.MAX_VALUE)).doubts())
+        assertThat(world.await(east.bulk().compare(OLD, NEW, Span.ALL, Long.MAX_VALUE))
+                        .doubts())
                 .extracting(Span::from)
                 .containsExactlyInAnyOrderElementsOf(missing);
         assertThat(store.visible(1, NEW)).isEmpty();
