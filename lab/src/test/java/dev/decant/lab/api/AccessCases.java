@@ -6,10 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.decant.cluster.Member;
 import dev.decant.lab.api.OpenApi.Operation;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -76,7 +73,7 @@ abstract class AccessCases {
     }
 
     @Test
-    void aRevokedTokenStopsInEverySiteAndNoSecretIsOnRecord() throws IOException {
+    void aRevokedTokenStopsInEverySiteAndNoSecretIsOnRecord() {
         JsonNode issued =
                 api.post("/v1/tokens", "{'name':'leaked','role':'reader'}").expect(201);
         String secret = issued.get("token").asText();
@@ -95,9 +92,7 @@ abstract class AccessCases {
         assertThat(api.all("/v1/audit?limit=1000", "entries").toString())
                 .contains("leaked")
                 .doesNotContain(secret);
-        for (Member process : sites.cluster().processes()) {
-            assertThat(Files.readString(sites.cluster().log(process.name()))).doesNotContain(secret, api.token());
-        }
+        assertThat(sites.linesWith(secret) + sites.linesWith(api.token())).isZero();
     }
 
     @Test

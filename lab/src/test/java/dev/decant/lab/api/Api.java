@@ -91,8 +91,12 @@ record Api(HttpClient http, OpenApi reference, String url, String token) {
 
     /** Follows the cursors of a listing whose path has a query already. */
     List<JsonNode> all(String path, String field) {
+        return all(path, field, "");
+    }
+
+    List<JsonNode> all(String path, String field, String firstCursor) {
         List<JsonNode> items = new ArrayList<>();
-        String cursor = "";
+        String cursor = firstCursor;
         while (cursor != null) {
             JsonNode page = get(path + "&cursor=" + cursor).expect(200);
             page.get(field).forEach(items::add);

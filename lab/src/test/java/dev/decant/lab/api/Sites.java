@@ -1,5 +1,6 @@
 package dev.decant.lab.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -7,6 +8,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
 import dev.decant.lab.load.Reviews;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -94,6 +98,32 @@ final class Sites {
     private static String review(String table, int n) {
         return "{\"op\":\"put\",\"table\":\"%s\",\"key\":\"%s\",\"doc\":%s}"
                 .formatted(table, Reviews.key(n), new String(Reviews.document(table, n, 1), UTF_8));
+    }
+
+    static String pathOf(JsonNode move) {
+        return "/v1/tables/" + move.get("table").asText() + "/moves/" + move.get("id").asText();
+    }
+
+    JsonNode awaitState(JsonNode move, String state) {
+        return await(() -> first().get(pathOf(move)).expect(200), it -> it.get("state").asText().equals(state));
+    }
+
+    void repair(String table) {
+        String id = first().post("/v1/repairs", "{'tables':['" + table + "']}").expect(202).get("id").asText();
+        await(() -> last().get("/v1/repairs/" + id).expect(200), it -> it.get("state").asText().equals("done"));
+    }
+
+    List<String> logOf(Member process) {
+        try {
+            return Files.readAllLines(cluster.log(process.name()), ISO_8859_1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** In all logs. */
+    int linesWith(String text) {
+        return (int) cluster.processes().stream().flatMap(it -> logOf(it).stream()).filter(it -> it.contains(text)).count();
     }
 
     /** Fails if a key comes twice. */

@@ -1,0 +1,141 @@
+package dev.decant.lab.api;
+
+import static dev.decant.lab.api.Api.doc;
+import static dev.decant.lab.api.Sites.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** "Tables and moves" in docs/api.md. */
+abstract class MoveCases {
+    private final Sites sites;
+    private final Api api;
+
+    MoveCases(Sites sites) {
+        this.sites = sites;
+        this.api = sites.first();
+    }
+
+    @Test
+    void aHeldMovePassesEveryStateAndACursorOutlivesIt() {
+        String table = sites.create("held", 4);
+        Map<String, String> versions = sites.fill(table, 300);
+        JsonNode firstPage = api.get("/v1/tables/held/docs?limit=100").expect(200);
+        String wanted = "{'placement':'cold','shards':32,'retain':'0s','hold':true}";
+        JsonNode move = api.post("/v1/tables/held/moves", wanted, "Idempotency-Key", "once").expect(202);
+
+        assertThat(api.post("/v1/tables/held/moves", wanted, "Idempotency-Key", "once").expect(202).get("id"))
+                .isEqualTo(move.get("id"));
+        api.post("/v1/tables/held/moves", wanted).expect(409, "move-in-progress");
+
+        JsonNode held = sites.awaitState(move, "consistent");
+        assertThat(held.get("waitingFor").asText()).contains("promote");
+        assertThat(api.get("/v1/tables/held").json().get("primary")).isEqualTo(move.get("from"));
+        assertThat(api.all("/v1/moves?state=consistent&prefix=held", "moves")).hasSize(1);
+        versions.put("late", api.put(doc(table, "late"), "{}").expect(200).get("version").asText());
+
+        sites.last().post(Sites.pathOf(move) + "/promote", "").expect(202);
+        JsonNode purged = sites.awaitState(move, "purged");
+        assertThat(purged.get("timeline").findValuesAsText("step"))
+                .contains("created", "mirroring", "copied", "promoted", "expired", "dropped", "purged");
+        assertThat(api.get("/v1/tables/held").json().get("storages")).containsExactly(move.get("to"));
+        api.post(Sites.pathOf(move) + "/cancel", "").expect(409, "old-copy-expired");
+
+        sites.repair(table);
+        sites.all().forEach(server -> assertThat(Sites.scan(server, table)).isEqualTo(versions));
+        List<JsonNode> docs = new ArrayList<>(
+                sites.last().all("/v1/tables/held/docs?limit=100", "docs", firstPage.get("cursor").asText()));
+        firstPage.get("docs").forEach(docs::add);
+        Map<String, String> scanned = Sites.versionsOf(docs);
+        scanned.remove("late");
+        versions.remove("late");
+        assertThat(scanned).isEqualTo(versions);
+    }
+
+    @Test
+    void aPausedMoveStaysWhereItIs() {
+        sites.create("paused", 8);
+        JsonNode move = api.post("/v1/tables/paused/moves", "{'shards':1,'hold':true}").expect(202);
+        sites.awaitState(move, "consistent");
+
+        assertThat(api.post(Sites.pathOf(move) + "/pause", "").expect(202).get("paused").asBoolean()).isTrue();
+        sites.all().forEach(server -> await(() -> server.get(Sites.pathOf(move)).json(), it -> it.path("paused").asBoolean()));
+        api.post(Sites.pathOf(move) + "/promote", "").expect(202);
+        sites.create("paused-meanwhile", 1);
+        assertThat(api.get(Sites.pathOf(move)).json().get("state").asText()).isEqualTo("consistent");
+
+        api.post(Sites.pathOf(move) + "/resume", "").expect(202);
+        sites.awaitState(move, "promoted");
+    }
+
+    @Test
+    void aCancelPurgesTheAbandonedCopyAtOnce() {
+        String table = sites.create("cancelled", 2);
+        Map<String, String> versions = sites.fill(table, 50);
+        JsonNode move = api.post("/v1/tables/cancelled/moves", "{'placement':'cold','hold':true}").expect(202);
+        sites.awaitState(move, "consistent");
+
+        JsonNode cancel = api.post(Sites.pathOf(move) + "/cancel", "").expect(202);
+        assertThat(cancel.get("to")).isEqualTo(move.get("from"));
+        sites.awaitState(cancel, "purged");
+
+        assertThat(api.get(Sites.pathOf(move)).json().get("state").asText()).isEqualTo("superseded");
+        api.post(Sites.pathOf(move) + "/promote", "").expect(409, "move-superseded");
+        assertThat(api.get("/v1/tables/cancelled").json().get("storages")).containsExactly(move.get("from"));
+        assertThat(Sites.scan(api, table)).isEqualTo(versions);
+    }
+
+    @Test
+    void aRollbackKeepsWhatWasWrittenAfterThePromotion() {
+        String table = sites.create("rolled-back", 2);
+        Map<String, String> versions = sites.fill(table, 50);
+        JsonNode move = api.post("/v1/tables/rolled-back/moves", "{'placement':'cold'}").expect(202);
+        sites.awaitState(move, "promoted");
+        versions.put("after", api.put(doc(table, "after"), "{}").expect(200).get("version").asText());
+        String gone = versions.keySet().iterator().next();
+        api.delete(doc(table, gone)).expect(200);
+        versions.remove(gone);
+
+        JsonNode rollback = api.post(Sites.pathOf(move) + "/cancel", "").expect(202);
+        assertThat(sites.awaitState(rollback, "promoted").get("retain").asText()).isEqualTo("1d");
+
+        assertThat(api.get("/v1/tables/rolled-back").json().get("primary")).isEqualTo(move.get("from"));
+        assertThat(Sites.scan(api, table)).isEqualTo(versions);
+    }
+
+    @Test
+    void aDeletedTableCanBeExportedAndItsNameBeginsEmpty() {
+        String table = sites.create("deleted", 2);
+        Map<String, String> versions = sites.fill(table, 20);
+
+        api.delete("/v1/tables/deleted?retain=1h").expect(202);
+        sites.all().forEach(server -> await(() -> server.get("/v1/tables/deleted").status(), it -> it == 404));
+        api.put(doc(table, "k"), "{}").expect(404, "table-not-found");
+        assertThat(api.all("/v1/tables?prefix=deleted", "tables")).isEmpty();
+        assertThat(Sites.versionsOf(api.all("/v1/tables/deleted/docs?deleted=true", "docs"))).isEqualTo(versions);
+
+        sites.create(table, 4);
+        sites.all().forEach(server -> assertThat(Sites.scan(server, table)).isEmpty());
+    }
+
+    @Test
+    void whatCannotBeDoneIsRefusedByName() {
+        sites.create("shaped", 2);
+        api.put("/v1/tables/shaped", "{'placement':'hot','shards':2}").expect(200);
+        api.put("/v1/tables/shaped", "{'placement':'hot','shards':4}").expect(409, "table-exists");
+        api.put("/v1/tables/never", "{'placement':'warm','shards':4}").expect(400, "unknown-placement");
+        api.put("/v1/tables/never", "{'placement':'hot','shards':131072}").expect(400, "invalid-shards");
+        api.put("/v1/tables/never", "{'placement':'hot','shards':'4'}").expect(400, "invalid-body");
+        api.get("/v1/tables/never").expect(404, "table-not-found");
+        api.delete("/v1/tables/shaped?retain=soon").expect(400, "invalid-retain");
+        api.post("/v1/tables/shaped/moves", "{'shards':2}").expect(400, "same-shape");
+        api.post("/v1/tables/shaped/moves", "{'shards':4,'holt':true}").expect(400, "invalid-body");
+        api.get("/v1/tables/shaped/moves/abc").expect(404, "move-not-found");
+        api.get("/v1/repairs/abc").expect(404, "repair-not-found");
+        assertThat(api.get("/v1/tables/shaped").json().get("move").isNull()).isTrue();
+    }
+}
