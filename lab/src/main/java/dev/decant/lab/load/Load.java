@@ -144,7 +144,12 @@ public final class Load implements AutoCloseable {
     }
 
     public Traffic start(List<Client> where, Mix mix, double perSecond) {
-        return new Traffic(where, tables, mix, perSecond);
+        return new Traffic(where, tables, mix, perSecond, Client::send);
+    }
+
+    /** The same traffic for something other than Decant. None of it is recorded. */
+    public Traffic start(Mix mix, double perSecond, Traffic.Sender elsewhere) {
+        return new Traffic(clients, tables, mix, perSecond, elsewhere);
     }
 
     /** Scans every table in every site. */

@@ -26,6 +26,13 @@ public final class Traffic implements AutoCloseable {
     private static final int OPEN_SCANS = 4;
     private static final int LARGEST_BATCH = 12;
 
+    /** Carries out a site's get, put or delete, and gives why it failed, if it did. */
+    @FunctionalInterface
+    public interface Sender {
+        CompletableFuture<Optional<String>> send(Client from, Op op);
+    }
+
+    private final Sender sender;
     private final List<Table> tables;
     private final Mix mix;
     private final List<Thread> pacers;
@@ -35,7 +42,8 @@ public final class Traffic implements AutoCloseable {
     private volatile boolean stopped;
     private Stats lap = new Stats();
 
-    Traffic(List<Client> clients, List<Table> tables, Mix mix, double perSecond) {
+    Traffic(List<Client> clients, List<Table> tables, Mix mix, double perSecond, Sender sender) {
+        this.sender = sender;
         this.tables = tables;
         this.mix = mix;
         this.perSecond = perSecond;
@@ -115,7 +123,7 @@ public final class Traffic implements AutoCloseable {
                 return;
             }
             var sent = op != null
-                    ? client.send(op)
+                    ? sender.send(client, op)
                     : draw < mix.batches() ? client.send(batch(random, table)) : page(random, table);
             sent.whenComplete((failure, bug) -> {
                 count(group, due, bug == null ? failure : Optional.of(bug.toString()));

@@ -1,0 +1,30 @@
+# promtool test rules alerts.test.yaml
+rule_files: [alerts.yaml]
+tests:
+  - name: one site fails 1% of its requests, and another only its readiness checks
+    interval: 1m
+    input_series:
+      - {series: 'decant_http_requests_seconds_count{site="a", route="/v1/batch", status="200"}', values: 0+9900x20}
+      - {series: 'decant_http_requests_seconds_count{site="a", route="/v1/batch", status="503"}', values: 0+100x20}
+      - {series: 'decant_http_requests_seconds_count{site="b", route="/v1/batch", status="200"}', values: 0+9900x20}
+      - {series: 'decant_http_requests_seconds_count{site="b", route="/readyz", status="503"}', values: 0+100x20}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="DecantRequestsFail", site="a"}', value: 1}]
+
+  - name: a site is cut off, and a disk fills
+    interval: 1m
+    input_series:
+      - {series: 'decant_site_news_age_seconds{site="a", of="a"}', values: 2+0x20}
+      - {series: 'decant_site_news_age_seconds{site="a", of="b"}', values: 0+60x20}
+      - {series: 'decant_disk_used_bytes{site="a", placement="cold"}', values: 80+0x20}
+      - {series: 'decant_disk_free_bytes{site="a", placement="cold"}', values: 20+0x20}
+      - {series: 'decant_disk_used_bytes{site="a", placement="hot"}', values: 50+0x20}
+      - {series: 'decant_disk_free_bytes{site="a", placement="hot"}', values: 50+0x20}
+    promql_expr_test:
+      - expr: count by (alertname, of, placement) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="DecantSiteSilent", of="b"}', value: 1}
+          - {labels: '{alertname="DecantDiskFilling", placement="cold"}', value: 1}

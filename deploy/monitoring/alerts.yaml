@@ -1,0 +1,76 @@
+# Targets need the label `site`, as in prometheus.yaml. A page means that clients or data suffer now; a ticket can wait for the morning.
+groups:
+  - name: decant
+    rules:
+      - alert: DecantRequestsFail
+        expr: |
+          sum by (site) (rate(decant_http_requests_seconds_count{status=~"5..", route!="/readyz"}[5m]))
+            / sum by (site) (rate(decant_http_requests_seconds_count[5m])) > 0.001
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Over 0.1% of requests in {{ $labels.site }} end in a 5xx. The servers log each as request-failed, with what did not answer."
+
+      - alert: DecantOverloaded
+        expr: |
+          sum by (site) (rate(decant_http_requests_seconds_count{status="429"}[5m]))
+            / sum by (site) (rate(decant_http_requests_seconds_count[5m])) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.site }} refuses over 1% of requests. Add servers if their loops lag, and storage nodes if not."
+
+      - alert: DecantCorruptRow
+        expr: |
+          sum by (site) (increase(decant_events_total{event=~"corrupt-row|fact-unreadable"}[15m])) > 0
+            or sum by (site) (increase(decant_http_requests_seconds_count{status="500"}[15m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.site }} met a bad checksum, or a request failed with a 500. The log names the key or the request."
+
+      - alert: DecantDiskFilling
+        expr: |
+          max by (site, placement) (decant_disk_used_bytes / (decant_disk_used_bytes + decant_disk_free_bytes)) > 0.75
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "Placement {{ $labels.placement }} in {{ $labels.site }} is over 75% full, and compaction needs room. Pause moves toward it."
+
+      - alert: DecantSiteSilent
+        expr: max by (of) (decant_site_news_age_seconds) > 60
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Some site has no news of {{ $labels.of }}: it is cut off, or has no mover. Moves wait, and documents are still served."
+
+      - alert: DecantNotReady
+        expr: decant_ready == 0 or up{job="decant"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down, or cannot reach its site's catalog."
+
+      - alert: DecantMoveStuck
+        expr: sum by (site) (rate(decant_events_total{event="step-failed"}[5m])) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A step of a move keeps failing in {{ $labels.site }}. `decant move list` says what it waits for."
+
+      - alert: DecantSitesDisagree
+        expr: max by (placement) (decant_agreement_age_seconds) > 7 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "No round of repair has covered all of {{ $labels.placement }} for a week."
+
+      - alert: DecantLeasesLapse
+        expr: increase(decant_events_total{event="lease-lapsed"}[1h]) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps losing its lease: it pauses, or the catalog's ring is slow."
+
+      - alert: DecantInvariantBroken
+        expr: increase(decant_events_total{event="invariant-broken"}[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} met a bug, and halted one move or request. Please report its log line."
