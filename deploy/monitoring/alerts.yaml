@@ -51,7 +51,7 @@ groups:
           summary: "{{ $labels.instance }} is down, or cannot reach its site's catalog."
 
       - alert: DecantMoveStuck
-        expr: sum by (site) (rate(decant_events_total{event="step-failed"}[5m])) > 0
+        expr: sum by (site) (rate(decant_events_total{event=~"step-failed|corrupt-row"}[5m])) > 0
         for: 30m
         labels: {severity: ticket}
         annotations:

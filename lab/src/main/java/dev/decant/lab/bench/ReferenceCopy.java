@@ -75,7 +75,12 @@ final class ReferenceCopy implements AutoCloseable {
         return decants.withPlacements(own);
     }
 
-    private static String keyspace(String placement) {
+    /** One for each site, in their order. */
+    List<CqlSession> sessions(String placement) {
+        return cluster.sites().stream().map(site -> sessions.get(new Place(site, rings.get(placement)))).toList();
+    }
+
+    static String keyspace(String placement) {
         return "reference_" + placement;
     }
 
@@ -160,7 +165,7 @@ final class ReferenceCopy implements AutoCloseable {
         return prepared.computeIfAbsent(List.of(session, query), key -> session.prepare(query));
     }
 
-    private static ByteBuffer id(Storage storage) {
+    static ByteBuffer id(Storage storage) {
         return ByteBuffer.wrap(HexFormat.of().parseHex(storage.id()));
     }
 

@@ -65,16 +65,21 @@ final class Testbed implements AutoCloseable {
         return cluster.client(cluster.sites().get(0));
     }
 
-    /** Warms every JIT at full load, then leaves the traffic running at its rate. Only now do failures count. */
+    /** Warms up, then leaves the traffic running at its rate. Only now do failures count. */
     void startTraffic() {
+        traffic = load.start(Mix.PLAIN, warmUp());
+        meter = new Meter(cluster, traffic);
+    }
+
+    /** Warms every JIT at full load, and gives the rate to measure at. */
+    double warmUp() {
         double capacity;
         try (Traffic probe = load.start(Mix.PLAIN, Capacity.FIRST_RATE)) {
             capacity = Capacity.probe(probe, setup.warmUp());
         }
         double rate = setup.rate > 0 ? setup.rate : capacity / 2;
         report.result("capacity %,.0f requests/s; traffic at %,.0f", capacity, rate);
-        traffic = load.start(Mix.PLAIN, rate);
-        meter = new Meter(cluster, traffic);
+        return rate;
     }
 
     void countAsMoving(Predicate<String> tables) {
@@ -116,7 +121,16 @@ final class Testbed implements AutoCloseable {
     Verdict verify() {
         traffic.close();
         meter.lap();
+        return judge();
+    }
+
+    /** Until every site has every acknowledged write. */
+    void settle() {
         load.settle(REPLICATION_PATIENCE);
+    }
+
+    Verdict judge() {
+        settle();
         Verdict verdict = load.check();
         report.result("%s", verdict);
         return verdict;

@@ -64,7 +64,7 @@ abstract class OperationCases {
         assertThat(stuck.get("state").asText()).isEqualTo("mirroring");
 
         List<Member> movers = cluster.processes(Role.MOVER, cluster.sites().get(0));
-        Member driver = await(() -> moversThatLogged(movers, "step-failed", move), it -> !it.isEmpty()).get(0);
+        Member driver = await(() -> moversThatLogged(movers, "corrupt-row", move), it -> !it.isEmpty()).get(0);
         cluster.kill(driver.name());
         List<Member> others = movers.stream().filter(it -> !it.equals(driver)).toList();
         await(() -> moversThatLogged(others, "pass-resumed", move), it -> !it.isEmpty());

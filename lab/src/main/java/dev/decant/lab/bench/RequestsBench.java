@@ -1,0 +1,138 @@
+package dev.decant.lab.bench;
+
+import dev.decant.client.DecantClient;
+import dev.decant.core.row.Storage;
+import dev.decant.lab.bench.ReferenceCopy.Piece;
+import dev.decant.lab.bench.ReferenceCopy.Style;
+import dev.decant.lab.history.Table;
+import dev.decant.lab.load.Load;
+import dev.decant.lab.load.Mix;
+import dev.decant.lab.load.Traffic;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * What a request costs through Decant, beside the bare driver. The two take turns on one ring, under the same traffic.
+ * CPU is that of storage, servers, movers and clients, less what they spend when idle. The stand-in for the network
+ * between sites is left out, as it would only dilute the ratio.
+ */
+@Command(name = "requests", description = "Compare requests through Decant with the bare driver on the same ring.")
+final class RequestsBench implements Callable<Integer> {
+    private static final int TABLES = 16;
+    private static final double IDLE_RATE = 20;
+    private static final Duration RUN_IN = Duration.ofSeconds(2);
+    private static final Mix GETS = new Mix(0, 0, 0, 0, 0);
+    private static final Mix PUTS = new Mix(1, 0, 0, 0, 0);
+
+    @Mixin
+    private Setup setup;
+
+    @Option(names = "--megabytes", description = "The size of all tables. Default: ${DEFAULT-VALUE}.")
+    private double megabytes = 200;
+
+    @Option(names = "--turns", description = "How often each has its turn. Default: ${DEFAULT-VALUE}.")
+    private int turns = 3;
+
+    private final Report report = new Report();
+    private long failedRequests;
+
+    record ServerCpu(double get, double put) {}
+
+    /** {@code p99Ratio} is the worse of the reads' and the writes'. */
+    record Figures(double cpuRatio, double p99Ratio, ServerCpu serverCpuMicros, long failedRequests, long violations) {}
+
+    @Override
+    public Integer call() throws IOException {
+        List<Table> tables = Workload.heavyTailed("requests", TABLES, megabytes, 1);
+        try (Testbed bed = new Testbed(setup, tables, report);
+                ReferenceCopy copy = new ReferenceCopy(bed.cluster())) {
+            bed.load().createTables();
+            bed.load().preload(32);
+            BareDriver driver = withTheSameRows(bed, copy, tables);
+            bed.quiesce();
+            bed.quiesce(copy::storage);
+            report.progress("loaded %,d documents, twice", Workload.docs(tables));
+
+            Figures figures = measure(bed, driver);
+            if (setup.json) {
+                report.json(figures);
+            }
+            return figures.violations() + figures.failedRequests() == 0 ? 0 : 1;
+        }
+    }
+
+    private static BareDriver withTheSameRows(Testbed bed, ReferenceCopy copy, List<Table> tables) {
+        DecantClient client = bed.operator();
+        List<Storage> storages = tables.stream()
+                .map(table -> client.tables().get(table.name()).execute().primary())
+                .map(primary -> new Storage(primary.id(), primary.placement(), primary.shards()))
+                .toList();
+        List<Piece> shards = storages.stream()
+                .flatMap(it -> IntStream.range(0, it.shards()).mapToObj(shard -> new Piece(it, it, it.spanOf(shard))))
+                .toList();
+        bed.settle();
+        copy.copy(shards, Style.BATCHES, 8);
+        return new BareDriver(copy.sessions("hot"), ReferenceCopy.keyspace("hot"), tables, storages);
+    }
+
+    private Figures measure(Testbed bed, BareDriver driver) {
+        Load load = bed.load();
+        double rate = bed.warmUp();
+        window("warm-up", bed, load.start(Mix.PLAIN, rate, driver));
+        Window idle = window("idle", bed, load.start(Mix.PLAIN, IDLE_RATE));
+
+        List<Window> decants = new ArrayList<>();
+        List<Window> drivers = new ArrayList<>();
+        for (int turn = 0; turn < turns; turn++) {
+            decants.add(window("decant", bed, load.start(Mix.PLAIN, rate)));
+            drivers.add(window("driver", bed, load.start(Mix.PLAIN, rate, driver)));
+        }
+        Window decant = decants.stream().reduce(Window::plus).orElseThrow().beyond(idle);
+        Window bare = drivers.stream().reduce(Window::plus).orElseThrow().beyond(idle);
+        Window gets = window("gets", bed, load.start(GETS, rate)).beyond(idle);
+        Window puts = window("puts", bed, load.start(PUTS, rate / 3)).beyond(idle);
+        report.result("decant, us a request: %s", decant.cpuByKind(perRequest(decant)));
+        report.result("driver, us a request: %s", bare.cpuByKind(perRequest(bare)));
+
+        double reads = decant.stats().reads().millisAt(99) / bare.stats().reads().millisAt(99);
+        double writes = decant.stats().writes().millisAt(99) / bare.stats().writes().millisAt(99);
+        report.result("p99 ratio: reads %.2f, writes %.2f", reads, writes);
+        return new Figures(
+                Report.round(totalMicros(decant) / totalMicros(bare)),
+                Report.round(Math.max(reads, writes)),
+                new ServerCpu(Report.round(micros(gets, "server")), Report.round(micros(puts, "server"))),
+                failedRequests,
+                bed.judge().violations());
+    }
+
+    /** Leaves out the start, when connections open. */
+    private Window window(String name, Testbed bed, Traffic started) {
+        try (Traffic traffic = started) {
+            Meter meter = new Meter(bed.cluster(), traffic);
+            Testbed.sleep(RUN_IN);
+            Window window = meter.during(() -> Testbed.sleep(setup.quiet()));
+            failedRequests += meter.failedRequests();
+            report.result("%-8s %.1f cores; %s", name, window.totalCpuSeconds() / window.seconds(), window.stats());
+            return window;
+        }
+    }
+
+    private static double totalMicros(Window window) {
+        return window.totalCpuSeconds() * perRequest(window) - micros(window, "link");
+    }
+
+    private static double micros(Window window, String kind) {
+        return window.cpuSeconds().get(kind) * perRequest(window);
+    }
+
+    private static double perRequest(Window window) {
+        return 1e6 / window.stats().requests();
+    }
+}
