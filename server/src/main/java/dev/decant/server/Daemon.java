@@ -74,7 +74,7 @@ public final class Daemon {
         this.listener = new Listener(new Routes(groups), parts.gate(), traffic);
         Pulse.Who who = new Pulse.Who(
                 parts.config().name(), role.toString(), parts.config().url());
-        this.pulse = new Pulse(parts.ports(), who, this::isReady, traffic, parts.meters());
+        this.pulse = new Pulse(parts.ports(), who, this::isReady, traffic, duty::copiedBytes, parts.meters());
     }
 
     /**
@@ -105,7 +105,7 @@ public final class Daemon {
         }
     }
 
-    private static Parts wire(Config config, NettyLoop loop, Surroundings surroundings) {
+    static Parts wire(Config config, NettyLoop loop, Surroundings surroundings) {
         PrometheusMeterRegistry meters = Meters.of(loop);
         Store store = Store.open(config.storage(), loop, new Wiring(loop.netty(), channel -> {}));
         BulkClient bulk = new BulkClient(

@@ -12,5 +12,10 @@ interface Duty {
 
     boolean isReady();
 
+    /** Logical bytes, for moves, since it started. */
+    default long copiedBytes() {
+        return 0;
+    }
+
     CompletableFuture<?> stop();
 }

@@ -1,8 +1,13 @@
 package dev.decant.server;
 
+import dev.decant.core.Limits;
+import dev.decant.core.catalog.Catalog;
 import dev.decant.core.flow.Routine;
+import dev.decant.core.port.Ports;
+import dev.decant.core.repair.Repairs;
 import dev.decant.core.role.MoverRole;
 import dev.decant.server.http.RouteGroup;
+import dev.decant.server.watch.SiteGauges;
 import dev.decant.server.watch.SiteReports;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,21 +15,28 @@ import java.util.concurrent.CompletableFuture;
 /** Core's mover, which also reports on its site. */
 final class Mover implements Duty {
     private final MoverRole role;
+    private final SiteReports reports;
+    private final Repairs repairs;
+    private final SiteGauges gauges;
     private final Routine reporting;
     private boolean reachesCatalog;
 
     Mover(Parts parts) {
-        this.role = new MoverRole(parts.ports(), parts.settings());
+        Ports ports = parts.ports();
+        Limits limits = parts.settings().limits();
+        role = new MoverRole(ports, parts.settings());
         parts.store().onNodeReturn(role::suspectLoss);
-        this.reporting = new Routine(
-                parts.ports(),
-                () -> reachesCatalog
-                        ? SiteReports.EVERY
-                        : parts.settings().limits().heartbeat(),
-                () -> parts.reports()
-                        .processes()
-                        .whenComplete((read, failure) -> reachesCatalog = failure == null)
-                        .thenCompose(parts.reports()::publish));
+        reports = parts.reports();
+        repairs = new Repairs(ports, limits, new Catalog(ports, limits));
+        gauges = new SiteGauges(ports.loop(), parts.settings().site(), parts.meters());
+        reporting = new Routine(ports, () -> reachesCatalog ? SiteReports.EVERY : limits.heartbeat(), this::report);
+    }
+
+    private CompletableFuture<Void> report() {
+        return reports.processes()
+                .whenComplete((read, failure) -> reachesCatalog = failure == null)
+                .thenCompose(reports::publish)
+                .thenCompose(published -> reports.read().thenAcceptBoth(repairs.agreement(), gauges::show));
     }
 
     @Override
@@ -41,6 +53,11 @@ final class Mover implements Duty {
     @Override
     public boolean isReady() {
         return reachesCatalog;
+    }
+
+    @Override
+    public long copiedBytes() {
+        return role.copiedBytes();
     }
 
     @Override

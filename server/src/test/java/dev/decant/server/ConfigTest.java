@@ -9,11 +9,11 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class ConfigTest {
-    private static Config with(String fields) {
+    static Config with(String fields) {
         String file = """
                 {"name": "api-1", "site": "a", "sites": ["a", "b"], %s
                  "storage": {"site": "a", "catalogRing": "r", "placements": {},
-                             "rings": {"r": {"contactPoints": ["127.0.0.1:9042"]}}}}""";
+                             "rings": {"r": {"contactPoints": ["127.0.0.1:1"]}}}}""";
         return Json.read(file.formatted(fields).getBytes(UTF_8), Config.class);
     }
 

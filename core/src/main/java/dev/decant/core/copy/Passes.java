@@ -33,6 +33,7 @@ public final class Passes {
     private final Pace pace;
     private final Checkpoints checkpoints;
     private final Set<Pass> helped = new HashSet<>();
+    private long copiedBytes;
 
     public Passes(Ports ports, Settings settings, Crew crew, Pace pace) {
         this.ports = ports;
@@ -65,6 +66,10 @@ public final class Passes {
             crew.wanted().stream().filter(helped::add).toList().forEach(this::help);
             return Async.done();
         });
+    }
+
+    public long copiedBytes() {
+        return copiedBytes;
     }
 
     public Optional<String> obstacle() {
@@ -165,6 +170,7 @@ public final class Passes {
                     if (done.end() <= rest.from() || done.end() > rest.to()) {
                         throw new IllegalStateException("a stretch of " + rest + " ended at " + done.end());
                     }
+                    copiedBytes += walker.copies() ? done.bytes() : 0;
                     return at.advance(
                             done.end(),
                             new Tally(

@@ -52,6 +52,10 @@ final class Walker {
                 && ports.bulk().serves(pass.to().placement());
     }
 
+    boolean copies() {
+        return pass.kind() == Pass.Kind.LOAD || pass.kind() == Pass.Kind.COPY;
+    }
+
     CompletableFuture<Stretch> next(Span rest, long reach) {
         boolean bulk = usesBulk();
         pagesWithoutBulk--;

@@ -35,6 +35,7 @@ public final class MoverRole {
     private final Ports ports;
     private final Settings settings;
     private final Crew crew;
+    private final Passes passes;
     private final Mover mover;
     private final ContinuousRepair continuousRepair;
     private final List<Routine> routines = new ArrayList<>();
@@ -50,7 +51,7 @@ public final class MoverRole {
         Handshake handshake = new Handshake(ports, limits, run);
         Announcer announcer = new Announcer(handshake, ports.witness());
         Governor governor = new Governor(ports, limits, crew, () -> Pace.UNLIMITED);
-        Passes passes = new Passes(ports, settings, crew, governor.pace());
+        passes = new Passes(ports, settings, crew, governor.pace());
         Purge purge = new Purge(ports, settings, crew);
         Steps steps = new Steps(ports, settings, books, announcer, passes, purge);
         Overseer overseer = new Overseer(ports, books.catalog(), announcer, new Notes(ports, settings));
@@ -80,6 +81,10 @@ public final class MoverRole {
         routines.forEach(Routine::stop);
         mover.stop();
         return crew.leave();
+    }
+
+    public long copiedBytes() {
+        return passes.copiedBytes();
     }
 
     /** For when a storage node has come back: the writes that it still owed to other sites may be lost. */

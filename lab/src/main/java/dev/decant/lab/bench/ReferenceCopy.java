@@ -77,7 +77,9 @@ final class ReferenceCopy implements AutoCloseable {
 
     /** One for each site, in their order. */
     List<CqlSession> sessions(String placement) {
-        return cluster.sites().stream().map(site -> sessions.get(new Place(site, rings.get(placement)))).toList();
+        return cluster.sites().stream()
+                .map(site -> sessions.get(new Place(site, rings.get(placement))))
+                .toList();
     }
 
     static String keyspace(String placement) {

@@ -101,8 +101,10 @@ final class RequestsBench implements Callable<Integer> {
         report.result("decant, us a request: %s", decant.cpuByKind(perRequest(decant)));
         report.result("driver, us a request: %s", bare.cpuByKind(perRequest(bare)));
 
-        double reads = decant.stats().reads().millisAt(99) / bare.stats().reads().millisAt(99);
-        double writes = decant.stats().writes().millisAt(99) / bare.stats().writes().millisAt(99);
+        double reads =
+                decant.stats().reads().millisAt(99) / bare.stats().reads().millisAt(99);
+        double writes =
+                decant.stats().writes().millisAt(99) / bare.stats().writes().millisAt(99);
         report.result("p99 ratio: reads %.2f, writes %.2f", reads, writes);
         return new Figures(
                 Report.round(totalMicros(decant) / totalMicros(bare)),

@@ -18,14 +18,23 @@ class ApiIT {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        cluster = LocalCluster.up(dir, new Shape().sites(4).nodes(1).sharedRing(true).servers(1).movers(2).secure(true));
+        cluster = LocalCluster.up(
+                dir,
+                new Shape()
+                        .sites(4)
+                        .nodes(1)
+                        .sharedRing(true)
+                        .servers(1)
+                        .movers(2)
+                        .secure(true));
         sites = new Sites(cluster);
     }
 
     @AfterAll
     static void stop() {
         cluster.close();
-        assertThat(sites.linesWith("invariant-broken") + sites.linesWith("internal-error")).isZero();
+        assertThat(sites.linesWith("invariant-broken") + sites.linesWith("internal-error"))
+                .isZero();
     }
 
     @Nested

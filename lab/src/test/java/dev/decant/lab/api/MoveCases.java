@@ -26,9 +26,12 @@ abstract class MoveCases {
         Map<String, String> versions = sites.fill(table, 300);
         JsonNode firstPage = api.get("/v1/tables/held/docs?limit=100").expect(200);
         String wanted = "{'placement':'cold','shards':32,'retain':'0s','hold':true}";
-        JsonNode move = api.post("/v1/tables/held/moves", wanted, "Idempotency-Key", "once").expect(202);
+        JsonNode move = api.post("/v1/tables/held/moves", wanted, "Idempotency-Key", "once")
+                .expect(202);
 
-        assertThat(api.post("/v1/tables/held/moves", wanted, "Idempotency-Key", "once").expect(202).get("id"))
+        assertThat(api.post("/v1/tables/held/moves", wanted, "Idempotency-Key", "once")
+                        .expect(202)
+                        .get("id"))
                 .isEqualTo(move.get("id"));
         api.post("/v1/tables/held/moves", wanted).expect(409, "move-in-progress");
 
@@ -36,7 +39,9 @@ abstract class MoveCases {
         assertThat(held.get("waitingFor").asText()).contains("promote");
         assertThat(api.get("/v1/tables/held").json().get("primary")).isEqualTo(move.get("from"));
         assertThat(api.all("/v1/moves?state=consistent&prefix=held", "moves")).hasSize(1);
-        versions.put("late", api.put(doc(table, "late"), "{}").expect(200).get("version").asText());
+        versions.put(
+                "late",
+                api.put(doc(table, "late"), "{}").expect(200).get("version").asText());
 
         sites.last().post(Sites.pathOf(move) + "/promote", "").expect(202);
         JsonNode purged = sites.awaitState(move, "purged");
@@ -47,8 +52,11 @@ abstract class MoveCases {
 
         sites.repair(table);
         sites.all().forEach(server -> assertThat(Sites.scan(server, table)).isEqualTo(versions));
-        List<JsonNode> docs = new ArrayList<>(
-                sites.last().all("/v1/tables/held/docs?limit=100", "docs", firstPage.get("cursor").asText()));
+        List<JsonNode> docs = new ArrayList<>(sites.last()
+                .all(
+                        "/v1/tables/held/docs?limit=100",
+                        "docs",
+                        firstPage.get("cursor").asText()));
         firstPage.get("docs").forEach(docs::add);
         Map<String, String> scanned = Sites.versionsOf(docs);
         scanned.remove("late");
@@ -59,11 +67,19 @@ abstract class MoveCases {
     @Test
     void aPausedMoveStaysWhereItIs() {
         sites.create("paused", 8);
-        JsonNode move = api.post("/v1/tables/paused/moves", "{'shards':1,'hold':true}").expect(202);
+        JsonNode move =
+                api.post("/v1/tables/paused/moves", "{'shards':1,'hold':true}").expect(202);
         sites.awaitState(move, "consistent");
 
-        assertThat(api.post(Sites.pathOf(move) + "/pause", "").expect(202).get("paused").asBoolean()).isTrue();
-        sites.all().forEach(server -> await(() -> server.get(Sites.pathOf(move)).json(), it -> it.path("paused").asBoolean()));
+        assertThat(api.post(Sites.pathOf(move) + "/pause", "")
+                        .expect(202)
+                        .get("paused")
+                        .asBoolean())
+                .isTrue();
+        sites.all()
+                .forEach(server -> await(
+                        () -> server.get(Sites.pathOf(move)).json(),
+                        it -> it.path("paused").asBoolean()));
         api.post(Sites.pathOf(move) + "/promote", "").expect(202);
         sites.create("paused-meanwhile", 1);
         assertThat(api.get(Sites.pathOf(move)).json().get("state").asText()).isEqualTo("consistent");
@@ -76,7 +92,8 @@ abstract class MoveCases {
     void aCancelPurgesTheAbandonedCopyAtOnce() {
         String table = sites.create("cancelled", 2);
         Map<String, String> versions = sites.fill(table, 50);
-        JsonNode move = api.post("/v1/tables/cancelled/moves", "{'placement':'cold','hold':true}").expect(202);
+        JsonNode move = api.post("/v1/tables/cancelled/moves", "{'placement':'cold','hold':true}")
+                .expect(202);
         sites.awaitState(move, "consistent");
 
         JsonNode cancel = api.post(Sites.pathOf(move) + "/cancel", "").expect(202);
@@ -93,15 +110,19 @@ abstract class MoveCases {
     void aRollbackKeepsWhatWasWrittenAfterThePromotion() {
         String table = sites.create("rolled-back", 2);
         Map<String, String> versions = sites.fill(table, 50);
-        JsonNode move = api.post("/v1/tables/rolled-back/moves", "{'placement':'cold'}").expect(202);
+        JsonNode move =
+                api.post("/v1/tables/rolled-back/moves", "{'placement':'cold'}").expect(202);
         sites.awaitState(move, "promoted");
-        versions.put("after", api.put(doc(table, "after"), "{}").expect(200).get("version").asText());
+        versions.put(
+                "after",
+                api.put(doc(table, "after"), "{}").expect(200).get("version").asText());
         String gone = versions.keySet().iterator().next();
         api.delete(doc(table, gone)).expect(200);
         versions.remove(gone);
 
         JsonNode rollback = api.post(Sites.pathOf(move) + "/cancel", "").expect(202);
-        assertThat(sites.awaitState(rollback, "promoted").get("retain").asText()).isEqualTo("1d");
+        assertThat(sites.awaitState(rollback, "promoted").get("retain").asText())
+                .isEqualTo("1d");
 
         assertThat(api.get("/v1/tables/rolled-back").json().get("primary")).isEqualTo(move.get("from"));
         assertThat(Sites.scan(api, table)).isEqualTo(versions);
@@ -113,10 +134,12 @@ abstract class MoveCases {
         Map<String, String> versions = sites.fill(table, 20);
 
         api.delete("/v1/tables/deleted?retain=1h").expect(202);
-        sites.all().forEach(server -> await(() -> server.get("/v1/tables/deleted").status(), it -> it == 404));
+        sites.all()
+                .forEach(server -> await(() -> server.get("/v1/tables/deleted").status(), it -> it == 404));
         api.put(doc(table, "k"), "{}").expect(404, "table-not-found");
         assertThat(api.all("/v1/tables?prefix=deleted", "tables")).isEmpty();
-        assertThat(Sites.versionsOf(api.all("/v1/tables/deleted/docs?deleted=true", "docs"))).isEqualTo(versions);
+        assertThat(Sites.versionsOf(api.all("/v1/tables/deleted/docs?deleted=true", "docs")))
+                .isEqualTo(versions);
 
         sites.create(table, 4);
         sites.all().forEach(server -> assertThat(Sites.scan(server, table)).isEmpty());

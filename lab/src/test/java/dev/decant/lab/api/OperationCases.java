@@ -15,7 +15,6 @@ import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
 import dev.decant.cluster.Member.Role;
 import dev.decant.core.row.Key;
-import dev.decant.server.Config;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -54,23 +53,34 @@ abstract class OperationCases {
     void aCopyStopsAtABadChecksumOutlivesItsMoverAndItsDiskComesBack() {
         String table = sites.create("damaged", 1);
         Map<String, String> versions = sites.fill(table, 20_000);
-        Key last = versions.keySet().stream().map(Key::of).max(Comparator.naturalOrder()).orElseThrow();
+        Key last = versions.keySet().stream()
+                .map(Key::of)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
         damage(api.get("/v1/tables/damaged").json().at("/primary/id").asText(), last);
         api.get(doc(table, last.text())).expect(500, "corrupt-document");
 
-        JsonNode move = api.post("/v1/tables/damaged/moves", "{'placement':'cold','shards':8}").expect(202);
+        JsonNode move = api.post("/v1/tables/damaged/moves", "{'placement':'cold','shards':8}")
+                .expect(202);
         JsonNode stuck = await(
-                () -> api.get(Sites.pathOf(move)).json(), it -> it.get("waitingFor").asText().contains(last.text()));
+                () -> api.get(Sites.pathOf(move)).json(),
+                it -> it.get("waitingFor").asText().contains(last.text()));
         assertThat(stuck.get("state").asText()).isEqualTo("mirroring");
 
         List<Member> movers = cluster.processes(Role.MOVER, cluster.sites().get(0));
-        Member driver = await(() -> moversThatLogged(movers, "corrupt-row", move), it -> !it.isEmpty()).get(0);
+        Member driver = await(() -> moversThatLogged(movers, "corrupt-row", move), it -> !it.isEmpty())
+                .get(0);
         cluster.kill(driver.name());
         List<Member> others = movers.stream().filter(it -> !it.equals(driver)).toList();
         await(() -> moversThatLogged(others, "pass-resumed", move), it -> !it.isEmpty());
         cluster.start(driver.name());
 
-        versions.put(last.text(), api.put(doc(table, last.text()), "{}").expect(200).get("version").asText());
+        versions.put(
+                last.text(),
+                api.put(doc(table, last.text()), "{}")
+                        .expect(200)
+                        .get("version")
+                        .asText());
         sites.awaitState(move, "promoted");
         assertThat(Sites.scan(api, table)).isEqualTo(versions);
 
@@ -82,25 +92,30 @@ abstract class OperationCases {
     }
 
     private void damage(String storage, Key key) {
-        String server = cluster.processes(Role.SERVER).get(0).name();
-        StoreConfig config = Config.read(cluster.dir().resolve("conf").resolve(server).resolve("config.json")).storage();
-        try (CqlSession cql = Sessions.builder(config.site(), config.rings().get("hot"), Wiring.OWN).build()) {
+        StoreConfig config = cluster.storage(cluster.sites().get(0));
+        try (CqlSession cql = Sessions.builder(config.site(), config.rings().get("hot"), Wiring.OWN)
+                .build()) {
             cql.execute(
                     "UPDATE decant_hot.rows SET cell = textAsBlob('not what its checksum says')"
                             + " WHERE storage = ? AND shard = 0 AND hash = ? AND key = ?",
-                    ByteBuffer.wrap(HexFormat.of().parseHex(storage)), key.hash(), key.text());
+                    ByteBuffer.wrap(HexFormat.of().parseHex(storage)),
+                    key.hash(),
+                    key.text());
         }
     }
 
     private List<Member> moversThatLogged(List<Member> movers, String event, JsonNode move) {
         return movers.stream()
                 .filter(mover -> sites.logOf(mover).stream()
-                        .anyMatch(line -> line.contains(event) && line.contains(move.get("id").asText())))
+                        .anyMatch(line -> line.contains(event)
+                                && line.contains(move.get("id").asText())))
                 .toList();
     }
 
     private long coldBytes() {
-        return cluster.processes(Role.STORAGE).stream().mapToLong(node -> coldBytes(new File(node.dataDir()))).sum();
+        return cluster.processes(Role.STORAGE).stream()
+                .mapToLong(node -> coldBytes(new File(node.dataDir())))
+                .sum();
     }
 
     /** Not Files.walk, which fails when a compaction deletes a file under it. */
@@ -117,7 +132,8 @@ abstract class OperationCases {
         String table = sites.create("restarted", 2);
         Member server = cluster.processes(Role.SERVER).get(cluster.sites().size() - 1);
         List<CompletableFuture<Throwable>> clients = IntStream.range(0, 4)
-                .mapToObj(n -> CompletableFuture.supplyAsync(() -> putUntilFailure(doc(table, "k" + n)), task -> new Thread(task).start()))
+                .mapToObj(n -> CompletableFuture.supplyAsync(
+                        () -> putUntilFailure(doc(table, "k" + n)), task -> new Thread(task).start()))
                 .toList();
         await(() -> sites.last().get(doc(table, "k3")).status(), it -> it == 200);
         int linesBefore = sites.linesWith("handshake-outwaited");
@@ -144,18 +160,32 @@ abstract class OperationCases {
 
     @Test
     void statusShowsEverySiteAndItsDisks() {
-        JsonNode status = await(() -> api.get("/v1/status").expect(200), it -> it.get("sites").valueStream()
-                .allMatch(site -> site.get("disks").size() == 2
-                        && site.get("processes").valueStream().filter(p -> p.get("ready").asBoolean()).count() == 3));
-        assertThat(status.get("sites")).extracting(it -> it.get("name").asText()).isEqualTo(cluster.sites());
+        JsonNode status = await(
+                () -> api.get("/v1/status").expect(200),
+                it -> it.get("sites")
+                        .valueStream()
+                        .allMatch(site -> site.get("disks").size() == 2
+                                && site.get("processes")
+                                                .valueStream()
+                                                .filter(p -> p.get("ready").asBoolean())
+                                                .count()
+                                        == 3));
+        assertThat(status.get("sites"))
+                .extracting(it -> it.get("name").asText())
+                .isEqualTo(cluster.sites());
         assertThat(status.get("placements")).allMatch(it -> it.get("freeBytes").asLong() > 0);
     }
 
     @Test
     void alertsAndTheDashboardUseOnlyMetricsThatExist() throws IOException {
-        String metrics = String.join("\n", scrapes());
+        String metrics = await(
+                () -> String.join("\n", scrapes()),
+                it -> it.contains("decant_agreement_age_seconds") && it.contains("decant_disk_used_bytes"));
         for (String file : List.of("alerts.yaml", "dashboard.json")) {
-            assertThat(Pattern.compile("\\b(decant|process)_\\w+").matcher(Files.readString(MONITORING.resolve(file))).results().map(MatchResult::group))
+            assertThat(Pattern.compile("\\b(decant|process)_\\w+")
+                            .matcher(Files.readString(MONITORING.resolve(file)))
+                            .results()
+                            .map(MatchResult::group))
                     .isNotEmpty()
                     .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name + "[{ ]"));
         }
@@ -163,7 +193,8 @@ abstract class OperationCases {
 
     @Test
     void promtoolAcceptsTheMetricsAndTheAlerts() throws Exception {
-        boolean installed = Arrays.stream(System.getenv("PATH").split(":")).anyMatch(dir -> Files.exists(Path.of(dir, "promtool")));
+        boolean installed =
+                Arrays.stream(System.getenv("PATH").split(":")).anyMatch(dir -> Files.exists(Path.of(dir, "promtool")));
         assumeTrue(installed || System.getenv("CI") != null, "promtool is not installed; Debian has it in prometheus");
         for (String scrape : scrapes()) {
             promtool(scrape, "check metrics");
@@ -173,7 +204,8 @@ abstract class OperationCases {
     }
 
     private List<String> scrapes() {
-        Member mover = cluster.processes(Role.MOVER).get(cluster.processes(Role.MOVER).size() - 1);
+        Member mover =
+                cluster.processes(Role.MOVER).get(cluster.processes(Role.MOVER).size() - 1);
         Api ofMover = new Api(api.http(), api.reference(), "https://" + mover.address() + ":8080", api.token());
         api.get("/healthz");
         return List.of(api.get("/metrics").text(), ofMover.get("/metrics").text());

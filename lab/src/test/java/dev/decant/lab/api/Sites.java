@@ -10,11 +10,11 @@ import dev.decant.cluster.Member;
 import dev.decant.lab.load.Reviews;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -101,16 +101,24 @@ final class Sites {
     }
 
     static String pathOf(JsonNode move) {
-        return "/v1/tables/" + move.get("table").asText() + "/moves/" + move.get("id").asText();
+        return "/v1/tables/" + move.get("table").asText() + "/moves/"
+                + move.get("id").asText();
     }
 
     JsonNode awaitState(JsonNode move, String state) {
-        return await(() -> first().get(pathOf(move)).expect(200), it -> it.get("state").asText().equals(state));
+        return await(
+                () -> first().get(pathOf(move)).expect(200),
+                it -> it.get("state").asText().equals(state));
     }
 
     void repair(String table) {
-        String id = first().post("/v1/repairs", "{'tables':['" + table + "']}").expect(202).get("id").asText();
-        await(() -> last().get("/v1/repairs/" + id).expect(200), it -> it.get("state").asText().equals("done"));
+        String id = first().post("/v1/repairs", "{'tables':['" + table + "']}")
+                .expect(202)
+                .get("id")
+                .asText();
+        await(
+                () -> last().get("/v1/repairs/" + id).expect(200),
+                it -> it.get("state").asText().equals("done"));
     }
 
     List<String> logOf(Member process) {
@@ -123,7 +131,10 @@ final class Sites {
 
     /** In all logs. */
     int linesWith(String text) {
-        return (int) cluster.processes().stream().flatMap(it -> logOf(it).stream()).filter(it -> it.contains(text)).count();
+        return (int) cluster.processes().stream()
+                .flatMap(it -> logOf(it).stream())
+                .filter(it -> it.contains(text))
+                .count();
     }
 
     /** Fails if a key comes twice. */

@@ -1,10 +1,8 @@
 package dev.decant.server.watch;
 
 import dev.decant.core.port.Loop;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -34,13 +32,6 @@ public final class Meters {
                 .register(meters);
         loop.execute(() -> probe(loop, lag));
         return meters;
-    }
-
-    /** Logical bytes that this process has copied for moves. */
-    public static Counter copiedBytes(MeterRegistry meters) {
-        return Counter.builder("decant.copied.bytes")
-                .description("Logical bytes that this process has copied for moves")
-                .register(meters);
     }
 
     private static double cpuSeconds() {

@@ -5,7 +5,7 @@ import dev.decant.core.port.Line;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Sheet;
 import dev.decant.server.json.Json;
-import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** Every two seconds a process writes down how it is. This is only for people to look at: nothing is decided by it. */
 public final class Pulse {
@@ -44,23 +45,32 @@ public final class Pulse {
     private final Who who;
     private final BooleanSupplier ready;
     private final Traffic traffic;
-    private final Counter copiedBytes;
+    private final LongSupplier copiedBytes;
     private final Routine beats;
     private final String run;
     private long counter;
     private long lastAt;
     private double lastCopied;
 
-    public Pulse(Ports ports, Who who, BooleanSupplier ready, Traffic traffic, MeterRegistry meters) {
+    public Pulse(
+            Ports ports,
+            Who who,
+            BooleanSupplier ready,
+            Traffic traffic,
+            LongSupplier copiedBytes,
+            MeterRegistry meters) {
         this.ports = ports;
         this.who = who;
         this.ready = ready;
         this.traffic = traffic;
-        this.copiedBytes = Meters.copiedBytes(meters);
+        this.copiedBytes = copiedBytes;
         this.beats = new Routine(ports, () -> EVERY, this::beat);
         this.run = who.name() + "/"
                 + HexFormat.of().toHexDigits(ports.loop().random().nextInt());
         this.lastAt = ports.loop().nanos();
+        FunctionCounter.builder("decant.copied.bytes", copiedBytes, LongSupplier::getAsLong)
+                .description("Logical bytes that this process has copied for moves")
+                .register(meters);
         Gauge.builder("decant.ready", () -> ready.getAsBoolean() ? 1 : 0)
                 .description("Whether /readyz says yes; for a server, that it holds its lease")
                 .tag("role", who.role())
@@ -79,7 +89,7 @@ public final class Pulse {
 
     private CompletableFuture<Void> beat() {
         double seconds = Math.max(1, (ports.loop().nanos() - lastAt) / 1e9);
-        double copied = copiedBytes.count() - lastCopied;
+        double copied = copiedBytes.getAsLong() - lastCopied;
         lastAt = ports.loop().nanos();
         lastCopied += copied;
         Traffic.Sample sample = traffic.takeSample();

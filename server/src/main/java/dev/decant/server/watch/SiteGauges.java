@@ -1,0 +1,62 @@
+package dev.decant.server.watch;
+
+import dev.decant.core.port.Loop;
+import dev.decant.server.watch.SiteReports.Disk;
+import dev.decant.server.watch.SiteReports.Report;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/** The metrics that are about a site and not a process. Movers export them, as there are few of those. */
+public final class SiteGauges {
+    private final Loop loop;
+    private final String site;
+    private final MultiGauge used;
+    private final MultiGauge free;
+    private final MultiGauge newsAge;
+    private final MultiGauge agreementAge;
+
+    public SiteGauges(Loop loop, String site, MeterRegistry meters) {
+        this.loop = loop;
+        this.site = site;
+        used = gauge(meters, "disk.used.bytes", "What a placement takes on this site's nodes");
+        free = gauge(meters, "disk.free.bytes", "What is left on the disks of a placement's nodes in this site");
+        newsAge = gauge(meters, "site.news.age.seconds", "How old this site's latest report from a site is");
+        agreementAge = gauge(meters, "agreement.age.seconds", "All sites have every write older than this");
+    }
+
+    private static MultiGauge gauge(MeterRegistry meters, String name, String description) {
+        return MultiGauge.builder("decant." + name).description(description).register(meters);
+    }
+
+    public void show(Map<String, Report> reports, Map<String, Instant> agreement) {
+        List<Disk> disks = reports.containsKey(site) ? reports.get(site).disks() : List.of();
+        showBytes(used, disks, Disk::usedBytes);
+        showBytes(free, disks, Disk::freeBytes);
+        showAges(newsAge, "of", reports, Report::atMillis);
+        showAges(agreementAge, "placement", agreement, Instant::toEpochMilli);
+    }
+
+    private static void showBytes(MultiGauge gauge, List<Disk> disks, ToLongFunction<Disk> bytes) {
+        gauge.register(
+                disks.stream()
+                        .map(disk -> MultiGauge.Row.of(Tags.of("placement", disk.placement()), bytes.applyAsLong(disk)))
+                        .toList(),
+                true);
+    }
+
+    /** Reckoned at each scrape, so that an age grows on while this mover hears nothing. */
+    private <T> void showAges(MultiGauge gauge, String label, Map<String, T> things, ToLongFunction<T> millis) {
+        gauge.register(
+                things.entrySet().stream()
+                        .map(it -> MultiGauge.Row.of(
+                                Tags.of(label, it.getKey()),
+                                () -> (loop.wallMicros() / 1000 - millis.applyAsLong(it.getValue())) / 1000.0))
+                        .toList(),
+                true);
+    }
+}

@@ -1,0 +1,71 @@
+package dev.decant.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.decant.server.api.HealthRoutes;
+import dev.decant.server.api.PageRoutes;
+import dev.decant.server.http.RouteGroup;
+import dev.decant.server.http.Routes;
+import dev.decant.server.port.NettyLoop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** That the file is complete. That it is true is checked on every answer in ApiIT. */
+class OpenApiTest {
+    private static final Pattern CODE = Pattern.compile(
+            "(?:Problem\\(\\s*\\d+,|Problem\\.invalid\\(|Kind\\.[A-Z_]+,|conflict\\()\\s*\"([a-z-]+)\"");
+
+    private final JsonNode file;
+
+    OpenApiTest() throws IOException {
+        file = new YAMLMapper().readTree(getClass().getResourceAsStream("/pages/openapi.yaml"));
+    }
+
+    @Test
+    void describesExactlyTheCallsThatAreServed() {
+        List<String> described = new ArrayList<>();
+        file.get("paths")
+                .forEachEntry((path, item) -> item.forEachEntry((method, operation) -> {
+                    if (operation.has("responses")) {
+                        described.add(method.toUpperCase(Locale.ROOT) + " " + path);
+                    }
+                }));
+
+        try (NettyLoop loop = new NettyLoop(Clock.systemUTC())) {
+            Parts parts = Daemon.wire(ConfigTest.with(""), loop, Surroundings.REAL);
+            List<RouteGroup> groups = new ArrayList<>(new ApiServer(parts).routes());
+            groups.removeIf(PageRoutes.class::isInstance);
+            groups.add(new HealthRoutes(() -> true, parts.meters()));
+            assertThat(new Routes(groups).all())
+                    .extracting(route -> route.method() + " " + route.pattern())
+                    .containsExactlyInAnyOrderElementsOf(described);
+            loop.execute(parts.store()::close);
+        }
+    }
+
+    @Test
+    void listsEveryCodeInTheSources() throws IOException {
+        List<String> codes = new ArrayList<>();
+        for (String sources : List.of("src/main/java", "../core/src/main/java")) {
+            try (Stream<Path> paths = Files.walk(Path.of(sources))) {
+                for (Path source : paths.filter(Files::isRegularFile).toList()) {
+                    CODE.matcher(Files.readString(source)).results().forEach(code -> codes.add(code.group(1)));
+                }
+            }
+        }
+        codes.removeIf(code -> code.startsWith("invalid-"));
+        assertThat(codes)
+                .hasSizeGreaterThan(20)
+                .isSubsetOf(file.at("/components/schemas/Code").findValuesAsText("const"));
+    }
+}
