@@ -31,7 +31,7 @@ class ArchitectureTest {
             sim          | sim core
             cluster      | cluster client server cassandra bulk core
             lab          | lab cluster sim client server cassandra bulk core
-            cli.verb     | cli.verb cli.terminal client
+            cli.verb     | cli.verb cli.terminal client server cassandra core
             cli.terminal | cli.terminal client
             """)
     void aLayerUsesOnlyThoseBelowIt(String layer, String allowed) {

@@ -1,2 +1,2 @@
-/** The operator's verbs, one class for each noun. They reach a cluster only through the Java client. */
+/** The operator's verbs. All use the Java client, but for init and doctor, which run before there is a server. */
 package dev.decant.cli.verb;
