@@ -46,6 +46,7 @@ import java.util.stream.Stream;
 public final class Load implements AutoCloseable {
 
     private static final int PRELOAD_BATCH = 200;
+    private static final int LARGEST_BATCH = 1000;
     private static final int AUDIT_PAGE = 500;
     private static final int READ_BACK_BATCH = 50;
     private static final int WITNESSES = 4;
@@ -123,19 +124,29 @@ public final class Load implements AutoCloseable {
     }
 
     public void preload(int batchesAtOnce) {
-        Stream<List<Op>> batches = shared().flatMap(table -> IntStream.iterate(
-                        0, from -> from < tables.get(table).docs(), from -> from + PRELOAD_BATCH)
-                .mapToObj(from -> IntStream.range(
-                                from,
-                                Math.min(from + PRELOAD_BATCH, tables.get(table).docs()))
+        preload(shared().flatMap(table -> batchesOf(table, PRELOAD_BATCH, batch -> true)), clients, batchesAtOnce);
+    }
+
+    /** For a table too large for one machine to fill: writes only these of its batches, the largest that the API takes. */
+    public void preloadPart(List<Client> where, IntPredicate batches) {
+        Stream<Integer> all = IntStream.range(0, tables.size()).boxed();
+        preload(all.flatMap(table -> batchesOf(table, LARGEST_BATCH, batches)), where, 4 * where.size());
+    }
+
+    private Stream<List<Op>> batchesOf(int table, int size, IntPredicate wanted) {
+        int docs = tables.get(table).docs();
+        return IntStream.range(0, (docs + size - 1) / size)
+                .filter(wanted)
+                .mapToObj(batch -> IntStream.range(batch * size, Math.min((batch + 1) * size, docs))
                         .mapToObj(key -> new Op(Verb.PUT, table, key))
-                        .toList()));
-        Persist.forEach(
-                batches,
-                batchesAtOnce,
-                ops -> Persist.until(
-                        () -> inTurn(ops.get(0).table() + ops.get(0).key() / PRELOAD_BATCH)
-                                .send(ops)));
+                        .toList());
+    }
+
+    private static void preload(Stream<List<Op>> batches, List<Client> where, int atOnce) {
+        Persist.forEach(batches, atOnce, ops -> {
+            int turn = ops.get(0).table() + ops.get(0).key() / PRELOAD_BATCH;
+            return Persist.until(() -> where.get(turn % where.size()).send(ops));
+        });
     }
 
     /** Starts clients in every site, with this many requests a second in all. */

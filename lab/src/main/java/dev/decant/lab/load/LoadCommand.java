@@ -75,6 +75,11 @@ public final class LoadCommand implements Callable<Integer> {
             description = "Fill the tables. Without it they must have been filled, and audited, before.")
     private boolean preload;
 
+    @Option(
+            names = "--spread",
+            description = "With --preload: share out each table's documents, instead of the tables.")
+    private boolean spread;
+
     @Option(names = "--seconds", description = "How long to send traffic.")
     private int seconds;
 
@@ -128,7 +133,8 @@ public final class LoadCommand implements Callable<Integer> {
         try (Load load = new Load(Target.read(cluster), all, history, !preload)) {
             load.share(table -> table % part[1] == part[0]);
             step(create, "created", load::createTables);
-            step(preload, "preloaded", load::preload);
+            step(preload && !spread, "preloaded", load::preload);
+            step(preload && spread, "preloaded", () -> load.preloadPart(clientsOf(load), i -> i % part[1] == part[0]));
             if (seconds > 0) {
                 sendTraffic(load);
             }
@@ -147,9 +153,7 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     private void sendTraffic(Load load) throws IOException, InterruptedException {
-        List<Client> where = load.clients().stream()
-                .filter(client -> sites == null || sites.contains(client.site().name()))
-                .toList();
+        List<Client> where = clientsOf(load);
         Set<String> movingTables = moving == null
                 ? Set.of()
                 : Arrays.stream(Files.readString(moving).split("[\\s,\"]+")).collect(Collectors.toSet());
@@ -176,6 +180,12 @@ public final class LoadCommand implements Callable<Integer> {
             }
         }
         System.out.println(total);
+    }
+
+    private List<Client> clientsOf(Load load) {
+        return load.clients().stream()
+                .filter(client -> sites == null || sites.contains(client.site().name()))
+                .toList();
     }
 
     private static void step(boolean wanted, String done, Runnable work) {
