@@ -95,7 +95,8 @@ final class YcsbBench implements Callable<Integer> {
         properties.forEach(property -> command.addAll(List.of("-p", property)));
 
         ProcessBuilder builder = new ProcessBuilder(command)
-                .redirectError(Redirect.appendTo(cluster.dir().resolve("ycsb.log").toFile()));
+                .redirectError(
+                        Redirect.appendTo(cluster.dir().resolve("ycsb.log").toFile()));
         builder.environment().put("DECANT_TOKEN", cluster.token());
         Process process = builder.start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);

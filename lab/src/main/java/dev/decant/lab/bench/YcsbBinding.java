@@ -57,7 +57,8 @@ public final class YcsbBinding extends DB {
             if (found.isEmpty()) {
                 return Status.NOT_FOUND;
             }
-            StringByteIterator.putAllAsByteIterators(result, JSON.readValue(found.get().json(), FIELDS));
+            StringByteIterator.putAllAsByteIterators(
+                    result, JSON.readValue(found.get().json(), FIELDS));
             result.keySet().removeIf(field -> fields != null && !fields.contains(field));
             return Status.OK;
         });

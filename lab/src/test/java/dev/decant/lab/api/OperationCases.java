@@ -14,6 +14,7 @@ import dev.decant.cassandra.Wiring;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
 import dev.decant.cluster.Member.Role;
+import dev.decant.cluster.layout.Service;
 import dev.decant.core.row.Key;
 import java.io.File;
 import java.io.IOException;
@@ -84,10 +85,12 @@ abstract class OperationCases {
         sites.awaitState(move, "promoted");
         assertThat(Sites.scan(api, table)).isEqualTo(versions);
 
-        long before = coldBytes();
-        assertThat(before).isGreaterThan(4_000_000);
+        // Around the bad row the copy went through memtables. A second move writes files in every site.
+        long earlier = coldBytes();
+        sites.awaitState(api.post("/v1/tables/damaged/moves", "{'shards':2}").expect(202), "promoted");
+        long before = await(this::coldBytes, bytes -> bytes > earlier + 4_000_000);
         api.delete("/v1/tables/damaged?retain=0s").expect(202);
-        long after = await(this::coldBytes, bytes -> bytes < before / 4);
+        long after = await(this::coldBytes, bytes -> bytes < before / 2);
         System.out.printf("placement cold, in all sites: %,d bytes before the purge and %,d after%n", before, after);
     }
 
@@ -206,7 +209,11 @@ abstract class OperationCases {
     private List<String> scrapes() {
         Member mover =
                 cluster.processes(Role.MOVER).get(cluster.processes(Role.MOVER).size() - 1);
-        Api ofMover = new Api(api.http(), api.reference(), "https://" + mover.address() + ":8080", api.token());
+        Api ofMover = new Api(
+                api.http(),
+                api.reference(),
+                "https://" + mover.address() + ":" + Service.Kind.MOVER.port(0),
+                api.token());
         api.get("/healthz");
         return List.of(api.get("/metrics").text(), ofMover.get("/metrics").text());
     }

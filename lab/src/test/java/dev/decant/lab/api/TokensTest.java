@@ -1,0 +1,93 @@
+package dev.decant.lab.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.core.port.Line;
+import dev.decant.core.port.Ports;
+import dev.decant.core.port.Sheet;
+import dev.decant.server.access.Grant;
+import dev.decant.server.access.Role;
+import dev.decant.server.access.Tokens;
+import dev.decant.sim.World;
+import dev.decant.sim.store.Ring;
+import dev.decant.sim.store.Store;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Tokens on the simulator's store, where time and faults are ours to choose. */
+class TokensTest {
+    private static final Sheet SHEET = Sheet.everywhere("tokens");
+
+    private final World world = new World(1, List.of("a"), Map.of("hot", false));
+    private final Ports ports = boot("one");
+    private final Tokens one = new Tokens(ports.loop(), ports.ledger(), null);
+    private final Ports others = boot("two");
+    private final Tokens two = new Tokens(others.loop(), others.ledger(), null);
+    private final Tokens.Issued issued = issue();
+
+    private Ports boot(String name) {
+        return world.ports(world.boot(name, "a"), (event, subject, detail) -> {});
+    }
+
+    private Tokens.Issued issue() {
+        return world.await(one.issue("shop", Role.READER, "reviews:", new Grant("alice", Role.OPERATOR, "")));
+    }
+
+    @Test
+    void aNewTokenWorksAtOnceOnEveryServerOfTheSite() {
+        assertThat(world.await(two.check(issued.secret()))).isPresent();
+        assertThat(world.await(two.check(issue().secret()))).map(Grant::prefix).contains("reviews:");
+    }
+
+    @Test
+    void aServerThatSleptThroughARevocationLooksBeforeItAnswers() {
+        assertThat(world.await(two.check(issued.secret()))).isPresent();
+        world.await(one.revoke(issued.token().id()));
+        world.runFor(Duration.ofSeconds(10));
+
+        assertThat(world.await(two.check(issued.secret()))).isEmpty();
+    }
+
+    @Test
+    void aLateCopyOfTheIssueDoesNotUndoARevocation() {
+        List<Line> asIssued = world.await(ports.ledger().read(SHEET, "", 10));
+        world.await(one.revoke(issued.token().id()));
+        world.await(ports.ledger().write(SHEET, asIssued));
+
+        assertThat(world.await(two.check(issued.secret()))).isEmpty();
+    }
+
+    @Test
+    void withoutTheCatalogATokenIsTrustedOnlyForAWhile() {
+        world.await(two.check(issued.secret()));
+        world.store().ring(Store.CATALOG).setHealth(0, Ring.Health.DEAD);
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(world.await(two.check(issued.secret()))).isPresent();
+
+        world.runFor(Duration.ofSeconds(5));
+        boolean failed = world.await(two.check(issued.secret()).handle((grant, failure) -> failure != null));
+        assertThat(failed).isTrue();
+    }
+
+    @Test
+    void aDamagedLineGrantsNoMoreAndHarmsNoOtherToken() {
+        Line line = world.await(ports.ledger().read(SHEET, "", 1)).get(0);
+        Tokens.Issued other = issue();
+        Random random = new Random(1);
+        for (int stamp = 10; stamp < 1000; stamp++) {
+            byte[] damaged = line.value().clone();
+            damaged[random.nextInt(damaged.length)] = (byte) random.nextInt(256);
+            world.await(ports.ledger().write(SHEET, List.of(new Line(line.key(), stamp, damaged))));
+            world.await(two.list());
+
+            assertThat(world.await(two.check(other.secret()))).isPresent();
+            world.await(two.check(issued.secret())).ifPresent(grant -> {
+                assertThat(grant.role()).isEqualTo(Role.READER);
+                assertThat(grant.coversAllTables()).isFalse();
+            });
+        }
+    }
+}
