@@ -1,0 +1,57 @@
+package dev.decant.cluster.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.cluster.ClusterException;
+import dev.decant.cluster.layout.Ring;
+import dev.decant.cluster.layout.Service;
+import dev.decant.cluster.layout.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TopologyFileTest {
+    private static final Path EXAMPLES = Path.of("../deploy/topology");
+
+    @Test
+    void theLargeExampleHasAThousandMachinesAnd600Servers() {
+        Topology topology = TopologyFile.read(EXAMPLES.resolve("thousand.yaml")).topology();
+
+        Stream<String> hosts = Stream.concat(
+                topology.rings().stream().flatMap(ring -> ring.nodes().stream()).map(Ring.Node::address),
+                topology.services().stream().map(Service::address));
+        assertThat(hosts.distinct()).hasSize(1000);
+        assertThat(topology.services()).filteredOn(service -> service.kind() == Service.Kind.SERVER).hasSize(600);
+    }
+
+    @Test
+    void rangesNestAndKeepTheirLeadingZeros() {
+        assertThat(Hosts.expand(List.of("r{1..2}-db{09..10}", "solo")))
+                .containsExactly("r1-db09", "r1-db10", "r2-db09", "r2-db10", "solo");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            name: small          | nmae: small          | give a name
+            name: small          | name: Small          | the name Small must match
+            catalogRing: main    | catalogRing: other   | exactly the rings [main, other]
+            10.2.0.{1..3}        | 10.1.0.{3..5}        | 10.1.0.3 is listed twice
+            10.2.0.{1..3}        | 10.2.0.{3..1}        | runs backwards
+            10.2.0.{1..3}        | ../up                | ../up is not a host name
+            main: {heapMiB: 4096}| mian: {heapMiB: 4096}| sizes has mian
+            heapMiB: 4096        | heapMiB: 4g          | "sizes.main.heapMiB" must be a whole number
+            """)
+    void aMistakeIsNamed(String right, String wrong, String message, @TempDir Path dir) throws IOException {
+        String example = Files.readString(EXAMPLES.resolve("small.yaml"));
+        Path file = Files.writeString(dir.resolve("topology.yaml"), example.replace(right, wrong));
+
+        assertThatThrownBy(() -> TopologyFile.read(file)).isInstanceOf(ClusterException.class).hasMessageContaining(message);
+    }
+}
