@@ -1,5 +1,6 @@
 package dev.decant.cli.verb;
 
+import dev.decant.cluster.layout.Authority;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.decant.cli.terminal.Exit;
@@ -39,7 +40,7 @@ final class Connection {
     @Option(names = "--ca", paramLabel = "FILE", description = "PEM certificates to trust for HTTPS [DECANT_CA].")
     String authorities;
 
-    private record Target(List<URI> servers, String token) {}
+    private record Target(List<URI> servers, String token, String authorities) {}
 
     DecantClient open(Map<String, String> environment) {
         try {
@@ -47,9 +48,9 @@ final class Connection {
             Target target = target(environment, site);
             var client = DecantClient.builder().servers(target.servers()).site(site);
             client.token(secret(either(token, target.token())));
-            String authorities = either(this.authorities, environment.get("DECANT_CA"));
-            return (authorities == null ? client : client.tls(trusting(Path.of(authorities)))).build();
-        } catch (IOException | GeneralSecurityException e) {
+            String authorities = either(this.authorities, either(target.authorities(), environment.get("DECANT_CA")));
+            return (authorities == null ? client : client.tls(Authority.trusting(Path.of(authorities)))).build();
+        } catch (IOException e) {
             throw Exit.USAGE.because("cannot read the connection's settings: " + e);
         }
     }
@@ -59,13 +60,13 @@ final class Connection {
         String dir = urls != null ? this.dir : either(this.dir, environment.get("DECANT_DIR"));
         if (dir != null) {
             Target local = localCluster(Path.of(dir), site);
-            return urls == null ? local : new Target(servers(urls), local.token());
+            return urls == null ? local : new Target(servers(urls), local.token(), local.authorities());
         }
         if (urls == null) {
             throw Exit.USAGE.because("which cluster? Give --url and --token, or the --dir of a local one;"
                     + " or set DECANT_URL and DECANT_TOKEN, or DECANT_DIR");
         }
-        return new Target(servers(urls), environment.get("DECANT_TOKEN"));
+        return new Target(servers(urls), environment.get("DECANT_TOKEN"), null);
     }
 
     private static Target localCluster(Path dir, String wanted) throws IOException {
@@ -85,7 +86,7 @@ final class Connection {
         if (servers.isEmpty()) {
             throw Exit.USAGE.because("no site '" + site + "' among " + cluster.path("sites"));
         }
-        return new Target(servers, cluster.path("token").asText());
+        return new Target(servers, cluster.path("token").asText(), cluster.path("ca").textValue());
     }
 
     private static List<URI> servers(String urls) {
@@ -107,22 +108,6 @@ final class Connection {
             throw Exit.USAGE.because("a token is one word of ASCII");
         }
         return secret;
-    }
-
-    private static SSLContext trusting(Path pem) throws IOException, GeneralSecurityException {
-        KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-        trusted.load(null, null);
-        try (InputStream in = Files.newInputStream(pem)) {
-            for (Certificate certificate :
-                    CertificateFactory.getInstance("X.509").generateCertificates(in)) {
-                trusted.setCertificateEntry("authority-" + trusted.size(), certificate);
-            }
-        }
-        var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        trust.init(trusted);
-        SSLContext context = SSLContext.getInstance("TLS");
-        context.init(null, trust.getTrustManagers(), null);
-        return context;
     }
 
     private static String either(String preferred, String fallback) {

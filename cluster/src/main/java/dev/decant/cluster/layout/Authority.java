@@ -1,5 +1,6 @@
 package dev.decant.cluster.layout;
 
+import java.security.cert.Certificate;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
@@ -98,13 +99,14 @@ public final class Authority {
                 .add(IDENTITY, pem(new JcaPKCS8Generator(pair.getPrivate(), null)) + signed(draft, key));
     }
 
-    /** For a client that trusts this certificate and no other. */
+    /** For a client that trusts the certificates of this PEM file and no others. */
     public static SSLContext trusting(Path certificate) throws IOException {
         try (InputStream in = Files.newInputStream(certificate)) {
             KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
             trusted.load(null, null);
-            trusted.setCertificateEntry(
-                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(in));
+            for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+                trusted.setCertificateEntry("authority-" + trusted.size(), each);
+            }
             TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             trust.init(trusted);
             SSLContext context = SSLContext.getInstance("TLS");

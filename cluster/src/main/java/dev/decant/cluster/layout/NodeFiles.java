@@ -31,6 +31,10 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
         }
         List<String> options = new ArrayList<>(jvm.options());
         options.addAll(new Template("cassandra.args").text().lines().toList());
+        if (jvm.frugal()) {
+            // By default an idle node spends 1% of a core on waking every 2 ms to read the clock.
+            options.add("-Dcassandra.approximate_time_precision_ms=20");
+        }
         options.add("-javaagent:" + heapMeter);
         return files.add("cassandra.yaml", yaml)
                 .add("cassandra-rackdc.properties", "dc=" + node.site() + "\nrack=rack1\n")

@@ -1,0 +1,71 @@
+package dev.decant.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.decant.cluster.rig.Addresses;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The steps of docs/deploy.md, with nothing but the release archive, on a loopback address that stands for a host. */
+class ReleaseIT {
+    private static final Path ARCHIVE = Path.of("target/decant-0.1.0.tar.gz").toAbsolutePath();
+    private static final String TOPOLOGY = """
+            name: trial
+            paths: {release: DIR/opt, config: DIR/etc, data: DIR/data, state: DIR/state, logs: DIR/logs}
+            placements: {hot: main, cold: main}
+            catalogRing: main
+            sizes: {main: {heapMiB: 384, cores: 2}, server: {heapMiB: 192}, mover: {heapMiB: 192}}
+            sites:
+              home:
+                rings: {main: [HOST]}
+                servers: {hosts: [HOST], perHost: 2}
+                movers: {hosts: [HOST]}
+            """;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path dir;
+
+    @AfterEach
+    void stop() throws Exception {
+        sh("[ ! -e etc/control ] || etc/control stop");
+    }
+
+    @Test
+    void installsStartsAndMovesATable() throws Exception {
+        assumeTrue(Files.exists(ARCHIVE), "-Dquick builds no archive");
+        String host = Addresses.draw(new Random()).of(0, 0);
+        Files.writeString(dir.resolve("trial.yaml"), TOPOLOGY.replace("HOST", host).replace("DIR", dir.toString()));
+        sh("mkdir opt && tar -xzf " + ARCHIVE + " -C opt --strip-components 1");
+        sh("decant deploy render trial.yaml --out rendered && cp -r rendered/hosts/" + host + " etc");
+
+        sh("etc/control start --founding storage && etc/control wait storage");
+        sh("decant init --config etc/home-mover-1/config.json");
+        sh("etc/control start && etc/control wait");
+
+        sh("decant table create t --placement hot && decant doc put t key '{\"stars\":5}'");
+        sh("decant move start t --placement cold --wait");
+        assertThat(sh("decant doc get t key")).contains("{\"stars\":5}");
+
+        assertThat(sh("sed -i 's/main: \\[/main: [127.0.0.9, /' trial.yaml; ! decant deploy render trial.yaml --out rendered"))
+                .contains("ring main had other nodes");
+    }
+
+    private String sh(String command) throws IOException, InterruptedException {
+        ProcessBuilder shell = new ProcessBuilder("bash", "-c", command).directory(dir.toFile()).redirectErrorStream(true);
+        shell.environment().merge("PATH", dir.resolve("opt/bin").toString(), (path, bin) -> bin + ":" + path);
+        shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        shell.environment().put("DECANT_DIR", "rendered");
+        Process process = shell.start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor()).as("%s%n%s", command, output).isZero();
+        return output;
+    }
+}

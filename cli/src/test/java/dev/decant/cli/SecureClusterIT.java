@@ -1,0 +1,152 @@
+package dev.decant.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.CqlSessionBuilder;
+import dev.decant.cli.terminal.Exit;
+import dev.decant.cluster.LocalCluster;
+import dev.decant.cluster.Member;
+import dev.decant.cluster.Shape;
+import dev.decant.cluster.layout.Ring;
+import dev.decant.cluster.layout.Service;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster with everything on: it works, and it lets in nobody else. */
+class SecureClusterIT {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static Path dir;
+
+    private static LocalCluster cluster;
+    private static SSLContext trusting;
+    private static Member node;
+
+    @BeforeAll
+    static void up() {
+        cluster = LocalCluster.up(dir, new Shape().sites(2).nodes(1).servers(1).movers(1).nodeHeapMiB(384).secure(true));
+        trusting = cluster.file().tls().orElseThrow();
+        node = cluster.process("us-east-hot-1");
+    }
+
+    @AfterAll
+    static void noSecretReachedALog() throws IOException {
+        cluster.close();
+        String storageSecret = Files.readString(dir.resolve("secrets/storage-secret")).strip();
+        for (Member member : cluster.processes()) {
+            assertThat(cluster.log(member.name())).content().doesNotContain(cluster.token(), storageSecret, "PRIVATE KEY");
+        }
+    }
+
+    @Test
+    void aTableMovesToAnotherRing() {
+        decant("table create t --placement hot --shards 2");
+        decant("doc put t key {\"stars\":5}");
+        decant("repair start t --wait");
+        decant("move start t --placement cold --shards 8 --wait");
+
+        assertThat(decant("doc get t key --site us-west").out()).contains("{\"stars\":5}");
+    }
+
+    @Test
+    void aNodeListensOnThreePortsAndSoOnNoJmxPort() throws IOException {
+        assertThat(listeningPorts(node.pid())).containsExactlyInAnyOrder(Ring.INTERNODE_PORT, Ring.CQL_PORT, Ring.BULK_PORT);
+    }
+
+    @Test
+    void everyPortOfEveryProcessSpeaksOnlyTls() throws IOException {
+        for (Member member : cluster.processes()) {
+            for (int port : listeningPorts(member.pid())) {
+                assertThat(namedBy(member.address(), port)).as("port %d", port).isEqualTo("CN=" + member.name());
+            }
+        }
+        String server = cluster.process("us-east-server-1").address();
+        try (Socket plain = new Socket(server, Service.Kind.SERVER.port(0))) {
+            plain.getOutputStream().write("GET /healthz HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+            assertThat(new String(plain.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1)).doesNotContain("HTTP");
+        }
+    }
+
+    @Test
+    void aStrangerCannotPassForANode() throws IOException {
+        try (SSLSocket socket = connect(node.address(), Ring.INTERNODE_PORT)) {
+            assertThatThrownBy(() -> socket.getInputStream().read()).hasMessageMatching(".*certificate.*");
+        }
+    }
+
+    @Test
+    void cqlNeedsBothTlsAndThePassword() {
+        String password = cluster.storage("us-east").rings().get("hot").password();
+        assertThatThrownBy(() -> cql().withAuthCredentials("decant", password).build())
+                .isInstanceOf(AllNodesFailedException.class);
+        assertThatThrownBy(() -> cql().withSslContext(trusting).build()).hasMessageContaining("requires authentication");
+        assertThatThrownBy(() -> cql().withSslContext(trusting).withAuthCredentials("cassandra", "cassandra").build())
+                .hasMessageContaining("not this ring's secret");
+    }
+
+    private static CqlSessionBuilder cql() {
+        return CqlSession.builder()
+                .addContactPoint(new InetSocketAddress(node.address(), Ring.CQL_PORT))
+                .withLocalDatacenter(node.site());
+    }
+
+    private static Run decant(String words) {
+        return Run.of(Stream.concat(Stream.of(words.split(" ")), Stream.of("--dir", dir.toString())).toArray(String[]::new))
+                .exits(Exit.OK);
+    }
+
+    private static SSLSocket connect(String address, int port) throws IOException {
+        SSLSocket socket = (SSLSocket) trusting.getSocketFactory().createSocket(address, port);
+        socket.setSoTimeout(60_000);
+        return socket;
+    }
+
+    private static String namedBy(String address, int port) throws IOException {
+        try (SSLSocket socket = connect(address, port)) {
+            return socket.getSession().getPeerPrincipal().getName();
+        }
+    }
+
+    /** From the kernel's table of sockets, whose fourth column is the state and whose tenth the inode. */
+    private static Set<Integer> listeningPorts(long pid) throws IOException {
+        Set<String> owned;
+        try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + pid + "/fd"))) {
+            owned = descriptors.map(SecureClusterIT::target).collect(Collectors.toSet());
+        }
+        List<String> sockets = new ArrayList<>(Files.readAllLines(Path.of("/proc/net/tcp")));
+        if (Files.exists(Path.of("/proc/net/tcp6"))) {
+            sockets.addAll(Files.readAllLines(Path.of("/proc/net/tcp6")));
+        }
+        return sockets.stream()
+                .map(line -> line.strip().split("\\s+"))
+                .filter(columns -> columns[3].equals("0A") && owned.contains("socket:[" + columns[9] + "]"))
+                .map(columns -> Integer.parseInt(columns[1].substring(columns[1].indexOf(':') + 1), 16))
+                .collect(Collectors.toSet());
+    }
+
+    private static String target(Path descriptor) {
+        try {
+            return Files.readSymbolicLink(descriptor).toString();
+        } catch (IOException closedMeanwhile) {
+            return "";
+        }
+    }
+}
