@@ -19,7 +19,7 @@ record Sizing(Shape shape, Machine machine) {
     }
 
     Jvm link() {
-        return new Jvm(128, clamp(machine.cores() / 8, 1, 4), isFrugal());
+        return new Jvm(128, clamp(machine.cores() / 8, 1, 2), isFrugal());
     }
 
     private boolean isFrugal() {

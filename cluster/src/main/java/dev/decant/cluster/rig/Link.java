@@ -1,5 +1,10 @@
 package dev.decant.cluster.rig;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.Executor;
+import java.nio.channels.spi.SelectorProvider;
+import io.netty.util.IntSupplier;
+import io.netty.channel.SelectStrategy;
 import dev.decant.cluster.layout.Ring;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -26,8 +31,10 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Link implements AutoCloseable {
     public static final int PORT = 7001;
 
-    private final EventLoopGroup loops =
-            new NioEventLoopGroup(Runtime.getRuntime().availableProcessors());
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final EventLoopGroup loops = new NioEventLoopGroup(
+            Runtime.getRuntime().availableProcessors(), (Executor) null, SelectorProvider.provider(), () -> Link::awaitTick);
     private final AtomicLong bytesInFlight = new AtomicLong();
     private final Switchboard switchboard;
 
@@ -44,6 +51,15 @@ public final class Link implements AutoCloseable {
                 Thread.sleep(1000);
             }
         }
+    }
+
+    /** Being woken costs more than relaying a message, so a busy loop looks at its sockets only once a tick. */
+    private static int awaitTick(IntSupplier readySockets, boolean hasTasks) throws Exception {
+        if (!hasTasks) {
+            LockSupport.parkNanos(TICK_NANOS - Math.floorMod(System.nanoTime(), TICK_NANOS));
+        }
+        int ready = readySockets.get();
+        return ready > 0 || hasTasks ? ready : SelectStrategy.SELECT;
     }
 
     void listenBeside(String node) {
