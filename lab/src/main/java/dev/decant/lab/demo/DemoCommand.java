@@ -29,7 +29,7 @@ public final class DemoCommand implements Callable<Integer> {
         Narrator narrator = new Narrator(spec.commandLine().getOut());
         narrator.chapter("Starting four sites, 80 ms apart, on %s", machine);
         if (scale == Scale.SMALL) {
-            narrator.detail("with 1 replica in each site to fit this machine, where a real cluster has 3");
+            narrator.detail("in the small form: 1 replica in each site, where a real cluster has 3");
         }
         Path dir = Files.createTempDirectory("decant-demo");
         boolean passed = false;

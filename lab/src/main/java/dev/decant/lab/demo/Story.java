@@ -24,6 +24,7 @@ final class Story {
     private static final Duration WATCH = Duration.ofSeconds(3);
     private static final Duration PATIENCE = Duration.ofMinutes(5);
     private static final long POLL_MILLIS = 100;
+    private static final int POLLS_TO_EXPLAIN = 25;
     private static final int PROGRESS_LINES = 5;
 
     private final LocalCluster cluster;
@@ -68,7 +69,7 @@ final class Story {
         follow(operator.moves()
                 .start(TABLE, MoveRequest.to("cold", 256).retaining(Duration.ZERO))
                 .execute());
-        all = all.plus(report("during the move", traffic));
+        all = all.plus(report("answered during the move", traffic));
 
         narrator.chapter("Waking %s, whose cache still names the purged copy", SLEEPER);
         cluster.resume(SLEEPER);
@@ -87,33 +88,28 @@ final class Story {
         return lap;
     }
 
-    /** Prints a line for each new state or cause of waiting, and a few during the copy. */
+    /** Prints a line for each new state and each fifth of the copy, and says why if the move stands still. */
     private void follow(Move started) throws InterruptedException {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         List<?> shown = List.of();
-        for (Move move = started;
-                ;
-                move = operator.moves().get(TABLE, started.id()).execute()) {
-            String waiting = Objects.requireNonNullElse(move.waitingFor(), "");
-            List<?> news = List.of(move.state(), waiting, (int) (move.progress().fraction() * PROGRESS_LINES));
-            if (!news.equals(shown)) {
-                narrator.detail("%s", describe(move));
-                shown = news;
+        int stillFor = 0;
+        while (System.nanoTime() - deadline < 0) {
+            Move move = operator.moves().get(TABLE, started.id()).execute();
+            Move.Progress copy = move.progress();
+            List<?> stage = List.of(move.state(), (int) (copy.fraction() * PROGRESS_LINES));
+            if (!stage.equals(shown)) {
+                narrator.detail("%-10s %3.0f%% %,9d rows", move.state(), 100 * copy.fraction(), copy.rows());
+                shown = stage;
+                stillFor = 0;
+            } else if (++stillFor == POLLS_TO_EXPLAIN && move.waitingFor() != null) {
+                narrator.detail("  waiting for %s", move.waitingFor());
             }
             if (move.state() == Move.State.PURGED) {
                 return;
             }
-            if (System.nanoTime() - deadline > 0) {
-                throw new IllegalStateException("the move did not end in " + PATIENCE.toMinutes() + " minutes");
-            }
             Thread.sleep(POLL_MILLIS);
         }
-    }
-
-    private static String describe(Move move) {
-        Move.Progress copy = move.progress();
-        String line = "%-10s %3.0f%% %,9d rows".formatted(move.state(), 100 * copy.fraction(), copy.rows());
-        return move.waitingFor() == null ? line : line + "   waits for " + move.waitingFor();
+        throw new IllegalStateException("the move did not end in " + PATIENCE.toMinutes() + " minutes");
     }
 
     private boolean check(Load load, Stats traffic) {
