@@ -43,12 +43,15 @@ class ClusterVerbsIT {
 
     @BeforeAll
     static void up() {
-        cluster("up --sites 2 --nodes 1 --servers 1 --movers 1 --shared-ring --node-heap 384").exits(Exit.OK);
+        cluster("up --sites 2 --nodes 1 --servers 1 --movers 1 --shared-ring --node-heap 384")
+                .exits(Exit.OK);
         cluster = LocalCluster.attach(dir);
         east = cluster.client("us-east").documents("t");
         west = cluster.client("us-west").documents("t");
         cluster.client("us-east").tables().create("t", "hot", 1).execute();
-        eventually().until(() -> east.get("none").execute().isEmpty() && west.get("none").execute().isEmpty());
+        eventually()
+                .until(() -> east.get("none").execute().isEmpty()
+                        && west.get("none").execute().isEmpty());
     }
 
     @AfterEach
@@ -68,13 +71,16 @@ class ClusterVerbsIT {
 
         assertThat(file.path("placements")).hasToString("[\"hot\",\"cold\"]");
         assertThat(file.path("sites")).hasToString("[\"us-east\",\"us-west\"]");
-        assertThat(Stream.of("delay", "lease", "catalogRing").map(field -> file.path(field).asText()))
+        assertThat(Stream.of("delay", "lease", "catalogRing")
+                        .map(field -> file.path(field).asText()))
                 .containsExactly("80ms", "10s", "hot");
-        assertThat(file.findValuesAsText("role")).containsExactly("storage", "storage", "server", "server", "mover", "mover");
+        assertThat(file.findValuesAsText("role"))
+                .containsExactly("storage", "storage", "server", "server", "mover", "mover");
         assertThat(file.findValuesAsText("dataDir")).hasSize(2).allMatch(data -> Files.isDirectory(Path.of(data)));
         assertThat(file.findValuesAsText("url")).hasSize(2);
         assertThat(file.findValuesAsText("cql")).hasSize(2);
-        assertThat(file.findValues("pid")).allMatch(pid -> ProcessHandle.of(pid.asLong()).isPresent());
+        assertThat(file.findValues("pid"))
+                .allMatch(pid -> ProcessHandle.of(pid.asLong()).isPresent());
     }
 
     @Test
@@ -110,8 +116,10 @@ class ClusterVerbsIT {
                 .documents("t");
         cluster("isolate " + EAST_SERVER).exits(Exit.OK);
 
-        assertThatThrownBy(() -> impatient.put("isolate", "{}").execute()).isInstanceOf(DecantException.Unanswered.class);
-        assertThatThrownBy(() -> impatient.put("isolate", "not JSON").execute()).isInstanceOf(DecantException.Refused.class);
+        assertThatThrownBy(() -> impatient.put("isolate", "{}").execute())
+                .isInstanceOf(DecantException.Unanswered.class);
+        assertThatThrownBy(() -> impatient.put("isolate", "not JSON").execute())
+                .isInstanceOf(DecantException.Refused.class);
 
         cluster("heal").exits(Exit.OK);
         eventually().until(() -> east.put("isolate", "{}").execute() != null);
@@ -157,7 +165,8 @@ class ClusterVerbsIT {
         Path yaml = other.resolve("conf/us-west-hot-1/cassandra.yaml");
         Shape shape = new Shape().sites(2).nodes(1).sharedRing(true).nodeHeapMiB(256);
 
-        assertThatThrownBy(() -> LocalCluster.up(other, shape, step -> yaml.toFile().delete()))
+        assertThatThrownBy(() ->
+                        LocalCluster.up(other, shape, step -> yaml.toFile().delete()))
                 .isInstanceOf(ClusterException.class)
                 .hasMessageContainingAll("us-west-hot-1 died while starting", "cassandra.yaml");
         assertThat(processesIn(other)).isEmpty();

@@ -42,7 +42,8 @@ class ReleaseIT {
     void installsStartsAndMovesATable() throws Exception {
         assumeTrue(Files.exists(ARCHIVE), "-Dquick builds no archive");
         String host = Addresses.draw(new Random()).of(0, 0);
-        Files.writeString(dir.resolve("trial.yaml"), TOPOLOGY.replace("HOST", host).replace("DIR", dir.toString()));
+        Files.writeString(
+                dir.resolve("trial.yaml"), TOPOLOGY.replace("HOST", host).replace("DIR", dir.toString()));
         sh("mkdir opt && tar -xzf " + ARCHIVE + " -C opt --strip-components 1");
         sh("decant deploy render trial.yaml --out rendered && cp -r rendered/hosts/" + host + " etc");
 
@@ -54,12 +55,16 @@ class ReleaseIT {
         sh("decant move start t --placement cold --wait");
         assertThat(sh("decant doc get t key")).contains("{\"stars\":5}");
 
-        assertThat(sh("sed -i 's/main: \\[/main: [127.0.0.9, /' trial.yaml; ! decant deploy render trial.yaml --out rendered"))
+        assertThat(
+                        sh(
+                                "sed -i 's/main: \\[/main: [127.0.0.9, /' trial.yaml; ! decant deploy render trial.yaml --out rendered"))
                 .contains("ring main had other nodes");
     }
 
     private String sh(String command) throws IOException, InterruptedException {
-        ProcessBuilder shell = new ProcessBuilder("bash", "-c", command).directory(dir.toFile()).redirectErrorStream(true);
+        ProcessBuilder shell = new ProcessBuilder("bash", "-c", command)
+                .directory(dir.toFile())
+                .redirectErrorStream(true);
         shell.environment().merge("PATH", dir.resolve("opt/bin").toString(), (path, bin) -> bin + ":" + path);
         shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
         shell.environment().put("DECANT_DIR", "rendered");

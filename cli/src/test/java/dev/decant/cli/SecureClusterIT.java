@@ -42,7 +42,15 @@ class SecureClusterIT {
 
     @BeforeAll
     static void up() {
-        cluster = LocalCluster.up(dir, new Shape().sites(2).nodes(1).servers(1).movers(1).nodeHeapMiB(384).secure(true));
+        cluster = LocalCluster.up(
+                dir,
+                new Shape()
+                        .sites(2)
+                        .nodes(1)
+                        .servers(1)
+                        .movers(1)
+                        .nodeHeapMiB(384)
+                        .secure(true));
         trusting = cluster.file().tls().orElseThrow();
         node = cluster.process("us-east-hot-1");
     }
@@ -50,9 +58,12 @@ class SecureClusterIT {
     @AfterAll
     static void noSecretReachedALog() throws IOException {
         cluster.close();
-        String storageSecret = Files.readString(dir.resolve("secrets/storage-secret")).strip();
+        String storageSecret =
+                Files.readString(dir.resolve("secrets/storage-secret")).strip();
         for (Member member : cluster.processes()) {
-            assertThat(cluster.log(member.name())).content().doesNotContain(cluster.token(), storageSecret, "PRIVATE KEY");
+            assertThat(cluster.log(member.name()))
+                    .content()
+                    .doesNotContain(cluster.token(), storageSecret, "PRIVATE KEY");
         }
     }
 
@@ -68,7 +79,8 @@ class SecureClusterIT {
 
     @Test
     void aNodeListensOnThreePortsAndSoOnNoJmxPort() throws IOException {
-        assertThat(listeningPorts(node.pid())).containsExactlyInAnyOrder(Ring.INTERNODE_PORT, Ring.CQL_PORT, Ring.BULK_PORT);
+        assertThat(listeningPorts(node.pid()))
+                .containsExactlyInAnyOrder(Ring.INTERNODE_PORT, Ring.CQL_PORT, Ring.BULK_PORT);
     }
 
     @Test
@@ -81,7 +93,8 @@ class SecureClusterIT {
         String server = cluster.process("us-east-server-1").address();
         try (Socket plain = new Socket(server, Service.Kind.SERVER.port(0))) {
             plain.getOutputStream().write("GET /healthz HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
-            assertThat(new String(plain.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1)).doesNotContain("HTTP");
+            assertThat(new String(plain.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1))
+                    .doesNotContain("HTTP");
         }
     }
 
@@ -97,8 +110,11 @@ class SecureClusterIT {
         String password = cluster.storage("us-east").rings().get("hot").password();
         assertThatThrownBy(() -> cql().withAuthCredentials("decant", password).build())
                 .isInstanceOf(AllNodesFailedException.class);
-        assertThatThrownBy(() -> cql().withSslContext(trusting).build()).hasMessageContaining("requires authentication");
-        assertThatThrownBy(() -> cql().withSslContext(trusting).withAuthCredentials("cassandra", "cassandra").build())
+        assertThatThrownBy(() -> cql().withSslContext(trusting).build())
+                .hasMessageContaining("requires authentication");
+        assertThatThrownBy(() -> cql().withSslContext(trusting)
+                        .withAuthCredentials("cassandra", "cassandra")
+                        .build())
                 .hasMessageContaining("not this ring's secret");
     }
 
@@ -109,7 +125,8 @@ class SecureClusterIT {
     }
 
     private static Run decant(String words) {
-        return Run.of(Stream.concat(Stream.of(words.split(" ")), Stream.of("--dir", dir.toString())).toArray(String[]::new))
+        return Run.of(Stream.concat(Stream.of(words.split(" ")), Stream.of("--dir", dir.toString()))
+                        .toArray(String[]::new))
                 .exits(Exit.OK);
     }
 

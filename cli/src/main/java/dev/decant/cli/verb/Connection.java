@@ -1,26 +1,19 @@
 package dev.decant.cli.verb;
 
-import dev.decant.cluster.layout.Authority;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.decant.cli.terminal.Exit;
 import dev.decant.client.DecantClient;
+import dev.decant.cluster.layout.Authority;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import picocli.CommandLine.Option;
 
 /** Which cluster to talk to. A flag wins over the environment. */
@@ -86,7 +79,8 @@ final class Connection {
         if (servers.isEmpty()) {
             throw Exit.USAGE.because("no site '" + site + "' among " + cluster.path("sites"));
         }
-        return new Target(servers, cluster.path("token").asText(), cluster.path("ca").textValue());
+        return new Target(
+                servers, cluster.path("token").asText(), cluster.path("ca").textValue());
     }
 
     private static List<URI> servers(String urls) {

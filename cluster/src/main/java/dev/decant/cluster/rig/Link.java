@@ -1,10 +1,5 @@
 package dev.decant.cluster.rig;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.Executor;
-import java.nio.channels.spi.SelectorProvider;
-import io.netty.util.IntSupplier;
-import io.netty.channel.SelectStrategy;
 import dev.decant.cluster.layout.Ring;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -12,17 +7,22 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SelectStrategy;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.IntSupplier;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.channels.spi.SelectorProvider;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * The network between sites, as a process: {@code Link SWITCHBOARD NODE_ADDRESS...}. It listens beside each storage
@@ -34,7 +34,10 @@ public final class Link implements AutoCloseable {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final EventLoopGroup loops = new NioEventLoopGroup(
-            Runtime.getRuntime().availableProcessors(), (Executor) null, SelectorProvider.provider(), () -> Link::awaitTick);
+            Runtime.getRuntime().availableProcessors(),
+            (Executor) null,
+            SelectorProvider.provider(),
+            () -> Link::awaitTick);
     private final AtomicLong bytesInFlight = new AtomicLong();
     private final Switchboard switchboard;
 

@@ -28,7 +28,9 @@ class TopologyFileTest {
                 topology.rings().stream().flatMap(ring -> ring.nodes().stream()).map(Ring.Node::address),
                 topology.services().stream().map(Service::address));
         assertThat(hosts.distinct()).hasSize(1000);
-        assertThat(topology.services()).filteredOn(service -> service.kind() == Service.Kind.SERVER).hasSize(600);
+        assertThat(topology.services())
+                .filteredOn(service -> service.kind() == Service.Kind.SERVER)
+                .hasSize(600);
     }
 
     @Test
@@ -52,6 +54,8 @@ class TopologyFileTest {
         String example = Files.readString(EXAMPLES.resolve("small.yaml"));
         Path file = Files.writeString(dir.resolve("topology.yaml"), example.replace(right, wrong));
 
-        assertThatThrownBy(() -> TopologyFile.read(file)).isInstanceOf(ClusterException.class).hasMessageContaining(message);
+        assertThatThrownBy(() -> TopologyFile.read(file))
+                .isInstanceOf(ClusterException.class)
+                .hasMessageContaining(message);
     }
 }

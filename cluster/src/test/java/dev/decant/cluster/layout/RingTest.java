@@ -25,7 +25,8 @@ class RingTest {
 
         assertThat(nodes.stream().map(ring::token)).doesNotHaveDuplicates().doesNotContain(Long.MIN_VALUE);
         for (String site : ring.sites()) {
-            long[] tokens = ring.nodesIn(site).stream().mapToLong(ring::token).sorted().toArray();
+            long[] tokens =
+                    ring.nodesIn(site).stream().mapToLong(ring::token).sorted().toArray();
             LongSummaryStatistics shares = IntStream.range(0, tokens.length)
                     .mapToLong(n -> tokens[(n + 1) % tokens.length] - tokens[n])
                     .summaryStatistics();

@@ -14,7 +14,6 @@ import dev.decant.lab.load.Target;
 import dev.decant.lab.load.Traffic;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 
 /** What the demo does, in order. */
 final class Story {
