@@ -30,7 +30,7 @@ final class MoveBench implements Callable<Integer> {
     private static final double SKEW = 1.4;
     private static final int SMALL_TABLES = 20;
     private static final int SMALL_DOCS = 1_000;
-    private static final double WARM_UP_SHARE = 0.1;
+    private static final double WARM_UP_SHARE = 0.15;
     private static final double ROW_BY_ROW_SHARE = 0.05;
     private static final int DOCS_PER_PIECE = 4_096;
 
@@ -43,7 +43,7 @@ final class MoveBench implements Callable<Integer> {
     @Option(names = "--tables", description = "How many tables move. As many stay. Default: ${DEFAULT-VALUE}.")
     private int tables = 48;
 
-    @Option(names = "--skip-references", description = "Leave out rawCopy and rowByRow.")
+    @Option(names = "--no-references", description = "Leave out rawCopy and rowByRow.")
     private boolean skipReferences;
 
     @Option(names = "--reference-workers", description = "Scans at once in rawCopy. Default: ${DEFAULT-VALUE}.")
@@ -84,12 +84,12 @@ final class MoveBench implements Callable<Integer> {
         }
     }
 
-    /** Tables that stay alternate with those that move, so that each kind gets about half of the requests. */
+    /** Tables that stay alternate with those that move, so that each kind gets about half of the requests. Some that stay are cold, so that the JIT has seen that placement read. */
     private List<Table> byPopularity(List<Table> moving, List<Table> warmUp, List<Table> small) {
         List<Table> still = Workload.alike("still", tables, SMALL_DOCS);
         List<Table> all = new ArrayList<>();
         for (int n = 0; n < tables; n++) {
-            all.add(still.get(n));
+            all.add(n % 2 == 0 ? still.get(n) : new Table(still.get(n).name(), "cold", 1, SMALL_DOCS));
             all.add(moving.get(n));
         }
         all.addAll(warmUp);
