@@ -15,6 +15,7 @@ tags:
   - {name: Documents, description: "Within a site, a write gets a greater version than any acknowledged or read there before it began, and reads never go back."}
   - {name: Tables}
   - {name: Moves, description: "A cancel and a rollback are moves too. From `expired` on, a move's state speaks of the old copy."}
+  - {name: Batches}
   - {name: Repairs}
   - {name: Access}
   - {name: Watching}
@@ -285,6 +286,177 @@ paths:
                   cursor: {$ref: "#/components/schemas/Cursor"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/plans:
+    post:
+      tags: [Batches]
+      summary: Propose a plan
+      description: Measures every table, and changes nothing.
+      x-role: operator
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [kind]
+              properties:
+                kind: {enum: [rebalance, split-hot, archive, drain]}
+                placement: {type: string, description: The one to drain.}
+                to: {type: string, description: Where to archive or drain to.}
+                idle: {type: string, description: "For an archive, such as 30d."}
+      responses:
+        "200":
+          description: A plan file to read, edit and apply.
+          content: {application/json: {schema: {type: object, required: [plan, moves, bytes, seconds], properties: {plan: {type: string}, moves: {type: integer}, bytes: {type: integer}, seconds: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/batches:
+    get:
+      tags: [Batches]
+      summary: List batches
+      x-role: reader
+      responses:
+        "200":
+          description: The latest first.
+          content: {application/json: {schema: {type: object, required: [batches], properties: {batches: {type: array, items: {$ref: "#/components/schemas/Batch"}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      tags: [Batches]
+      summary: Apply a plan
+      description: The same plan gives the same batch. If any line is bad nothing starts, and the problem lists them as `problems`.
+      x-role: operator
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [plan]
+              properties:
+                plan: {type: string, description: The plan file's text.}
+                dryRun: {type: boolean}
+      responses:
+        "200":
+          description: What a dry run would start.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}
+        "202":
+          description: The batch.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/batches/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      tags: [Batches]
+      summary: Describe a batch
+      x-role: reader
+      responses:
+        "200":
+          description: The batch.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/batches/{name}/pause:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    post:
+      tags: [Batches]
+      summary: Pause a batch
+      x-role: operator
+      responses:
+        "202":
+          description: The batch.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/batches/{name}/resume:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    post:
+      tags: [Batches]
+      summary: Resume a batch
+      x-role: operator
+      responses:
+        "202":
+          description: The batch.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/batches/{name}/cancel:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    post:
+      tags: [Batches]
+      summary: Cancel the moves of a batch that are not yet promoted
+      x-role: operator
+      responses:
+        "202":
+          description: The batch.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/pace:
+    get:
+      tags: [Batches]
+      summary: Show the cap on copying
+      x-role: reader
+      responses:
+        "200":
+          description: The cap.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Pace"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      tags: [Batches]
+      summary: Cap all copying in each site
+      x-role: operator
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Pace"}
+      responses:
+        "200":
+          description: The cap.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Pace"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/placements:
+    get:
+      tags: [Batches]
+      summary: List placements
+      x-role: reader
+      responses:
+        "200":
+          description: With what they hold.
+          content: {application/json: {schema: {type: object, required: [placements], properties: {placements: {type: array, items: {$ref: "#/components/schemas/Placement"}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/placements/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    put:
+      tags: [Batches]
+      summary: Add a placement
+      description: Makes its keyspace. Needs every site.
+      x-role: operator
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ring]
+              properties:
+                ring: {type: string}
+                profile: {enum: [hot, cold]}
+                contactPoints: {type: object, additionalProperties: {type: array, items: {type: string}}, description: "HOST:PORT by site, for a new ring."}
+      responses:
+        "202":
+          description: Every server can use it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Placement"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [Batches]
+      summary: Remove a drained placement
+      x-role: operator
+      responses:
+        "202":
+          description: It takes no more tables.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Placement"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/repairs:
     post:
       tags: [Repairs]
@@ -438,6 +610,7 @@ components:
     cursor: {name: cursor, in: query, description: From the page before., schema: {type: string}}
     prefix: {name: prefix, in: query, description: Only tables whose names begin with this., schema: {type: string}}
 
+    name: {name: name, in: path, required: true, schema: {type: string}}
   responses:
     Problem:
       description: Refused (4xx), or with an unknown outcome (5xx). A 429 carries `Retry-After`.
@@ -553,6 +726,50 @@ components:
                   allOf: [{$ref: "#/components/schemas/Traffic"}]
                   required: [name, role, url, ready, ageSeconds]
                   properties: {name: {type: string}, role: {enum: [server, mover]}, url: {type: string}, ready: {type: boolean}, ageSeconds: {type: number}}
+    Batch:
+      type: object
+      required: [name, state, createdAt, moves, progress, etaSeconds, waitingFor, problems]
+      properties:
+        name: {type: string}
+        state: {enum: [running, paused, cancelling, cancelled, done]}
+        createdAt: {type: string}
+        moves:
+          type: object
+          description: All but `purged`, which counts among the promoted, add up to the total.
+          required: [total, waiting, moving, promoted, purged, cancelled, refused]
+          additionalProperties: {type: integer}
+        progress: {type: object, properties: {bytes: {type: integer}, totalBytes: {type: integer}, fraction: {type: number}}}
+        etaSeconds: {type: [integer, "null"]}
+        waitingFor: {type: [string, "null"]}
+        problems:
+          type: array
+          description: The first lines that were refused after it began.
+          items: {type: object, properties: {line: {type: integer}, message: {type: string}}}
+    Preview:
+      type: object
+      required: [name, applied, bytes, seconds, moves]
+      properties:
+        name: {type: string}
+        applied: {type: boolean, description: "It was applied before, so nothing would start."}
+        bytes: {type: integer}
+        seconds: {type: integer}
+        moves:
+          type: array
+          items: {type: object, properties: {line: {type: integer}, table: {type: string}, from: {type: object}, to: {type: object}, bytes: {type: integer}}}
+    Pace:
+      type: object
+      properties: {maxBytesPerSecond: {type: [integer, "null"], description: Null for no cap.}}
+    Placement:
+      type: object
+      required: [name, ring, state, tables, bytes, usedBytes, freeBytes]
+      properties:
+        name: {type: string}
+        ring: {type: string}
+        state: {enum: [ready, closed]}
+        tables: {type: integer}
+        bytes: {type: integer, description: "Of its tables, estimated."}
+        usedBytes: {type: [integer, "null"], description: On this site's disks.}
+        freeBytes: {type: [integer, "null"]}
     Problem:
       type: object
       required: [type, title, status, code, detail]
@@ -569,12 +786,15 @@ components:
         - {const: malformed-request, title: "400", description: It is not HTTP/1.1.}
         - {const: unknown-placement, title: "400", description: No such placement takes tables.}
         - {const: same-shape, title: "400", description: The table has that placement and shard count already.}
+        - {const: bad-plan, title: "400", description: Some lines of the plan must change.}
         - {const: token-missing, title: "401", description: There is no bearer token.}
         - {const: token-invalid, title: "401", description: The token is unknown or revoked.}
         - {const: forbidden, title: "403", description: The token's role or prefix does not allow this.}
         - {const: document-not-found, title: "404", description: The table has no such document.}
         - {const: table-not-found, title: "404", description: "There is no such table, or it is not usable yet."}
         - {const: move-not-found, title: "404", description: The table has no such move.}
+        - {const: batch-not-found, title: "404", description: There is no such batch.}
+        - {const: placement-not-found, title: "404", description: There is no such placement.}
         - {const: repair-not-found, title: "404", description: There is no such repair.}
         - {const: token-not-found, title: "404", description: This site knows no such token.}
         - {const: unknown-path, title: "404", description: There is no such call.}
@@ -585,6 +805,10 @@ components:
         - {const: move-in-progress, title: "409", description: Another move of the table is not promoted yet.}
         - {const: move-superseded, title: "409", description: A later order has taken over.}
         - {const: old-copy-expired, title: "409", description: It is too late to roll back. Start a new move.}
+        - {const: batch-exists, title: "409", description: A batch of that name has other moves.}
+        - {const: no-destination, title: "409", description: No placement can take the tables.}
+        - {const: placement-exists, title: "409", description: The name stands for another ring or profile.}
+        - {const: placement-not-empty, title: "409", description: It still holds tables or retained copies.}
         - {const: too-many-tokens, title: "409", description: "There are 4,096 already."}
         - {const: document-too-large, title: "413", description: It is over 1 MiB.}
         - {const: batch-too-large, title: "413", description: "It is over 1,000 ops or 16 MiB."}

@@ -94,13 +94,20 @@ public final class Schema {
     /** Makes what is missing, for all sites, on every ring. Blocks until all nodes agree. Safe to repeat. */
     public static void create(StoreConfig config) {
         List<CompletableFuture<Void>> rings = config.rings().keySet().stream()
-                .map(ring -> CompletableFuture.runAsync(() -> create(config, ring), task -> new Thread(task).start()))
+                .map(ring -> CompletableFuture.runAsync(() -> create(config, ring, List.of()), task -> new Thread(task).start()))
                 .toList();
         rings.forEach(CompletableFuture::join);
     }
 
-    private static void create(StoreConfig config, String ring) {
+    /** Makes what is missing on one ring, which must have nodes in each of these sites. */
+    public static void create(StoreConfig config, String ring, List<String> sites) {
         try (CqlSession session = Sessions.connect(config, ring)) {
+            List<String> reached = session.getMetadata().getNodes().values().stream()
+                    .map(Node::getDatacenter)
+                    .toList();
+            if (!reached.containsAll(sites)) {
+                throw new IllegalStateException("ring " + ring + " must have nodes in each of " + sites);
+            }
             // Through one node, each statement can follow the last at once, and agreement is awaited only at the end.
             session.setSchemaMetadataEnabled(false);
             Node node = session.execute("SELECT key FROM system.local")

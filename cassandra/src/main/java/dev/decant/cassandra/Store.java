@@ -5,7 +5,7 @@ import dev.decant.bulk.wire.Access;
 import dev.decant.core.port.Ledger;
 import dev.decant.core.port.Loop;
 import dev.decant.core.port.Rows;
-import java.util.HashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -14,26 +14,18 @@ import java.util.concurrent.CompletableFuture;
 /** The ports over Cassandra, for one process. Once open, it is confined to the process's {@link Loop}. */
 public final class Store {
     private final Map<String, Ring> rings = new LinkedHashMap<>();
-    private final Map<String, Access> bulkAccess = new HashMap<>();
+    private final Map<String, Access> bulkAccess = new ConcurrentHashMap<>();
+    private final Loop loop;
+    private final Wiring wiring;
     private final Ledger ledger;
     private final Rows rows;
     private volatile StoreConfig config;
     private volatile Runnable onNodeReturn = () -> {};
 
     private Store(StoreConfig config, Loop loop, Wiring wiring) {
-        this.config = config;
-        config.rings()
-                .keySet()
-                .forEach(name -> rings.put(name, new Ring(name, config, loop, wiring, () -> onNodeReturn.run())));
-        config.rings().forEach((name, ring) -> {
-            if (ring.bulk() != null) {
-                bulkAccess.put(
-                        name,
-                        new Access(
-                                ring.bulk().secret(),
-                                Optional.ofNullable(ring.tls()).map(Sessions::context)));
-            }
-        });
+        this.loop = loop;
+        this.wiring = wiring;
+        extend(config);
         Ring catalog = rings.get(config.catalogRing());
         ledger = new CqlLedger(
                 loop,
@@ -72,9 +64,23 @@ public final class Store {
         return config.placements();
     }
 
-    /** Takes effect from the next call. Each placement must be on a configured ring. */
-    public void setPlacements(Map<String, Placement> placements) {
-        config = config.withPlacements(placements);
+    public StoreConfig config() {
+        return config;
+    }
+
+    /** Takes on more rings and placements, from the next call. Those that it has must stay as they are. */
+    public void extend(StoreConfig larger) {
+        larger.rings().forEach((name, ring) -> {
+            rings.computeIfAbsent(name, first -> new Ring(name, larger, loop, wiring, () -> onNodeReturn.run()));
+            if (ring.bulk() != null) {
+                bulkAccess.computeIfAbsent(
+                        name,
+                        first -> new Access(
+                                ring.bulk().secret(),
+                                Optional.ofNullable(ring.tls()).map(Sessions::context)));
+            }
+        });
+        config = larger;
     }
 
     /** The listener runs on the loop whenever a node of this site that was down takes connections again. */

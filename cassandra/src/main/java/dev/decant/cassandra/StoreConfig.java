@@ -1,5 +1,6 @@
 package dev.decant.cassandra;
 
+import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
@@ -20,6 +21,15 @@ public record StoreConfig(
 
     public StoreConfig withPlacements(Map<String, Placement> others) {
         return new StoreConfig(site, rings, catalogRing, others);
+    }
+
+    /** With one more placement, and its ring. */
+    public StoreConfig with(String name, Placement placement, RingConfig ring) {
+        Map<String, RingConfig> moreRings = new LinkedHashMap<>(rings);
+        moreRings.put(placement.ring(), ring);
+        Map<String, Placement> more = new LinkedHashMap<>(placements);
+        more.put(name, placement);
+        return new StoreConfig(site, moreRings, catalogRing, more);
     }
 
     private static void requireRing(Map<String, RingConfig> rings, String name) {

@@ -1,7 +1,7 @@
 package dev.decant.cluster;
 
 import dev.decant.cluster.Member.Role;
-import dev.decant.server.json.Durations;
+import dev.decant.core.Durations;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -6,7 +6,7 @@ import dev.decant.cluster.layout.Authority;
 import dev.decant.cluster.layout.Credentials;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.Topology;
-import dev.decant.server.json.Durations;
+import dev.decant.core.Durations;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -134,9 +134,18 @@ public interface Limits {
         return 8;
     }
 
-    /** Moves toward one placement that one mover lets out of the queue. This also caps the tables at COPIED. */
+    /** Moves toward one ring that one mover lets out of the queue. This also caps the tables at COPIED. */
     default int movesAtOnce() {
         return 32;
+    }
+
+    /** The same for large tables, which queue apart. */
+    default int largeMovesAtOnce() {
+        return 8;
+    }
+
+    default long largeTableBytes() {
+        return 64 << 20;
     }
 
     /** Tables that one mover works on at the same time. */
@@ -201,6 +210,40 @@ public interface Limits {
     /** The rest between two scans of the whole catalog, and between two routine repairs of a table. */
     default Duration roundRest() {
         return Duration.ofSeconds(30);
+    }
+
+    // Plans and batches
+
+    default int movesPerBatch() {
+        return 100_000;
+    }
+
+    /** Moves of one batch that are ordered and not yet promoted. */
+    default int batchWindow() {
+        return 256;
+    }
+
+    /** The same for its large tables. */
+    default int batchWindowOfLarge() {
+        return 64;
+    }
+
+    default Duration batchRound() {
+        return Duration.ofMillis(500);
+    }
+
+    /** How long after a move's retention a batch looks whether it has been purged. */
+    default Duration purgeLook() {
+        return Duration.ofSeconds(2);
+    }
+
+    /** How often a process reads the placements, and a mover the operator's cap. */
+    default Duration placementPoll() {
+        return Duration.ofSeconds(1);
+    }
+
+    default Duration usagePeriod() {
+        return Duration.ofSeconds(5);
     }
 
     // Repair

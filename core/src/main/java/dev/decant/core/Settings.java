@@ -1,5 +1,6 @@
 package dev.decant.core;
 
+import dev.decant.core.plan.Placements;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -9,14 +10,13 @@ import java.util.function.Supplier;
  *
  * @param sites every site, in the same order in every process
  * @param name unique in its site, and the same after a restart
- * @param placements those that take new storages at the moment
  */
 public record Settings(
         String site,
         List<String> sites,
         String name,
         Duration lease,
-        Supplier<List<String>> placements,
+        Placements placements,
         Limits limits) {
     public Settings {
         sites = List.copyOf(sites);

@@ -1,5 +1,8 @@
 package dev.decant.server;
 
+import dev.decant.server.api.PlanRoutes;
+import dev.decant.server.api.BatchRoutes;
+import dev.decant.server.api.PlacementRoutes;
 import dev.decant.core.port.Loop;
 import dev.decant.core.role.ServerRole;
 import dev.decant.server.api.AuditRoutes;
@@ -45,6 +48,9 @@ final class ApiServer implements Duty {
                 new ScanRoutes(role.documents()),
                 new TableRoutes(role.tables()),
                 new MoveRoutes(role.moves()),
+                new PlanRoutes(role.plans()),
+                new BatchRoutes(role.batches(), role.plans()),
+                new PlacementRoutes(role.plans(), parts.keyspaces()),
                 new RepairRoutes(role.repairs()),
                 new TokenRoutes(parts.gate().tokens()),
                 new AuditRoutes(parts.gate().audit()),

@@ -1,5 +1,8 @@
 package dev.decant.server;
 
+import dev.decant.core.plan.Placements;
+import dev.decant.server.port.Keyspaces;
+import java.util.Set;
 import dev.decant.bulk.BulkClient;
 import dev.decant.cassandra.Store;
 import dev.decant.cassandra.Wiring;
@@ -114,18 +117,19 @@ public final class Daemon {
                 surroundings.beforeBulkCall());
         UdpDoorbell doorbell = new UdpDoorbell(loop, resolve(config.advertisedHost()));
         Ports ports = new Ports(loop, store.ledger(), store.rows(), bulk, doorbell, new LoggingWitness(meters));
+        Keyspaces keyspaces = new Keyspaces(loop, store, config.sites());
         Settings settings = new Settings(
                 config.site(),
                 config.sites(),
                 config.name(),
                 config.lease(),
-                () -> List.copyOf(store.placements().keySet()),
+                new Placements(ports, Limits.STANDARD, keyspaces.configured(), keyspaces::connect),
                 Limits.STANDARD);
         Tokens tokens = new Tokens(loop, store.ledger(), config.bootstrapTokenSha256());
         Gate gate = new Gate(loop, config.site(), config.name(), tokens, new AuditLog(loop, store.ledger()));
         SiteReports reports =
-                new SiteReports(ports, settings, () -> store.placements().keySet());
-        return new Parts(config, settings, ports, store, gate, reports, meters);
+                new SiteReports(ports, settings, () -> Set.copyOf(settings.placements().open()));
+        return new Parts(config, settings, ports, store, keyspaces, gate, reports, meters);
     }
 
     private CompletableFuture<Void> start(NettyLoop loop, Optional<SslContext> tls) {

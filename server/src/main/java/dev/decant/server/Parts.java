@@ -1,5 +1,6 @@
 package dev.decant.server;
 
+import dev.decant.server.port.Keyspaces;
 import dev.decant.cassandra.Store;
 import dev.decant.core.Settings;
 import dev.decant.core.port.Ports;
@@ -12,7 +13,7 @@ record Parts(
         Config config,
         Settings settings,
         Ports ports,
-        Store store,
+        Store store, Keyspaces keyspaces,
         Gate gate,
         SiteReports reports,
         PrometheusMeterRegistry meters) {}

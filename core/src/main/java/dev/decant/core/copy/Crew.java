@@ -62,6 +62,10 @@ public final class Crew {
         return Runs.nameOf(run).equals(owner);
     }
 
+    public int size() {
+        return Math.max(1, members.size());
+    }
+
     public void onChange(Runnable listener) {
         listeners.add(listener);
     }

@@ -1,5 +1,6 @@
 package dev.decant.core.documents;
 
+import dev.decant.core.plan.Usage;
 import dev.decant.core.Limits;
 import dev.decant.core.Refusal;
 import dev.decant.core.Safeguard;
@@ -41,11 +42,11 @@ public final class Documents {
     private final Mirrors mirrors;
     private final Stopwatch stopwatch;
 
-    public Documents(Ports ports, Limits limits, Catalog catalog, Lease lease, ViewCache cache) {
+    public Documents(Ports ports, Limits limits, Catalog catalog, Lease lease, ViewCache cache, Usage usage) {
         this.ports = ports;
         this.limits = limits;
         this.catalog = catalog;
-        this.guard = new Guard(lease, cache, limits, ports.witness());
+        this.guard = new Guard(lease, cache, usage, limits, ports.witness());
         this.mirrors = new Mirrors(ports, limits);
         this.stopwatch = lease.stopwatch();
     }

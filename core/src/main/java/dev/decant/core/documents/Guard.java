@@ -1,5 +1,6 @@
 package dev.decant.core.documents;
 
+import dev.decant.core.plan.Usage;
 import dev.decant.core.Event;
 import dev.decant.core.Limits;
 import dev.decant.core.Refusal;
@@ -21,12 +22,14 @@ import java.util.function.Function;
 final class Guard {
     private final Lease lease;
     private final ViewCache cache;
+    private final Usage usage;
     private final Limits limits;
     private final Witness witness;
 
-    Guard(Lease lease, ViewCache cache, Limits limits, Witness witness) {
+    Guard(Lease lease, ViewCache cache, Usage usage, Limits limits, Witness witness) {
         this.lease = lease;
         this.cache = cache;
+        this.usage = usage;
         this.limits = limits;
         this.witness = witness;
     }
@@ -85,6 +88,7 @@ final class Guard {
             } else if (failure != null) {
                 answer.completeExceptionally(Async.cause(failure));
             } else {
+                usage.count(table);
                 answer.complete(result);
             }
         }

@@ -1,7 +1,13 @@
 package dev.decant.core.move;
 
 import dev.decant.core.Limits;
+import dev.decant.core.Settings;
 import dev.decant.core.catalog.Order;
+import dev.decant.core.plan.Gauge;
+import dev.decant.core.plan.Placement;
+import dev.decant.core.plan.Placements;
+import dev.decant.core.plan.Space;
+import dev.decant.core.port.Unavailable;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,80 +15,118 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** One mover's queue of the moves ordered in its site, with so many under way toward each placement. */
+/**
+ * One mover's queue of the moves ordered in its site. Each destination ring has a lane for large tables and one for the
+ * rest, each with so many under way, so that hours of copying never stand before a move of seconds.
+ */
 final class Admission {
-    private record Ticket(String table, String placement, int priority, String moveId) {
-        static Ticket of(String table, Order order) {
-            return new Ticket(
-                    table,
-                    order.target().orElseThrow().placement(),
-                    order.terms().priority(),
-                    order.moveId());
-        }
-    }
+    private record Ticket(String table, String placement, int priority, String moveId, long bytes) {}
+
+    private record Way(String ring, boolean large) {}
 
     private static final class Lane {
         final NavigableSet<Ticket> queued = new TreeSet<>(
                 Comparator.comparingInt(Ticket::priority).reversed().thenComparing(Ticket::moveId));
         final Set<Ticket> underWay = new HashSet<>();
+        final int width;
+
+        Lane(int width) {
+            this.width = width;
+        }
     }
 
-    private final Limits limits;
-    private final Consumer<String> wake;
-    private final Map<String, Ticket> tickets = new HashMap<>();
-    private final Map<String, Lane> lanes = new HashMap<>();
+    private record Place(Ticket ticket, Lane lane) {}
 
-    Admission(Limits limits, Consumer<String> wake) {
-        this.limits = limits;
+    private final Limits limits;
+    private final Placements placements;
+    private final Gauge gauge;
+    private final Consumer<String> wake;
+    private final Map<String, Place> places = new HashMap<>();
+    private final Map<Way, Lane> lanes = new HashMap<>();
+
+    Admission(Settings settings, Gauge gauge, Consumer<String> wake) {
+        this.limits = settings.limits();
+        this.placements = settings.placements();
+        this.gauge = gauge;
         this.wake = wake;
     }
 
-    /** Whether the order may begin. If not, its table is woken when it may. */
-    boolean ask(String table, Order order) {
-        Ticket ticket = hold(table, order);
-        Lane lane = laneOf(ticket);
-        if (!lane.underWay.contains(ticket) && lane.underWay.size() >= limits.movesAtOnce()) {
-            lane.queued.add(ticket);
-            return false;
-        }
-        underWay(table, order);
-        return true;
+    /**
+     * Whether the order may begin. If not, its table is woken when it may. Fails, having given up its place, if the
+     * table would overfill its destination.
+     */
+    CompletableFuture<Boolean> ask(String table, Order order) {
+        return place(table, order).thenCompose(place -> {
+            Lane lane = place.lane();
+            if (!lane.underWay.contains(place.ticket()) && lane.underWay.size() >= lane.width) {
+                lane.queued.add(place.ticket());
+                return CompletableFuture.completedFuture(false);
+            }
+            letIn(place);
+            return gauge.space().thenApply(space -> requireRoom(place.ticket(), space));
+        });
     }
 
-    /** Counts a move that has begun, also one that another mover let in. */
+    /** Counts a move that has begun. One that another mover let in is of unknown size, and is counted as small. */
     void underWay(String table, Order order) {
-        Ticket ticket = hold(table, order);
-        laneOf(ticket).queued.remove(ticket);
-        laneOf(ticket).underWay.add(ticket);
+        letIn(isPlaced(table, order) ? places.get(table) : newPlace(table, order, 0));
     }
 
     void leave(String table) {
-        Ticket ticket = tickets.remove(table);
-        if (ticket == null) {
+        Place place = places.remove(table);
+        if (place == null) {
             return;
         }
-        Lane lane = laneOf(ticket);
-        lane.queued.remove(ticket);
-        lane.underWay.remove(ticket);
-        while (lane.underWay.size() < limits.movesAtOnce() && !lane.queued.isEmpty()) {
+        Lane lane = place.lane();
+        lane.queued.remove(place.ticket());
+        lane.underWay.remove(place.ticket());
+        while (lane.underWay.size() < lane.width && !lane.queued.isEmpty()) {
             Ticket next = lane.queued.pollFirst();
             lane.underWay.add(next);
             wake.accept(next.table());
         }
     }
 
-    private Ticket hold(String table, Order order) {
-        Ticket ticket = Ticket.of(table, order);
-        if (!ticket.equals(tickets.get(table))) {
-            leave(table);
-            tickets.put(table, ticket);
-        }
-        return ticket;
+    private static void letIn(Place place) {
+        place.lane().queued.remove(place.ticket());
+        place.lane().underWay.add(place.ticket());
     }
 
-    private Lane laneOf(Ticket ticket) {
-        return lanes.computeIfAbsent(ticket.placement(), placement -> new Lane());
+    /** What the others have copied so far is counted twice, which errs on the safe side. */
+    private boolean requireRoom(Ticket ticket, Space space) {
+        lanes.values().stream()
+                .flatMap(lane -> lane.underWay.stream())
+                .filter(other -> !other.equals(ticket))
+                .forEach(other -> space.promise(other.placement(), other.bytes()));
+        space.objection(ticket.placement(), ticket.bytes()).ifPresent(why -> {
+            leave(ticket.table());
+            throw new Unavailable("disk space, as " + why);
+        });
+        return true;
+    }
+
+    private CompletableFuture<Place> place(String table, Order order) {
+        return isPlaced(table, order)
+                ? CompletableFuture.completedFuture(places.get(table))
+                : gauge.size(order.from().orElseThrow()).thenApply(bytes -> newPlace(table, order, bytes));
+    }
+
+    private boolean isPlaced(String table, Order order) {
+        return places.containsKey(table) && places.get(table).ticket().moveId().equals(order.moveId());
+    }
+
+    private Place newPlace(String table, Order order, long bytes) {
+        leave(table);
+        String placement = order.target().orElseThrow().placement();
+        Way way = new Way(
+                placements.find(placement).map(Placement::ring).orElse(placement), bytes >= limits.largeTableBytes());
+        Lane lane = lanes.computeIfAbsent(
+                way, first -> new Lane(way.large() ? limits.largeMovesAtOnce() : limits.movesAtOnce()));
+        Place place = new Place(new Ticket(table, placement, order.terms().priority(), order.moveId(), bytes), lane);
+        places.put(table, place);
+        return place;
     }
 }

@@ -1,5 +1,6 @@
 package dev.decant.core.move;
 
+import dev.decant.core.plan.Gauge;
 import dev.decant.core.Limits;
 import dev.decant.core.copy.Crew;
 import dev.decant.core.flow.Gate;
@@ -38,7 +39,7 @@ public final class Mover {
         this.limits = limits;
         this.crew = crew;
         this.turns = turns;
-        this.admission = new Admission(limits, this::wake);
+        this.admission = new Admission(settings, new Gauge(ports, limits, settings.placements()), this::wake);
         this.gate = new Gate(limits::turnsAtOnce);
     }
 

@@ -106,7 +106,7 @@ public final class Purge {
 
     private CompletableFuture<Void> purgeAgain(Line grave) {
         Storage storage = Wire.read(grave.value(), Wire.In::storage);
-        boolean gone = !settings.placements().get().contains(storage.placement());
+        boolean gone = !settings.placements().open().contains(storage.placement());
         CompletableFuture<Boolean> found =
                 Safeguard.PURGE_AGAIN.holds() ? empty(storage, 0) : CompletableFuture.completedFuture(false);
         return (gone ? found.exceptionally(failure -> false) : found).thenCompose(stragglers -> {

@@ -48,9 +48,8 @@ public final class Turns {
             List<Turn> turns = plan(job, facts);
             Action action =
                     turns.isEmpty() ? new Action.Finished() : turns.get(0).action();
-            if (action instanceof Action.Admit
-                    && admission.ask(job.table(), turns.get(0).order())) {
-                action = new Action.Confirm(Step.CREATED);
+            if (action instanceof Action.Admit) {
+                return admit(job, turns.get(0), owned, admission);
             }
             job.setBusy(urgency(action) <= 1);
             if (action instanceof Action.Confirm confirm) {
@@ -65,6 +64,20 @@ public final class Turns {
                     : CompletableFuture.completedFuture(
                             turns.stream().findFirst().map(turn -> await(job, turn)));
         });
+    }
+
+    private CompletableFuture<Optional<Duration>> admit(Job job, Turn turn, BooleanSupplier owned, Admission admission) {
+        return admission
+                .ask(job.table(), turn.order())
+                .thenCompose(admitted -> {
+                    job.setBusy(admitted);
+                    if (admitted) {
+                        return work(job, turn, owned, steps.confirm(turn, Step.CREATED));
+                    }
+                    announcer.notice(turn.facts(), false);
+                    return CompletableFuture.completedFuture(Optional.of(await(job, turn)));
+                })
+                .exceptionallyCompose(failure -> work(job, turn, owned, CompletableFuture.failedFuture(failure)));
     }
 
     /** What each life of the table needs, the most pressing first. */

@@ -148,7 +148,7 @@ public final class ContinuousRepair {
                     .thenCompose(saved ->
                             Sheets.walk(directory, bucket.current().from(), limits.sheetPageLines(), this::visit))
                     .thenCompose(walked ->
-                            isWanted() ? save(bucket.ended(settings.placements().get())) : Async.done());
+                            isWanted() ? save(bucket.ended(settings.placements().names())) : Async.done());
         }
 
         CompletableFuture<Boolean> visit(List<Line> page) {
@@ -174,7 +174,7 @@ public final class ContinuousRepair {
         CompletableFuture<Void> repair(String table) {
             return catalog.settle(table)
                     .thenCompose(this::repair)
-                    .exceptionally(failure -> failed(settings.placements().get(), table, failure));
+                    .exceptionally(failure -> failed(settings.placements().names(), table, failure));
         }
 
         CompletableFuture<Void> repair(Facts facts) {

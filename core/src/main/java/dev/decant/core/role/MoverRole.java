@@ -1,5 +1,7 @@
 package dev.decant.core.role;
 
+import dev.decant.core.batch.Drivers;
+import dev.decant.core.plan.RateCap;
 import dev.decant.core.Limits;
 import dev.decant.core.Settings;
 import dev.decant.core.catalog.Books;
@@ -50,7 +52,8 @@ public final class MoverRole {
 
         Handshake handshake = new Handshake(ports, limits, run);
         Announcer announcer = new Announcer(handshake, ports.witness());
-        Governor governor = new Governor(ports, limits, crew, () -> Pace.UNLIMITED);
+        RateCap cap = new RateCap(ports, limits);
+        Governor governor = new Governor(ports, limits, crew, () -> shareOf(cap));
         passes = new Passes(ports, settings, crew, governor.pace());
         Purge purge = new Purge(ports, settings, crew);
         Steps steps = new Steps(ports, settings, books, announcer, passes, purge);
@@ -63,11 +66,14 @@ public final class MoverRole {
         continuousRepair = new ContinuousRepair(ports, settings, forRepairs, crew, routine, urgent);
 
         routines.add(crew.routine());
+        routines.add(settings.placements().routine());
+        routines.addAll(cap.routines());
         routines.addAll(handshake.routines());
         routines.addAll(new Lookout(ports, limits, mover, books.news(), crew).routines());
         routines.add(governor.routine());
         routines.add(passes.helping());
         routines.add(purge.routine());
+        routines.add(new Drivers(ports, settings, Books.open(ports, limits, run + "/batches"), crew::owns).routine());
         routines.add(continuousRepair.routine());
         routines.add(new RequestedRepairs(ports, limits, forRepairs, crew, urgent).routine());
     }
@@ -90,6 +96,10 @@ public final class MoverRole {
     /** For when a storage node has come back: the writes that it still owed to other sites may be lost. */
     public void suspectLoss() {
         continuousRepair.suspectLoss();
+    }
+
+    private long shareOf(RateCap cap) {
+        return cap.lastRead().map(site -> Math.max(1, site / crew.size())).orElse(Pace.UNLIMITED);
     }
 
     private TableRepair tableRepair(Catalog catalog, int lanes, long bytesPerSecond) {

@@ -1,5 +1,12 @@
 package dev.decant.core.role;
 
+import dev.decant.core.batch.Batches;
+import dev.decant.core.plan.Usage;
+import dev.decant.core.plan.Placements;
+import dev.decant.core.plan.Plans;
+import dev.decant.core.plan.Gauge;
+import dev.decant.core.plan.Surveyor;
+import dev.decant.core.plan.RateCap;
 import dev.decant.core.Limits;
 import dev.decant.core.Settings;
 import dev.decant.core.catalog.Books;
@@ -25,6 +32,10 @@ public final class ServerRole {
     private final Tables tables;
     private final Moves moves;
     private final Repairs repairs;
+    private final Usage usage;
+    private final Placements placements;
+    private final Plans plans;
+    private final Batches batches;
 
     public ServerRole(Ports ports, Settings settings) {
         Limits limits = settings.limits();
@@ -33,23 +44,33 @@ public final class ServerRole {
         // A catalog of its own, so that a client's request never queues behind an operator's listing.
         cache = new ViewCache(new Catalog(ports, limits), limits, ports.witness());
         lease = new Lease(ports, settings, run, cache);
-        documents = new Documents(ports, limits, books.catalog(), lease, cache);
-        Desk desk = new Desk(ports.loop(), settings, books, cache);
+        usage = new Usage(ports, limits, settings.site() + "/" + settings.name());
+        documents = new Documents(ports, limits, books.catalog(), lease, cache, usage);
+        Desk desk = new Desk(ports.loop(), settings, books, cache::noticed);
         tables = new Tables(ports, settings, desk);
         moves = new Moves(ports, settings, books, desk);
         repairs = new Repairs(ports, limits, books.catalog());
+
+        placements = settings.placements();
+        Gauge gauge = new Gauge(ports, limits, placements);
+        plans = new Plans(ports.loop(), new Surveyor(ports, settings, gauge, usage), placements, new RateCap(ports, limits));
+        batches = new Batches(ports, settings, books.catalog(), gauge);
     }
 
     public void start() {
+        placements.routine().start();
+        usage.routine().start();
         lease.start();
     }
 
     public boolean isReady() {
-        return lease.holds();
+        return lease.holds() && placements.isLoaded();
     }
 
     /** Gives up the lease, so that no handshake waits for this server. Requests still under way will fail. */
     public CompletableFuture<Void> stop() {
+        placements.routine().stop();
+        usage.routine().stop();
         return lease.giveUp();
     }
 
@@ -72,6 +93,14 @@ public final class ServerRole {
 
     public Moves moves() {
         return moves;
+    }
+
+    public Plans plans() {
+        return plans;
+    }
+
+    public Batches batches() {
+        return batches;
     }
 
     public Repairs repairs() {

@@ -1,5 +1,6 @@
 package dev.decant.core.tables;
 
+import java.util.function.Consumer;
 import dev.decant.core.Refusal;
 import dev.decant.core.Settings;
 import dev.decant.core.catalog.Books;
@@ -23,14 +24,15 @@ public final class Desk {
     private final Loop loop;
     private final Settings settings;
     private final Books books;
-    private final ViewCache cache;
+    private final Consumer<Facts> onLook;
     private final Map<String, CompletableFuture<Void>> last = new HashMap<>();
 
-    public Desk(Loop loop, Settings settings, Books books, ViewCache cache) {
+    /** @param onLook is shown all facts that the desk reads or writes */
+    public Desk(Loop loop, Settings settings, Books books, Consumer<Facts> onLook) {
         this.loop = loop;
         this.settings = settings;
         this.books = books;
-        this.cache = cache;
+        this.onLook = onLook;
     }
 
     CompletableFuture<Facts> look(String table) {
@@ -62,7 +64,7 @@ public final class Desk {
     }
 
     void checkShape(String placement, int shards) {
-        List<String> placements = settings.placements().get();
+        List<String> placements = settings.placements().open();
         if (!placements.contains(placement)) {
             throw new Refusal(
                     Refusal.Kind.INVALID,
@@ -76,7 +78,7 @@ public final class Desk {
     }
 
     private Facts noticed(Facts facts) {
-        cache.noticed(facts);
+        onLook.accept(facts);
         return facts;
     }
 }

@@ -46,7 +46,7 @@ final class Statuses {
 
     /** The movers' notes and checkpoints only add detail, so a status does without them if it must. */
     CompletableFuture<MoveStatus> ofMove(Facts facts, Standing move) {
-        boolean active = facts.isDriven(move.rank()) && move.reached(Step.CREATED) && !move.isPurgedIn(sites);
+        boolean active = facts.isDriven(move.rank()) && !move.isPurgedIn(sites);
         CompletableFuture<List<String>> noted = active
                 ? notes.about(move).exceptionally(failure -> List.of())
                 : CompletableFuture.completedFuture(List.of());
@@ -102,7 +102,7 @@ final class Statuses {
             return Optional.of("the old copy's retention to end, at "
                     + Instant.ofEpochSecond(retention.untilMicros() / 1_000_000));
         }
-        if (top.step() == Step.QUEUED) {
+        if (top.step() == Step.QUEUED && obstacles.isEmpty()) {
             return Optional.of("its turn among the moves to placement "
                     + top.order().target().orElseThrow().placement());
         }

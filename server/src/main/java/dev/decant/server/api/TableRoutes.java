@@ -8,7 +8,7 @@ import dev.decant.server.http.Call;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
-import dev.decant.server.json.Durations;
+import dev.decant.core.Durations;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

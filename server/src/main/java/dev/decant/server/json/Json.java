@@ -1,5 +1,6 @@
 package dev.decant.server.json;
 
+import dev.decant.core.Durations;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;

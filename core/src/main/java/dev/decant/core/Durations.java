@@ -1,4 +1,4 @@
-package dev.decant.server.json;
+package dev.decant.core;
 
 import java.math.BigDecimal;
 import java.time.Duration;

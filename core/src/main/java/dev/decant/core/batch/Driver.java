@@ -1,0 +1,168 @@
+package dev.decant.core.batch;
+
+import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
+
+import dev.decant.core.Limits;
+import dev.decant.core.Settings;
+import dev.decant.core.batch.Batch.Header;
+import dev.decant.core.batch.Batch.Progress;
+import dev.decant.core.batch.Batch.Wish;
+import dev.decant.core.batch.Item.Stage;
+import dev.decant.core.flow.Async;
+import dev.decant.core.flow.Routine;
+import dev.decant.core.port.Ports;
+import dev.decant.core.tables.MoveStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Takes one batch forward, a round at a time. Only a window of its moves is ordered at once, so that a pause, a cancel or
+ * a look at its progress costs the same for 50,000 moves as for 500. Small and large tables have a window each.
+ */
+final class Driver {
+    private static final int LOOKS_AT_ONCE = 8;
+
+    /** A promoted item, and when to see whether it has been purged. */
+    private record Retained(Item item, long dueNanos) {}
+
+    private final Ports ports;
+    private final Limits limits;
+    private final BatchBook book;
+    private final Errands errands;
+    private final Header header;
+    private final Reckoning reckoning;
+
+    /** By line, as stored: it changes only after the ledger has. */
+    private final Map<Integer, Item> items = new TreeMap<>();
+
+    private final Map<Integer, MoveStatus> lastSeen = new HashMap<>();
+    private final Queue<Retained> retained = new PriorityQueue<>(comparingLong(Retained::dueNanos));
+    private Wish obeyed;
+
+    Driver(Ports ports, Settings settings, BatchBook book, Errands errands, Batch batch, List<Item> stored) {
+        this.ports = ports;
+        this.limits = settings.limits();
+        this.book = book;
+        this.errands = errands;
+        this.header = batch.header();
+        this.reckoning = new Reckoning(ports.loop());
+        this.obeyed = batch.progress().obeyed();
+        stored.forEach(item -> items.put(item.move().line(), item));
+        in(Stage.PROMOTED).forEach(item -> lookAgain(item, Duration.ZERO));
+    }
+
+    boolean drives(Header other) {
+        return header.equals(other);
+    }
+
+    CompletableFuture<Void> round(Batch batch) {
+        Wish wish = batch.wish();
+        return store(wish.isCancel() ? move(in(Stage.WAITING), Stage.CANCELLED) : List.of())
+                .thenCompose(stored -> attend(in(Stage.MOVING), wish))
+                .thenCompose(attended -> wish.isPause() ? Async.done() : fillWindows(wish))
+                .thenCompose(filled -> lookForPurges())
+                .thenCompose(looked -> report(batch));
+    }
+
+    private CompletableFuture<Void> fillWindows(Wish wish) {
+        List<Item> next = new ArrayList<>(next(false, limits.batchWindow()));
+        next.addAll(next(true, limits.batchWindowOfLarge()));
+        return store(next).thenCompose(stored -> attend(next, wish));
+    }
+
+    private List<Item> next(boolean large, int window) {
+        long moving = in(Stage.MOVING).stream().filter(item -> isLarge(item) == large).count();
+        return move(
+                in(Stage.WAITING).stream()
+                        .filter(item -> isLarge(item) == large)
+                        .sorted(comparingInt(item -> -item.move().priority()))
+                        .limit(Math.max(0, window - moving))
+                        .toList(),
+                Stage.MOVING);
+    }
+
+    private boolean isLarge(Item item) {
+        return item.bytes() >= limits.largeTableBytes();
+    }
+
+    /** A table that cannot be reached holds up no other, but a wish is obeyed only once all have heard it. */
+    private CompletableFuture<Void> attend(List<Item> moving, Wish wish) {
+        Optional<Wish> newWish = Optional.of(wish).filter(it -> it.isCancel() || !it.equals(obeyed));
+        List<Errands.Seen> seen = new ArrayList<>();
+        return Async.forEach(
+                        moving,
+                        LOOKS_AT_ONCE,
+                        item -> errands.attend(item, newWish).thenAccept(seen::add).exceptionally(this::tolerate))
+                .thenCompose(attended -> {
+                    seen.forEach(it -> it.move().ifPresent(move -> lastSeen.put(it.item().move().line(), move)));
+                    obeyed = seen.size() == in(Stage.MOVING).size() ? wish : obeyed;
+                    return store(seen.stream()
+                            .map(Errands.Seen::item)
+                            .filter(item -> item.stage() != Stage.MOVING)
+                            .toList());
+                });
+    }
+
+    private CompletableFuture<Void> lookForPurges() {
+        List<Item> due = new ArrayList<>();
+        while (due.size() < limits.batchWindow()
+                && !retained.isEmpty()
+                && retained.element().dueNanos() - ports.loop().nanos() <= 0) {
+            due.add(retained.remove().item());
+        }
+        List<Item> purged = new ArrayList<>();
+        return Async.forEach(due, LOOKS_AT_ONCE, item -> errands.isPurged(item)
+                        .thenAccept(is -> purged.addAll(is ? List.of(item) : List.of()))
+                        .exceptionally(this::tolerate))
+                .thenCompose(looked -> store(move(purged, Stage.PURGED)))
+                .whenComplete((stored, failure) -> due.stream()
+                        .filter(item -> items.get(item.move().line()).stage() == Stage.PROMOTED)
+                        .forEach(item -> lookAgain(item, item.move().retain().dividedBy(16))));
+    }
+
+    private void lookAgain(Item item, Duration after) {
+        retained.add(new Retained(item, ports.loop().nanos() + after.plus(limits.purgeLook()).toNanos()));
+    }
+
+    /** The last report must reach every site, since no later one will make up for it. */
+    private CompletableFuture<Void> report(Batch batch) {
+        Progress progress = reckoning.of(items.values(), lastSeen, batch.wish(), obeyed);
+        boolean finished = retained.isEmpty() && progress.moves().waiting() + progress.moves().moving() == 0;
+        return (progress.equals(batch.progress()) ? Async.done() : book.report(header.name(), progress))
+                .thenCompose(reported -> finished
+                        ? book.settle(header.name()).thenCompose(everywhere -> book.finish(header.name()))
+                        : Async.done());
+    }
+
+    private CompletableFuture<Void> store(List<Item> changed) {
+        return book.save(header, changed).thenRun(() -> changed.forEach(item -> {
+            items.put(item.move().line(), item);
+            lastSeen.remove(item.move().line());
+            if (item.stage() == Stage.PROMOTED) {
+                lookAgain(item, item.move().retain());
+            }
+        }));
+    }
+
+    private Void tolerate(Throwable failure) {
+        Routine.reportIfBug(ports, header.name(), failure);
+        return null;
+    }
+
+    private List<Item> in(Stage stage) {
+        return items.values().stream().filter(item -> item.stage() == stage).toList();
+    }
+
+    private static List<Item> move(List<Item> some, Stage to) {
+        return some.stream().map(item -> item.at(to)).toList();
+    }
+}

@@ -1,0 +1,81 @@
+package dev.decant.core.batch;
+
+import dev.decant.core.Refusal;
+import dev.decant.core.Settings;
+import dev.decant.core.batch.Batch.Header;
+import dev.decant.core.batch.Batch.Wish;
+import dev.decant.core.catalog.Catalog;
+import dev.decant.core.catalog.Order;
+import dev.decant.core.catalog.Step;
+import dev.decant.core.flow.Async;
+import dev.decant.core.plan.Plan;
+import dev.decant.core.tables.MoveRequest;
+import dev.decant.core.tables.MoveStatus;
+import dev.decant.core.tables.Moves;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** What a batch does about one of its items, by the same calls as an operator would. */
+record Errands(Settings settings, Catalog catalog, Moves moves, Header header) {
+
+    /** An item after a look, and its move while that is under way. */
+    record Seen(Item item, Optional<MoveStatus> move) {}
+
+    /**
+     * Orders the item's move unless it has been, and looks at it. The idempotency key makes one call do both.
+     *
+     * @param newWish to pass on. An old one is not, so that an operator can still pause or resume one move by hand
+     */
+    CompletableFuture<Seen> attend(Item item, Optional<Wish> newWish) {
+        Plan.Move line = item.move();
+        MoveRequest request = new MoveRequest(
+                line.placement(),
+                line.shards(),
+                new Order.Terms(line.retain(), line.hold(), line.priority(), header.name()),
+                Optional.of("batch " + header.name() + " " + header.digest()));
+        return moves.start(line.table(), request, header.origin().by())
+                .thenCompose(move -> judge(item, move, newWish))
+                .exceptionallyCompose(failure -> Async.cause(failure) instanceof Refusal refusal
+                        ? refused(item, refusal)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Seen> judge(Item item, MoveStatus move, Optional<Wish> newWish) {
+        if (move.step().isAtLeast(Step.PROMOTED)) {
+            return ended(item.at(Item.Stage.PROMOTED));
+        }
+        if (move.superseded()) {
+            return ended(item.at(Item.Stage.CANCELLED));
+        }
+        if (newWish.filter(Wish::isCancel).isPresent()) {
+            return moves.cancel(move.table(), move.id(), header.origin().by())
+                    .thenCompose(back -> ended(item.at(Item.Stage.CANCELLED)));
+        }
+        CompletableFuture<MoveStatus> steered = newWish.filter(wish -> wish.isPause() != move.paused())
+                .map(wish -> wish.isPause() ? moves.pause(move.table(), move.id()) : moves.resume(move.table(), move.id()))
+                .orElse(CompletableFuture.completedFuture(move));
+        return steered.thenApply(now -> new Seen(item, Optional.of(now)));
+    }
+
+    private static CompletableFuture<Seen> refused(Item item, Refusal refusal) {
+        return ended(
+                switch (refusal.code()) {
+                    case "same-shape" -> item.at(Item.Stage.PROMOTED);
+                    // It went on while the batch was steering it, and the next look will tell how.
+                    case "move-superseded", "old-copy-expired" -> item;
+                    default -> item.refused(refusal.getMessage());
+                });
+    }
+
+    private static CompletableFuture<Seen> ended(Item item) {
+        return CompletableFuture.completedFuture(new Seen(item, Optional.empty()));
+    }
+
+    /** Whether the table is down to one copy, be it through this move's purge or a rollback's. */
+    CompletableFuture<Boolean> isPurged(Item item) {
+        return catalog.load(item.move().table())
+                .thenApply(facts -> facts.current()
+                        .map(life -> life.storages(settings.sites()).size() == 1)
+                        .orElse(true));
+    }
+}

@@ -1,0 +1,101 @@
+package dev.decant.core.batch;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.decant.core.batch.Batch.Counts;
+import dev.decant.core.batch.Batch.Progress;
+import dev.decant.core.batch.Batch.Wish;
+import dev.decant.core.batch.Item.Stage;
+import dev.decant.core.catalog.Step;
+import dev.decant.core.plan.Forecast;
+import dev.decant.core.plan.Plan;
+import dev.decant.core.port.Loop;
+import dev.decant.core.tables.MoveStatus;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** Sums a batch's items up. Its estimate is the forecast for what is left, scaled by how the forecast has fared so far. */
+final class Reckoning {
+    private static final int PROBLEMS_SHOWN = 20;
+
+    /** The forecast is believed as much as this many seconds of experience. */
+    private static final double TRUST_SECONDS = 2;
+
+    private final Loop loop;
+    private Optional<Double> firstForecast = Optional.empty();
+    private long sinceNanos;
+
+    Reckoning(Loop loop) {
+        this.loop = loop;
+    }
+
+    /** @param underWay by line */
+    Progress of(Collection<Item> items, Map<Integer, MoveStatus> underWay, Wish wish, Wish obeyed) {
+        int[] in = new int[Stage.values().length];
+        long done = 0;
+        long left = 0;
+        for (Item item : items) {
+            in[item.stage().ordinal()]++;
+            long copied = copied(item, Optional.ofNullable(underWay.get(item.move().line())));
+            done += copied;
+            left += item.stage().compareTo(Stage.MOVING) <= 0 ? item.bytes() - copied : 0;
+        }
+        Counts counts = new Counts(
+                items.size(),
+                in[Stage.WAITING.ordinal()],
+                in[Stage.MOVING.ordinal()],
+                in[Stage.PROMOTED.ordinal()] + in[Stage.PURGED.ordinal()],
+                in[Stage.PURGED.ordinal()],
+                in[Stage.CANCELLED.ordinal()],
+                in[Stage.REFUSED.ordinal()]);
+        List<Plan.Problem> problems = items.stream()
+                .filter(item -> item.stage() == Stage.REFUSED)
+                .limit(PROBLEMS_SHOWN)
+                .map(item -> new Plan.Problem(item.move().line(), item.detail()))
+                .toList();
+        Optional<Long> eta = eta(counts.waiting() + counts.moving(), left, wish);
+        return new Progress(obeyed, counts, done, eta, waitingFor(underWay.values(), wish), problems);
+    }
+
+    private static long copied(Item item, Optional<MoveStatus> move) {
+        return item.stage().compareTo(Stage.PROMOTED) >= 0
+                ? item.bytes()
+                : move.map(it -> (long) (item.bytes() * it.progress().fraction())).orElse(0L);
+    }
+
+    private Optional<Long> eta(int moves, long bytes, Wish wish) {
+        if (moves == 0 || wish.isPause()) {
+            firstForecast = Optional.empty();
+            return Optional.empty();
+        }
+        double forecast = Forecast.seconds(moves, bytes, Optional.empty());
+        if (firstForecast.isEmpty()) {
+            firstForecast = Optional.of(forecast);
+            sinceNanos = loop.nanos();
+        }
+        double spent = (double) (loop.nanos() - sinceNanos) / TimeUnit.SECONDS.toNanos(1);
+        double earned = Math.max(0, firstForecast.get() - forecast);
+        return Optional.of((long) Math.ceil(forecast * (spent + TRUST_SECONDS) / (earned + TRUST_SECONDS)));
+    }
+
+    /** What most of the moves wait for. Those in the queue wait for the others, so they count only if they are all. */
+    private static Optional<String> waitingFor(Collection<MoveStatus> moves, Wish wish) {
+        if (wish.isPause()) {
+            return Optional.of("an operator to resume it");
+        }
+        List<MoveStatus> begun = moves.stream().filter(move -> move.step() != Step.QUEUED).toList();
+        return (begun.isEmpty() ? moves : begun)
+                .stream()
+                        .flatMap(move -> move.waitingFor().stream())
+                        .collect(groupingBy(what -> what, TreeMap::new, counting()))
+                        .entrySet()
+                        .stream()
+                        .max(Map.Entry.comparingByValue())
+                        .map(most -> "%s (%d of %d moves)".formatted(most.getKey(), most.getValue(), moves.size()));
+    }
+}

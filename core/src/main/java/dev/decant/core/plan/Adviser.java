@@ -1,0 +1,172 @@
+package dev.decant.core.plan;
+
+import static java.util.Comparator.comparingDouble;
+import static java.util.Comparator.comparingLong;
+
+import dev.decant.core.Refusal;
+import dev.decant.core.plan.Survey.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Turns a survey into one proposal. It leaves moving tables alone, and proposes nothing that would overfill a ring. */
+public final class Adviser {
+    /** A shard is one partition, which three nodes hold and a compaction rewrites whole. */
+    private static final long SHARD_BYTES = 256 << 20;
+
+    /** Over all sites. One node takes several times this, but it serves other shards too. */
+    private static final double SHARD_REQUESTS_PER_SECOND = 500;
+
+    private static final int MOST_SHARDS = 1 << 16;
+
+    /** Placements within this share of their fair load are left as they are. */
+    private static final double BALANCED = 0.05;
+
+    private final Survey survey;
+    private final Space space;
+    private final Map<String, Long> bytesIn = new HashMap<>();
+    private final Proposal proposal = new Proposal();
+
+    public Adviser(Survey survey) {
+        this.survey = survey;
+        this.space = new Space(survey.placements(), survey.disks());
+        survey.placements().forEach(placement -> bytesIn.put(placement.name(), survey.bytesIn(placement.name())));
+    }
+
+    /** Evens out placements of one profile by their rings' disks. To change a table's profile is to archive it. */
+    public Proposal rebalance() {
+        for (boolean cold : List.of(false, true)) {
+            List<String> peers = open(placement -> placement.cold() == cold);
+            if (peers.size() == 1) {
+                proposal.note("%s is the only %s placement, so it has none to share with"
+                        .formatted(peers.get(0), cold ? "cold" : "hot"));
+            } else {
+                rebalance(peers);
+            }
+        }
+        return proposal;
+    }
+
+    /** The largest tables first, for the fewest moves; but none that would only move the excess elsewhere. */
+    private void rebalance(List<String> peers) {
+        double fill = peers.stream().mapToDouble(bytesIn::get).sum()
+                / peers.stream().mapToDouble(this::capacity).sum();
+        for (Table table : largestFirst(it -> peers.contains(it.primary().placement()))) {
+            String from = table.primary().placement();
+            String to = emptiest(peers).orElseThrow();
+            double excess = bytesIn.get(from) - fill * capacity(from);
+            double lack = fill * capacity(to) - bytesIn.get(to);
+            if (excess > BALANCED * fill * capacity(from) && table.bytes() > 0 && table.bytes() < excess + lack) {
+                propose(table, to, table.primary().shards(), from + " is fuller than " + to);
+            }
+        }
+    }
+
+    /** Leaves each shard at half of what it may have, so that the table is not split again next week. */
+    public Proposal splitHot() {
+        for (Table table : largestFirst(any -> true)) {
+            int shards = table.primary().shards();
+            double needed =
+                    Math.max((double) table.bytes() / SHARD_BYTES, table.requestsPerSecond() / SHARD_REQUESTS_PER_SECOND);
+            if (needed > shards && shards < MOST_SHARDS) {
+                int more = Integer.highestOneBit((int) Math.min(MOST_SHARDS, Math.ceil(2 * needed)) * 2 - 1);
+                String why = "%d shards, each with %s and %.0f requests/s"
+                        .formatted(shards, Spelling.bytes(table.bytes() / shards), table.requestsPerSecond() / shards);
+                propose(table, table.primary().placement(), more, why);
+            }
+        }
+        return proposal;
+    }
+
+    public Proposal archive(Duration idle, Optional<String> to) {
+        List<String> targets = to.map(this::requireOpen).map(List::of).orElseGet(() -> open(Placement::cold));
+        Predicate<Table> archived = table -> targets.contains(table.primary().placement())
+                || placement(table.primary().placement()).cold();
+        for (Table table : largestFirst(archived.negate().and(it -> it.idle().compareTo(idle) >= 0))) {
+            proposeAny(table, targets, "idle for " + Spelling.roughly(table.idle()));
+        }
+        return proposal;
+    }
+
+    /** To placements of the same profile, where there are any. */
+    public Proposal drain(String name, Optional<String> to) {
+        Placement drained = placement(name);
+        if (to.equals(Optional.of(name))) {
+            throw new Refusal(Refusal.Kind.INVALID, "invalid-placement", "a placement cannot be drained into itself");
+        }
+        List<String> alike = open(it -> !it.equals(drained) && it.cold() == drained.cold());
+        List<String> targets = to.map(this::requireOpen)
+                .map(List::of)
+                .orElseGet(() -> alike.isEmpty() ? open(it -> !it.equals(drained)) : alike);
+        for (Table table : largestFirst(it -> it.primary().placement().equals(name))) {
+            proposeAny(table, targets, "from " + name);
+        }
+        return proposal;
+    }
+
+    private List<Table> largestFirst(Predicate<Table> wanted) {
+        List<Table> tables = new ArrayList<>(survey.tables().stream().filter(wanted).toList());
+        tables.sort(comparingLong(Table::bytes).reversed().thenComparing(Table::name));
+        return tables;
+    }
+
+    private void proposeAny(Table table, List<String> targets, String why) {
+        List<String> roomy = targets.stream().filter(it -> space.room(it) >= table.bytes()).toList();
+        String to = emptiest(roomy.isEmpty() ? targets : roomy)
+                .orElseThrow(() -> new Refusal(
+                        Refusal.Kind.CONFLICT, "no-destination", "there is no placement to move to: add or name one"));
+        propose(table, to, table.primary().shards(), why);
+    }
+
+    private void propose(Table table, String to, int shards, String why) {
+        Optional<String> objection =
+                table.moving() ? Optional.of("it is moving already") : space.objection(to, table.bytes());
+        if (objection.isPresent()) {
+            proposal.note(table.name() + " is left out: " + objection.get());
+            return;
+        }
+        space.promise(to, table.bytes());
+        bytesIn.merge(table.primary().placement(), -table.bytes(), Long::sum);
+        bytesIn.merge(to, table.bytes(), Long::sum);
+        proposal.add(table, to, shards, why);
+    }
+
+    private Optional<String> emptiest(List<String> placements) {
+        return placements.stream().min(comparingDouble(name -> bytesIn.get(name) / capacity(name)));
+    }
+
+    /** Unless every ring reports its disks, all are taken to be alike. */
+    private double capacity(String placement) {
+        return survey.disks().size() < survey.placements().size()
+                ? 1
+                : space.capacity(placement).orElseThrow();
+    }
+
+    private List<String> open(Predicate<Placement> wanted) {
+        return survey.placements().stream()
+                .filter(placement -> !placement.closed() && wanted.test(placement))
+                .map(Placement::name)
+                .toList();
+    }
+
+    private String requireOpen(String name) {
+        if (placement(name).closed()) {
+            throw new Refusal(Refusal.Kind.INVALID, "invalid-placement", "placement " + name + " has been removed");
+        }
+        return name;
+    }
+
+    private Placement placement(String name) {
+        return survey.placements().stream()
+                .filter(placement -> placement.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new Refusal(
+                        Refusal.Kind.INVALID,
+                        "invalid-placement",
+                        "there is no placement " + name + "; there are " + open(any -> true)));
+    }
+}

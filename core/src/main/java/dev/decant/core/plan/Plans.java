@@ -1,0 +1,54 @@
+package dev.decant.core.plan;
+
+import dev.decant.core.Refusal;
+import dev.decant.core.port.Loop;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** What operators ask that takes a survey to answer. */
+public record Plans(Loop loop, Surveyor surveyor, Placements placements, RateCap cap) {
+    private static final DateTimeFormatter STAMP =
+            DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").withZone(ZoneOffset.UTC);
+
+    /** @param plan the text of a plan file */
+    public record Proposed(String plan, int moves, long bytes, long seconds) {}
+
+    public CompletableFuture<Proposed> propose(String kind, Function<Adviser, Proposal> advice) {
+        return surveyor.fresh()
+                .thenApply(survey -> advice.apply(new Adviser(survey)))
+                .thenCompose(proposal -> seconds(proposal.moves(), proposal.bytes()).thenApply(seconds -> {
+                    String name = kind + "-" + STAMP.format(Instant.ofEpochMilli(loop.wallMicros() / 1000));
+                    String text = proposal.toText(name, Duration.ofSeconds(seconds));
+                    return new Proposed(text, proposal.moves(), proposal.bytes(), seconds);
+                }));
+    }
+
+    /** How long so many moves should take, under the operator's cap. */
+    public CompletableFuture<Long> seconds(int moves, long bytes) {
+        return cap.read().thenApply(most -> Math.round(Forecast.seconds(moves, bytes, most)));
+    }
+
+    /** Closes a placement that holds nothing any more. */
+    public CompletableFuture<Placement> remove(String name) {
+        Placement placement = placements
+                .find(name)
+                .orElseThrow(() -> new Refusal(
+                        Refusal.Kind.NOT_FOUND, "placement-not-found", "the placements are " + placements.open()));
+        return surveyor.fresh().thenCompose(survey -> {
+            int storages = survey.storages().getOrDefault(name, 0);
+            if (storages > 0) {
+                int tables = survey.tablesIn(name).size();
+                throw new Refusal(
+                        Refusal.Kind.CONFLICT,
+                        "placement-not-empty",
+                        "%s holds %d tables and %d other copies: drain it, and wait until those are purged"
+                                .formatted(name, tables, storages - tables));
+            }
+            return placements.close(placement);
+        });
+    }
+}

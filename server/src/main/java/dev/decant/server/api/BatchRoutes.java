@@ -1,0 +1,116 @@
+package dev.decant.server.api;
+
+import dev.decant.core.batch.BadPlan;
+import dev.decant.core.batch.Batch;
+import dev.decant.core.batch.Batches;
+import dev.decant.core.batch.Review;
+import dev.decant.core.flow.Async;
+import dev.decant.core.plan.Plan;
+import dev.decant.core.plan.Plans;
+import dev.decant.server.access.Role;
+import dev.decant.server.http.Call;
+import dev.decant.server.http.Problem;
+import dev.decant.server.http.Reply;
+import dev.decant.server.http.Route;
+import dev.decant.server.http.RouteGroup;
+import dev.decant.server.http.Routes;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Applying plans, and showing and steering the batches that they make. */
+public record BatchRoutes(Batches batches, Plans plans) implements RouteGroup {
+    private static final int PLAN_BYTES = 16 << 20;
+
+    record Submission(String plan, Boolean dryRun) {
+        Submission {
+            if (plan == null) {
+                throw new IllegalArgumentException("give \"plan\": the text of a plan file");
+            }
+        }
+    }
+
+    record Shape(String placement, int shards) {}
+
+    record PlannedMove(int line, String table, Shape from, Shape to, long bytes) {
+        static PlannedMove of(Review.Checked it) {
+            return new PlannedMove(
+                    it.move().line(),
+                    it.move().table(),
+                    new Shape(it.from().placement(), it.from().shards()),
+                    new Shape(it.placement(), it.shards()),
+                    it.bytes());
+        }
+    }
+
+    record Preview(String name, boolean applied, long bytes, long seconds, List<PlannedMove> moves) {}
+
+    record Progress(long bytes, long totalBytes, double fraction) {}
+
+    record Shown(
+            String name,
+            String state,
+            Instant createdAt,
+            Batch.Counts moves,
+            Progress progress,
+            Long etaSeconds,
+            String waitingFor,
+            List<Plan.Problem> problems) {
+        static Shown of(Batch batch) {
+            return new Shown(
+                    batch.header().name(),
+                    batch.state().toString(),
+                    Instant.ofEpochMilli(batch.header().origin().micros() / 1000),
+                    batch.progress().moves(),
+                    new Progress(batch.progress().bytes(), batch.header().bytes(), batch.fraction()),
+                    batch.progress().etaSeconds().orElse(null),
+                    batch.progress().waitingFor().orElse(null),
+                    batch.progress().problems());
+        }
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.post("/v1/batches", Role.OPERATOR, this::submit).withBodyUpTo(PLAN_BYTES, "body-too-large");
+        routes.get("/v1/batches", Role.READER, this::list);
+        routes.get("/v1/batches/{name}", Role.READER, answer(200, batches::status));
+        routes.post("/v1/batches/{name}/pause", Role.OPERATOR, answer(202, batches::pause));
+        routes.post("/v1/batches/{name}/resume", Role.OPERATOR, answer(202, batches::resume));
+        routes.post("/v1/batches/{name}/cancel", Role.OPERATOR, answer(202, batches::cancel));
+    }
+
+    private static Route.Handler answer(int status, Function<String, CompletableFuture<Batch>> action) {
+        return call -> action.apply(call.path("name")).thenApply(batch -> Reply.json(status, Shown.of(batch)));
+    }
+
+    private CompletableFuture<Reply> list(Call call) {
+        return batches.list()
+                .thenApply(all ->
+                        Reply.json(200, Map.of("batches", all.stream().map(Shown::of).toList())));
+    }
+
+    private CompletableFuture<Reply> submit(Call call) {
+        Submission submission = call.body(Submission.class);
+        Plan plan = Plan.parse(submission.plan());
+        CompletableFuture<Reply> reply = Boolean.TRUE.equals(submission.dryRun())
+                ? batches.preview(plan).thenCompose(review -> preview(plan, review))
+                : batches.apply(plan, call.grant().actor()).thenApply(batch -> Reply.json(202, Shown.of(batch)));
+        return reply.exceptionallyCompose(failure -> Async.cause(failure) instanceof BadPlan bad
+                ? CompletableFuture.completedFuture(
+                        Problem.invalid("bad-plan", bad.getMessage()).reply(Map.of("problems", bad.problems())))
+                : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Reply> preview(Plan plan, Optional<Review> review) {
+        List<PlannedMove> moves = review.stream()
+                .flatMap(it -> it.moves().stream())
+                .map(PlannedMove::of)
+                .toList();
+        long bytes = review.map(Review::bytes).orElse(0L);
+        return plans.seconds(moves.size(), bytes)
+                .thenApply(seconds -> Reply.json(200, new Preview(plan.name(), review.isEmpty(), bytes, seconds, moves)));
+    }
+}

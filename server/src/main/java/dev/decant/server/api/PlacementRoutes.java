@@ -1,0 +1,102 @@
+package dev.decant.server.api;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.decant.cassandra.Placement.Profile;
+import dev.decant.core.plan.Placement;
+import dev.decant.core.plan.Placements;
+import dev.decant.core.plan.Plans;
+import dev.decant.core.plan.Survey;
+import dev.decant.core.port.Bulk.Disk;
+import dev.decant.server.access.Role;
+import dev.decant.server.http.Call;
+import dev.decant.server.http.Problem;
+import dev.decant.server.http.Reply;
+import dev.decant.server.http.RouteGroup;
+import dev.decant.server.http.Routes;
+import dev.decant.server.port.Keyspaces;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Listing placements, and adding and removing them while the cluster runs. */
+public record PlacementRoutes(Plans plans, Keyspaces keyspaces) implements RouteGroup {
+    /** With no underscore, so that no two names make the same keyspace. */
+    private static final String NAME = "(?!catalog)[a-z][a-z0-9-]{0,39}";
+
+    record Wanted(String ring, Profile profile, Map<String, List<String>> contactPoints) {
+        Wanted {
+            if (ring == null || !ring.matches("[\\w.-]{1,64}")) {
+                throw new IllegalArgumentException("give \"ring\": the name of a ring");
+            }
+            profile = requireNonNullElse(profile, Profile.HOT);
+            contactPoints = new TreeMap<>(requireNonNullElse(contactPoints, Map.of()));
+        }
+
+        Placement named(String name) {
+            List<Placement.Contact> contacts = contactPoints.entrySet().stream()
+                    .flatMap(site -> requireNonNullElse(site.getValue(), List.<String>of()).stream()
+                            .map(address -> new Placement.Contact(site.getKey(), String.valueOf(address))))
+                    .toList();
+            return new Placement(name, ring, profile == Profile.COLD, contacts, false);
+        }
+    }
+
+    record Shown(String name, String ring, String state, int tables, long bytes, Long usedBytes, Long freeBytes) {
+        static Shown of(Placement placement, Survey survey) {
+            Optional<Disk> disk = Optional.ofNullable(survey.disks().get(placement.name()));
+            return new Shown(
+                    placement.name(),
+                    placement.ring(),
+                    placement.closed() ? "closed" : "ready",
+                    survey.tablesIn(placement.name()).size(),
+                    survey.bytesIn(placement.name()),
+                    disk.map(Disk::usedBytes).orElse(null),
+                    disk.map(Disk::freeBytes).orElse(null));
+        }
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/placements", Role.READER, this::list);
+        routes.put("/v1/placements/{name}", Role.OPERATOR, this::add);
+        routes.delete("/v1/placements/{name}", Role.OPERATOR, this::remove);
+    }
+
+    /** A closed placement shows only while something lies there. */
+    private CompletableFuture<Reply> list(Call call) {
+        return plans.surveyor().recent().thenApply(survey -> {
+            List<Shown> shown = plans.placements().all().stream()
+                    .filter(it -> !it.closed() || survey.storages().containsKey(it.name()))
+                    .map(it -> Shown.of(it, survey))
+                    .toList();
+            return Reply.json(200, Map.of("placements", shown));
+        });
+    }
+
+    /** The keyspace comes first, as any process may use the placement once it has heard of it. */
+    private CompletableFuture<Reply> add(Call call) {
+        if (!call.path("name").matches(NAME)) {
+            throw Problem.invalid("invalid-placement", "a placement's name must match " + NAME);
+        }
+        Placement wanted = call.body(Wanted.class).named(call.path("name"));
+        Placements placements = plans.placements();
+        return placements
+                .requireCompatible(wanted)
+                .thenApply(compatible -> keyspaces.complete(wanted, placements.all()))
+                .thenCompose(placement -> keyspaces
+                        .create(placement)
+                        .thenCompose(created -> placements.add(placement))
+                        .thenCompose(added -> accepted(placement)));
+    }
+
+    private CompletableFuture<Reply> remove(Call call) {
+        return plans.remove(call.path("name")).thenCompose(this::accepted);
+    }
+
+    private CompletableFuture<Reply> accepted(Placement placement) {
+        return plans.surveyor().recent().thenApply(survey -> Reply.json(202, Shown.of(placement, survey)));
+    }
+}

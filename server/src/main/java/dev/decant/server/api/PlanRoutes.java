@@ -1,0 +1,68 @@
+package dev.decant.server.api;
+
+import dev.decant.core.plan.Adviser;
+import dev.decant.core.plan.Plans;
+import dev.decant.core.plan.Proposal;
+import dev.decant.server.access.Role;
+import dev.decant.server.http.Call;
+import dev.decant.server.http.Problem;
+import dev.decant.server.http.Reply;
+import dev.decant.server.http.RouteGroup;
+import dev.decant.server.http.Routes;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Proposing plans, and capping the rate at which they are carried out. */
+public record PlanRoutes(Plans plans) implements RouteGroup {
+
+    record Goal(String kind, String placement, String to, Duration idle) {}
+
+    record Pace(Long maxBytesPerSecond) {
+        Pace {
+            if (maxBytesPerSecond != null && maxBytesPerSecond < 1) {
+                throw new IllegalArgumentException("maxBytesPerSecond must be at least 1, or null for no cap");
+            }
+        }
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.post("/v1/plans", Role.OPERATOR, this::propose);
+        routes.get("/v1/pace", Role.READER, this::pace);
+        routes.put("/v1/pace", Role.OPERATOR, this::setPace);
+    }
+
+    private CompletableFuture<Reply> propose(Call call) {
+        Goal goal = call.body(Goal.class);
+        return plans.propose(goal.kind(), advice(goal)).thenApply(proposed -> Reply.json(200, proposed));
+    }
+
+    private static Function<Adviser, Proposal> advice(Goal goal) {
+        Optional<String> to = Optional.ofNullable(goal.to());
+        if ("rebalance".equals(goal.kind())) {
+            return Adviser::rebalance;
+        }
+        if ("split-hot".equals(goal.kind())) {
+            return Adviser::splitHot;
+        }
+        if ("archive".equals(goal.kind()) && goal.idle() != null) {
+            return adviser -> adviser.archive(goal.idle(), to);
+        }
+        if ("drain".equals(goal.kind()) && goal.placement() != null) {
+            return adviser -> adviser.drain(goal.placement(), to);
+        }
+        throw Problem.invalid(
+                "invalid-body", "\"kind\" must be rebalance, split-hot, archive with \"idle\", or drain with \"placement\"");
+    }
+
+    private CompletableFuture<Reply> pace(Call call) {
+        return plans.cap().read().thenApply(cap -> Reply.json(200, new Pace(cap.orElse(null))));
+    }
+
+    private CompletableFuture<Reply> setPace(Call call) {
+        Pace pace = call.body(Pace.class);
+        return plans.cap().set(Optional.ofNullable(pace.maxBytesPerSecond())).thenApply(set -> Reply.json(200, pace));
+    }
+}
