@@ -1,5 +1,7 @@
 package dev.decant.sim;
 
+import dev.decant.core.plan.Placement;
+import dev.decant.core.plan.Placements;
 import dev.decant.core.Event;
 import dev.decant.core.Limits;
 import dev.decant.core.Settings;
@@ -83,21 +85,27 @@ public final class Deployment {
     }
 
     private ServerRole startServer(Machine machine) {
-        ServerRole role = new ServerRole(ports(machine), settings(machine));
+        Ports ports = ports(machine);
+        ServerRole role = new ServerRole(ports, settings(machine, ports));
         machine.afterEachTask(() -> afterServerTask.accept(machine, role));
         machine.execute(role::start);
         return role;
     }
 
     private MoverRole startMover(Machine machine) {
-        MoverRole role = new MoverRole(ports(machine), settings(machine));
+        Ports ports = ports(machine);
+        MoverRole role = new MoverRole(ports, settings(machine, ports));
         machine.execute(role::start);
         return role;
     }
 
-    private Settings settings(Machine machine) {
+    private Settings settings(Machine machine, Ports ports) {
+        List<Placement> configured = world.placements().stream()
+                .map(name -> new Placement(name, name, name.equals("cold"), List.of(), false))
+                .toList();
+        Placements placements = new Placements(ports, shape.limits(), configured, added -> {});
         String site = world.sites().get(machine.site());
-        return new Settings(site, world.sites(), machine.toString(), shape.lease(), world::placements, shape.limits());
+        return new Settings(site, world.sites(), machine.toString(), shape.lease(), placements, shape.limits());
     }
 
     private Ports ports(Machine machine) {

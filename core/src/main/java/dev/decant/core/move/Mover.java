@@ -1,5 +1,6 @@
 package dev.decant.core.move;
 
+import dev.decant.core.Settings;
 import dev.decant.core.plan.Gauge;
 import dev.decant.core.Limits;
 import dev.decant.core.copy.Crew;
@@ -34,9 +35,9 @@ public final class Mover {
     private final Set<Job> awaitingSites = new LinkedHashSet<>();
     private boolean stopped;
 
-    public Mover(Ports ports, Limits limits, Crew crew, Turns turns) {
+    public Mover(Ports ports, Settings settings, Crew crew, Turns turns) {
         this.ports = ports;
-        this.limits = limits;
+        this.limits = settings.limits();
         this.crew = crew;
         this.turns = turns;
         this.admission = new Admission(settings, new Gauge(ports, limits, settings.placements()), this::wake);

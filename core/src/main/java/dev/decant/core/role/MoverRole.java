@@ -58,7 +58,7 @@ public final class MoverRole {
         Purge purge = new Purge(ports, settings, crew);
         Steps steps = new Steps(ports, settings, books, announcer, passes, purge);
         Overseer overseer = new Overseer(ports, books.catalog(), announcer, new Notes(ports, settings));
-        mover = new Mover(ports, limits, crew, new Turns(ports.loop(), settings, books, announcer, steps, overseer));
+        mover = new Mover(ports, settings, crew, new Turns(ports.loop(), settings, books, announcer, steps, overseer));
 
         Catalog forRepairs = new Catalog(ports, limits);
         TableRepair routine = tableRepair(forRepairs, 1, limits.routineRepairBytesPerSecond());

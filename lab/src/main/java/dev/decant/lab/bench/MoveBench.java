@@ -69,7 +69,9 @@ final class MoveBench implements Callable<Integer> {
         List<Table> moving = Workload.heavyTailed("moving", tables, megabytes, SKEW);
         List<Table> warmUp = Workload.heavyTailed("warm-up", 6, megabytes * WARM_UP_SHARE, SKEW);
         List<Table> small = Workload.alike("small", SMALL_TABLES, SMALL_DOCS);
-        List<Table> all = byPopularity(moving, warmUp, small);
+        List<Table> all = Workload.interleaved(Workload.still(tables, SMALL_DOCS), moving);
+all.addAll(warmUp);
+all.addAll(small);
         try (Testbed bed = new Testbed(setup, all, report)) {
             bed.load().createTables();
             bed.load().preload(32);
@@ -82,19 +84,6 @@ final class MoveBench implements Callable<Integer> {
             }
             return figures.violations() + figures.failedRequests() == 0 ? 0 : 1;
         }
-    }
-
-    /** Tables that stay alternate with those that move, so that each kind gets about half of the requests. Some that stay are cold, so that the JIT has seen that placement read. */
-    private List<Table> byPopularity(List<Table> moving, List<Table> warmUp, List<Table> small) {
-        List<Table> still = Workload.alike("still", tables, SMALL_DOCS);
-        List<Table> all = new ArrayList<>();
-        for (int n = 0; n < tables; n++) {
-            all.add(n % 2 == 0 ? still.get(n) : new Table(still.get(n).name(), "cold", 1, SMALL_DOCS));
-            all.add(moving.get(n));
-        }
-        all.addAll(warmUp);
-        all.addAll(small);
-        return all;
     }
 
     private Figures measure(Testbed bed, List<Table> moving, List<Table> warmUp, List<Table> small) {

@@ -1,5 +1,6 @@
 package dev.decant.lab.bench;
 
+import java.util.ArrayList;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Reviews;
 import java.util.List;
@@ -47,6 +48,27 @@ final class Workload {
                         tables.get(n),
                         n % 3 == 2 ? "hot" : "cold",
                         tables.get(n).shards() * (n % 3 == 1 ? 1 : 4)))
+                .toList();
+    }
+
+    /** The others, with the movers spread evenly among them from the second place on. */
+    static List<Table> interleaved(List<Table> others, List<Table> moving) {
+        List<Table> all = new ArrayList<>();
+        int taken = 0;
+        for (int n = 0; n < moving.size(); n++) {
+            int until = Math.min(others.size(), 1 + (int) ((long) n * others.size() / moving.size()));
+            all.addAll(others.subList(taken, until));
+            all.add(moving.get(n));
+            taken = until;
+        }
+        all.addAll(others.subList(taken, others.size()));
+        return all;
+    }
+
+    /** Every other one is cold, as in production, so that the JIT has seen both placements read. */
+    static List<Table> still(int count, int docs) {
+        return IntStream.range(0, count)
+                .mapToObj(n -> new Table("still-%02d".formatted(n), n % 2 == 0 ? "hot" : "cold", 1, docs))
                 .toList();
     }
 

@@ -1,0 +1,140 @@
+package dev.decant.lab.bench;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.decant.client.Batch;
+import dev.decant.client.DecantClient;
+import dev.decant.client.Move;
+import dev.decant.client.Table;
+import dev.decant.lab.bench.Workload.Trip;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Applies one plan, and sees it through until every old copy is purged and every table is where it should be. */
+final class BatchRun {
+    private static final Duration PATIENCE = Duration.ofMinutes(30);
+    private static final Duration POLL = Duration.ofMillis(200);
+    private static final Duration REPORT_EVERY = Duration.ofSeconds(10);
+    private static final int ONE_UNDONE_IN = 20;
+
+    /** Both count from the plan's submission. */
+    record Times(Duration promoted, Duration purged) {}
+
+    private final DecantClient client;
+    private final String name;
+    private final List<Trip> trips;
+    private final Report report;
+    private final long began = System.nanoTime();
+    private Duration reported = Duration.ZERO;
+
+    BatchRun(DecantClient client, String name, List<Trip> trips, Report report) {
+        this.client = client;
+        this.name = name;
+        this.trips = trips;
+        this.report = report;
+    }
+
+    Times undisturbed() {
+        return run(List.of(), List.of());
+    }
+
+    /** Of the first half, one move in twenty is cancelled, and as many are rolled back. */
+    Times withSecondThoughts() {
+        return run(someOfTheFirstHalf(0), someOfTheFirstHalf(ONE_UNDONE_IN / 2));
+    }
+
+    private List<Trip> someOfTheFirstHalf(int offset) {
+        return IntStream.iterate(trips.size() / 10 + offset, n -> n < trips.size() / 2, n -> n + ONE_UNDONE_IN)
+                .mapToObj(trips::get)
+                .toList();
+    }
+
+    /** Those to be cancelled are held, so that the cancel is sure to come before their promotion. */
+    private Times run(List<Trip> cancels, List<Trip> rollbacks) {
+        Function<Trip, String> terms =
+                trip -> cancels.contains(trip) ? "hold=true" : rollbacks.contains(trip) ? "retain=30s" : "retain=0s";
+        String plan = trips.stream()
+                .map(trip -> "%s placement=%s shards=%d %s"
+                        .formatted(trip.table().name(), trip.placement(), trip.shards(), terms.apply(trip)))
+                .collect(joining("\n", "batch " + name + "\n", "\n"));
+        client.batches().apply(plan).execute();
+        CompletableFuture<Void> undone =
+                CompletableFuture.allOf(undo(cancels, Move.State.CREATED), undo(rollbacks, Move.State.PROMOTED));
+
+        Batch.Counts ended = await(this::status, Batch::hasEnded).moves();
+        if (ended.cancelled() < cancels.size() || ended.refused() > 0) {
+            throw new IllegalStateException("the batch ended with " + ended);
+        }
+        undone.join();
+        cancels.forEach(trip -> awaitTable(trip, table -> isAt(table, Move.State.PROMOTED)));
+        rollbacks.forEach(trip -> awaitTable(trip, table -> isAt(table, Move.State.PROMOTED)));
+        Duration promoted = elapsed();
+
+        await(this::status, batch -> batch.moves().purged() == batch.moves().promoted());
+        cancels.forEach(trip -> awaitTable(trip, table -> isAt(table, Move.State.PURGED)));
+        rollbacks.forEach(trip -> awaitTable(trip, table -> isAt(table, Move.State.PURGED)));
+        Duration purged = elapsed();
+
+        trips.parallelStream().forEach(trip -> requireArrived(trip, cancels.contains(trip) || rollbacks.contains(trip)));
+        return new Times(promoted, purged);
+    }
+
+    /** One after another, in the order in which the batch comes to them. */
+    private CompletableFuture<Void> undo(List<Trip> some, Move.State when) {
+        return CompletableFuture.runAsync(
+                () -> some.forEach(trip -> {
+                    Move move = awaitTable(trip, table -> isAt(table, when)).move();
+                    client.moves().cancel(move.table(), move.id()).execute();
+                }),
+                task -> new Thread(task, "undo").start());
+    }
+
+    private void requireArrived(Trip trip, boolean undone) {
+        Table table = client.tables().get(trip.table().name()).execute();
+        String placement = undone ? trip.table().placement() : trip.placement();
+        int shards = undone ? trip.table().shards() : trip.shards();
+        if (table.storages().size() != 1
+                || !table.primary().placement().equals(placement)
+                || table.primary().shards() != shards) {
+            throw new IllegalStateException("it should be on %s/%d alone: %s".formatted(placement, shards, table));
+        }
+    }
+
+    private Batch status() {
+        Batch batch = client.batches().get(name).execute();
+        if (elapsed().minus(reported).compareTo(REPORT_EVERY) > 0) {
+            reported = elapsed();
+            report.progress("%s, %s s to go, waiting for %s", batch.moves(), batch.etaSeconds(), batch.waitingFor());
+        }
+        return batch;
+    }
+
+    private static boolean isAt(Table table, Move.State state) {
+        return table.move() != null && table.move().state().hasReached(state);
+    }
+
+    private Table awaitTable(Trip trip, Predicate<Table> wanted) {
+        return await(client.tables().get(trip.table().name())::execute, wanted);
+    }
+
+    private <T> T await(Supplier<T> look, Predicate<T> wanted) {
+        for (T seen = look.get(); ; seen = look.get()) {
+            if (wanted.test(seen)) {
+                return seen;
+            }
+            if (elapsed().compareTo(PATIENCE) > 0) {
+                throw new IllegalStateException("after " + PATIENCE.toMinutes() + " minutes, still " + seen);
+            }
+            Testbed.sleep(POLL);
+        }
+    }
+
+    private Duration elapsed() {
+        return Duration.ofNanos(System.nanoTime() - began);
+    }
+}
