@@ -94,7 +94,8 @@ public final class Schema {
     /** Makes what is missing, for all sites, on every ring. Blocks until all nodes agree. Safe to repeat. */
     public static void create(StoreConfig config) {
         List<CompletableFuture<Void>> rings = config.rings().keySet().stream()
-                .map(ring -> CompletableFuture.runAsync(() -> create(config, ring, List.of()), task -> new Thread(task).start()))
+                .map(ring -> CompletableFuture.runAsync(
+                        () -> create(config, ring, List.of()), task -> new Thread(task).start()))
                 .toList();
         rings.forEach(CompletableFuture::join);
     }

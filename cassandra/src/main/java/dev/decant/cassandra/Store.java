@@ -5,11 +5,11 @@ import dev.decant.bulk.wire.Access;
 import dev.decant.core.port.Ledger;
 import dev.decant.core.port.Loop;
 import dev.decant.core.port.Rows;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The ports over Cassandra, for one process. Once open, it is confined to the process's {@link Loop}. */
 public final class Store {

@@ -3,7 +3,6 @@ package dev.decant.core;
 import dev.decant.core.plan.Placements;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * Who a process is.
@@ -12,12 +11,7 @@ import java.util.function.Supplier;
  * @param name unique in its site, and the same after a restart
  */
 public record Settings(
-        String site,
-        List<String> sites,
-        String name,
-        Duration lease,
-        Placements placements,
-        Limits limits) {
+        String site, List<String> sites, String name, Duration lease, Placements placements, Limits limits) {
     public Settings {
         sites = List.copyOf(sites);
         if (!sites.contains(site)) {

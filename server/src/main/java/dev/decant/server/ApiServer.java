@@ -1,16 +1,16 @@
 package dev.decant.server;
 
-import dev.decant.server.api.PlanRoutes;
-import dev.decant.server.api.BatchRoutes;
-import dev.decant.server.api.PlacementRoutes;
 import dev.decant.core.port.Loop;
 import dev.decant.core.role.ServerRole;
 import dev.decant.server.api.AuditRoutes;
+import dev.decant.server.api.BatchRoutes;
 import dev.decant.server.api.BodyParser;
 import dev.decant.server.api.DocumentRoutes;
 import dev.decant.server.api.MoveRoutes;
 import dev.decant.server.api.OpsRoutes;
 import dev.decant.server.api.PageRoutes;
+import dev.decant.server.api.PlacementRoutes;
+import dev.decant.server.api.PlanRoutes;
 import dev.decant.server.api.RepairRoutes;
 import dev.decant.server.api.ScanRoutes;
 import dev.decant.server.api.StatusRoutes;

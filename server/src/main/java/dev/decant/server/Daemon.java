@@ -1,14 +1,12 @@
 package dev.decant.server;
 
-import dev.decant.core.plan.Placements;
-import dev.decant.server.port.Keyspaces;
-import java.util.Set;
 import dev.decant.bulk.BulkClient;
 import dev.decant.cassandra.Store;
 import dev.decant.cassandra.Wiring;
 import dev.decant.core.Limits;
 import dev.decant.core.Settings;
 import dev.decant.core.flow.Async;
+import dev.decant.core.plan.Placements;
 import dev.decant.core.port.Ports;
 import dev.decant.server.access.AuditLog;
 import dev.decant.server.access.Tokens;
@@ -17,6 +15,7 @@ import dev.decant.server.http.Gate;
 import dev.decant.server.http.Listener;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
+import dev.decant.server.port.Keyspaces;
 import dev.decant.server.port.LoggingWitness;
 import dev.decant.server.port.NettyLoop;
 import dev.decant.server.port.UdpDoorbell;
@@ -36,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -127,8 +127,8 @@ public final class Daemon {
                 Limits.STANDARD);
         Tokens tokens = new Tokens(loop, store.ledger(), config.bootstrapTokenSha256());
         Gate gate = new Gate(loop, config.site(), config.name(), tokens, new AuditLog(loop, store.ledger()));
-        SiteReports reports =
-                new SiteReports(ports, settings, () -> Set.copyOf(settings.placements().open()));
+        SiteReports reports = new SiteReports(
+                ports, settings, () -> Set.copyOf(settings.placements().open()));
         return new Parts(config, settings, ports, store, keyspaces, gate, reports, meters);
     }
 

@@ -1,10 +1,10 @@
 package dev.decant.server;
 
-import dev.decant.server.port.Keyspaces;
 import dev.decant.cassandra.Store;
 import dev.decant.core.Settings;
 import dev.decant.core.port.Ports;
 import dev.decant.server.http.Gate;
+import dev.decant.server.port.Keyspaces;
 import dev.decant.server.watch.SiteReports;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 
@@ -13,7 +13,8 @@ record Parts(
         Config config,
         Settings settings,
         Ports ports,
-        Store store, Keyspaces keyspaces,
+        Store store,
+        Keyspaces keyspaces,
         Gate gate,
         SiteReports reports,
         PrometheusMeterRegistry meters) {}

@@ -1,10 +1,10 @@
 package dev.decant.sim;
 
-import dev.decant.core.plan.Placement;
-import dev.decant.core.plan.Placements;
 import dev.decant.core.Event;
 import dev.decant.core.Limits;
 import dev.decant.core.Settings;
+import dev.decant.core.plan.Placement;
+import dev.decant.core.plan.Placements;
 import dev.decant.core.port.Ports;
 import dev.decant.core.role.MoverRole;
 import dev.decant.core.role.ServerRole;

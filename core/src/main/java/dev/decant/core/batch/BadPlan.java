@@ -13,7 +13,10 @@ public final class BadPlan extends RuntimeException {
     BadPlan(List<Problem> problems) {
         super(
                 "%d of the plan's lines must change, and nothing has started. Line %d: %s"
-                        .formatted(problems.size(), problems.get(0).line(), problems.get(0).message()),
+                        .formatted(
+                                problems.size(),
+                                problems.get(0).line(),
+                                problems.get(0).message()),
                 null,
                 false,
                 false);

@@ -25,7 +25,11 @@ public record Batch(Header header, Wish wish, Progress progress) {
 
         static Header read(String name, Wire.In in) {
             return new Header(
-                    name, in.text(), new Order.Origin(in.text(), in.text(), in.number(), ""), in.integer(), in.number());
+                    name,
+                    in.text(),
+                    new Order.Origin(in.text(), in.text(), in.number(), ""),
+                    in.integer(),
+                    in.number());
         }
     }
 
@@ -87,7 +91,13 @@ public record Batch(Header header, Wish wish, Progress progress) {
             return new Progress(
                     new Wish(in.number()),
                     new Counts(
-                            in.integer(), in.integer(), in.integer(), in.integer(), in.integer(), in.integer(), in.integer()),
+                            in.integer(),
+                            in.integer(),
+                            in.integer(),
+                            in.integer(),
+                            in.integer(),
+                            in.integer(),
+                            in.integer()),
                     in.number(),
                     in.optional(Wire.In::number),
                     in.optional(Wire.In::text),

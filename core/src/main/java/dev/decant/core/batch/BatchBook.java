@@ -72,7 +72,8 @@ final class BatchBook {
     /** Stamped above the last report, so that a driver with a slow clock is heard too. */
     CompletableFuture<Void> report(String name, Progress progress) {
         return Sheets.line(ports, BATCHES, name + PROGRESS)
-                .thenCompose(last -> write(name + PROGRESS, last.map(Line::stamp).orElse(0L) + 1, progress.toBytes()));
+                .thenCompose(
+                        last -> write(name + PROGRESS, last.map(Line::stamp).orElse(0L) + 1, progress.toBytes()));
     }
 
     CompletableFuture<List<Item>> items(Header header) {

@@ -60,7 +60,8 @@ public final class Batches {
 
     /** The latest first. */
     public CompletableFuture<List<Batch>> list() {
-        Comparator<Batch> byAge = Comparator.comparingLong(it -> it.header().origin().micros());
+        Comparator<Batch> byAge =
+                Comparator.comparingLong(it -> it.header().origin().micros());
         return book.all().thenApply(all -> all.stream().sorted(byAge.reversed()).toList());
     }
 
@@ -79,9 +80,11 @@ public final class Batches {
 
     private CompletableFuture<Optional<Batch>> earlier(Plan plan) {
         return book.find(plan.name())
-                .thenCompose(here -> here.isPresent() ? CompletableFuture.completedFuture(here) : book.settle(plan.name()))
+                .thenCompose(
+                        here -> here.isPresent() ? CompletableFuture.completedFuture(here) : book.settle(plan.name()))
                 .thenApply(found -> {
-                    if (found.filter(it -> !it.header().digest().equals(plan.digest())).isPresent()) {
+                    if (found.filter(it -> !it.header().digest().equals(plan.digest()))
+                            .isPresent()) {
                         throw new Refusal(
                                 Refusal.Kind.CONFLICT,
                                 "batch-exists",
@@ -93,7 +96,8 @@ public final class Batches {
 
     private CompletableFuture<Review> review(Plan plan) {
         int most = settings.limits().movesPerBatch();
-        if (plan.moves().size() > most || (plan.moves().isEmpty() && plan.problems().isEmpty())) {
+        if (plan.moves().size() > most
+                || (plan.moves().isEmpty() && plan.problems().isEmpty())) {
             throw new Refusal(Refusal.Kind.INVALID, "bad-plan", "a plan must have from 1 to " + most + " moves");
         }
         return Review.of(plan, settings, catalog, gauge).thenApply(review -> {
@@ -106,7 +110,8 @@ public final class Batches {
 
     private CompletableFuture<Batch> open(Plan plan, Review review, String by) {
         Order.Origin origin = new Order.Origin(settings.site(), by, ports.loop().wallMicros(), "");
-        Header header = new Header(plan.name(), plan.digest(), origin, plan.moves().size(), review.bytes());
+        Header header =
+                new Header(plan.name(), plan.digest(), origin, plan.moves().size(), review.bytes());
         List<Item> items = review.moves().stream()
                 .map(it -> new Item(it.move(), it.bytes(), Item.Stage.WAITING, ""))
                 .toList();
@@ -114,12 +119,14 @@ public final class Batches {
     }
 
     private CompletableFuture<Batch> steer(String name, UnaryOperator<Wish> change) {
-        return status(name).thenCompose(known -> atHome(known).thenCompose(batch -> {
-            Wish wish = batch.wish().isCancel() || batch.hasEnded() ? batch.wish() : change.apply(batch.wish());
-            return wish.equals(batch.wish())
-                    ? CompletableFuture.completedFuture(batch)
-                    : book.wish(name, wish).thenCompose(written -> atHome(new Batch(batch.header(), wish, batch.progress())));
-        }));
+        return status(name)
+                .thenCompose(known -> atHome(known).thenCompose(batch -> {
+                    Wish wish = batch.wish().isCancel() || batch.hasEnded() ? batch.wish() : change.apply(batch.wish());
+                    return wish.equals(batch.wish())
+                            ? CompletableFuture.completedFuture(batch)
+                            : book.wish(name, wish)
+                                    .thenCompose(written -> atHome(new Batch(batch.header(), wish, batch.progress())));
+                }));
     }
 
     /** A wish must build on the one that the home site knows, and counts only once that site has it. */

@@ -80,7 +80,8 @@ final class Driver {
     }
 
     private List<Item> next(boolean large, int window) {
-        long moving = in(Stage.MOVING).stream().filter(item -> isLarge(item) == large).count();
+        long moving =
+                in(Stage.MOVING).stream().filter(item -> isLarge(item) == large).count();
         return move(
                 in(Stage.WAITING).stream()
                         .filter(item -> isLarge(item) == large)
@@ -101,9 +102,12 @@ final class Driver {
         return Async.forEach(
                         moving,
                         LOOKS_AT_ONCE,
-                        item -> errands.attend(item, newWish).thenAccept(seen::add).exceptionally(this::tolerate))
+                        item -> errands.attend(item, newWish)
+                                .thenAccept(seen::add)
+                                .exceptionally(this::tolerate))
                 .thenCompose(attended -> {
-                    seen.forEach(it -> it.move().ifPresent(move -> lastSeen.put(it.item().move().line(), move)));
+                    seen.forEach(it -> it.move()
+                            .ifPresent(move -> lastSeen.put(it.item().move().line(), move)));
                     obeyed = seen.size() == in(Stage.MOVING).size() ? wish : obeyed;
                     return store(seen.stream()
                             .map(Errands.Seen::item)
@@ -120,9 +124,12 @@ final class Driver {
             due.add(retained.remove().item());
         }
         List<Item> purged = new ArrayList<>();
-        return Async.forEach(due, LOOKS_AT_ONCE, item -> errands.isPurged(item)
-                        .thenAccept(is -> purged.addAll(is ? List.of(item) : List.of()))
-                        .exceptionally(this::tolerate))
+        return Async.forEach(
+                        due,
+                        LOOKS_AT_ONCE,
+                        item -> errands.isPurged(item)
+                                .thenAccept(is -> purged.addAll(is ? List.of(item) : List.of()))
+                                .exceptionally(this::tolerate))
                 .thenCompose(looked -> store(move(purged, Stage.PURGED)))
                 .whenComplete((stored, failure) -> due.stream()
                         .filter(item -> items.get(item.move().line()).stage() == Stage.PROMOTED)
@@ -130,13 +137,15 @@ final class Driver {
     }
 
     private void lookAgain(Item item, Duration after) {
-        retained.add(new Retained(item, ports.loop().nanos() + after.plus(limits.purgeLook()).toNanos()));
+        retained.add(new Retained(
+                item, ports.loop().nanos() + after.plus(limits.purgeLook()).toNanos()));
     }
 
     /** The last report must reach every site, since no later one will make up for it. */
     private CompletableFuture<Void> report(Batch batch) {
         Progress progress = reckoning.of(items.values(), lastSeen, batch.wish(), obeyed);
-        boolean finished = retained.isEmpty() && progress.moves().waiting() + progress.moves().moving() == 0;
+        boolean finished = retained.isEmpty()
+                && progress.moves().waiting() + progress.moves().moving() == 0;
         return (progress.equals(batch.progress()) ? Async.done() : book.report(header.name(), progress))
                 .thenCompose(reported -> finished
                         ? book.settle(header.name()).thenCompose(everywhere -> book.finish(header.name()))
@@ -144,13 +153,14 @@ final class Driver {
     }
 
     private CompletableFuture<Void> store(List<Item> changed) {
-        return book.save(header, changed).thenRun(() -> changed.forEach(item -> {
-            items.put(item.move().line(), item);
-            lastSeen.remove(item.move().line());
-            if (item.stage() == Stage.PROMOTED) {
-                lookAgain(item, item.move().retain());
-            }
-        }));
+        return book.save(header, changed)
+                .thenRun(() -> changed.forEach(item -> {
+                    items.put(item.move().line(), item);
+                    lastSeen.remove(item.move().line());
+                    if (item.stage() == Stage.PROMOTED) {
+                        lookAgain(item, item.move().retain());
+                    }
+                }));
     }
 
     private Void tolerate(Throwable failure) {

@@ -35,11 +35,13 @@ public final class Drivers {
     }
 
     public Routine routine() {
-        return new Routine(ports, settings.limits()::batchRound, () -> book.unfinished().thenCompose(this::round));
+        return new Routine(
+                ports, settings.limits()::batchRound, () -> book.unfinished().thenCompose(this::round));
     }
 
     private CompletableFuture<?> round(List<String> unfinished) {
-        List<String> own = unfinished.stream().filter(name -> owns.test("batch " + name)).toList();
+        List<String> own =
+                unfinished.stream().filter(name -> owns.test("batch " + name)).toList();
         drivers.keySet().retainAll(own);
         return Async.map(own, name -> book.find(name).thenCompose(found -> round(name, found)));
     }
@@ -58,7 +60,15 @@ public final class Drivers {
             return driver.round(batch);
         }
         return book.items(batch.header()).thenCompose(items -> {
-            drivers.put(name, new Driver(ports, settings, book, new Errands(settings, books.catalog(), moves, batch.header()), batch, items));
+            drivers.put(
+                    name,
+                    new Driver(
+                            ports,
+                            settings,
+                            book,
+                            new Errands(settings, books.catalog(), moves, batch.header()),
+                            batch,
+                            items));
             return drivers.get(name).round(batch);
         });
     }

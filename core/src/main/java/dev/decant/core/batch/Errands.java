@@ -52,7 +52,8 @@ record Errands(Settings settings, Catalog catalog, Moves moves, Header header) {
                     .thenCompose(back -> ended(item.at(Item.Stage.CANCELLED)));
         }
         CompletableFuture<MoveStatus> steered = newWish.filter(wish -> wish.isPause() != move.paused())
-                .map(wish -> wish.isPause() ? moves.pause(move.table(), move.id()) : moves.resume(move.table(), move.id()))
+                .map(wish ->
+                        wish.isPause() ? moves.pause(move.table(), move.id()) : moves.resume(move.table(), move.id()))
                 .orElse(CompletableFuture.completedFuture(move));
         return steered.thenApply(now -> new Seen(item, Optional.of(now)));
     }

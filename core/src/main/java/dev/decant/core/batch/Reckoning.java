@@ -41,7 +41,8 @@ final class Reckoning {
         long left = 0;
         for (Item item : items) {
             in[item.stage().ordinal()]++;
-            long copied = copied(item, Optional.ofNullable(underWay.get(item.move().line())));
+            long copied =
+                    copied(item, Optional.ofNullable(underWay.get(item.move().line())));
             done += copied;
             left += item.stage().compareTo(Stage.MOVING) <= 0 ? item.bytes() - copied : 0;
         }
@@ -65,7 +66,8 @@ final class Reckoning {
     private static long copied(Item item, Optional<MoveStatus> move) {
         return item.stage().compareTo(Stage.PROMOTED) >= 0
                 ? item.bytes()
-                : move.map(it -> (long) (item.bytes() * it.progress().fraction())).orElse(0L);
+                : move.map(it -> (long) (item.bytes() * it.progress().fraction()))
+                        .orElse(0L);
     }
 
     private Optional<Long> eta(int moves, long bytes, Wish wish) {
@@ -88,7 +90,8 @@ final class Reckoning {
         if (wish.isPause()) {
             return Optional.of("an operator to resume it");
         }
-        List<MoveStatus> begun = moves.stream().filter(move -> move.step() != Step.QUEUED).toList();
+        List<MoveStatus> begun =
+                moves.stream().filter(move -> move.step() != Step.QUEUED).toList();
         return (begun.isEmpty() ? moves : begun)
                 .stream()
                         .flatMap(move -> move.waitingFor().stream())

@@ -1,6 +1,5 @@
 package dev.decant.core.documents;
 
-import dev.decant.core.plan.Usage;
 import dev.decant.core.Limits;
 import dev.decant.core.Refusal;
 import dev.decant.core.Safeguard;
@@ -13,6 +12,7 @@ import dev.decant.core.lease.Lease;
 import dev.decant.core.lease.Stopwatch;
 import dev.decant.core.lease.Stopwatch.Lap;
 import dev.decant.core.lease.ViewCache;
+import dev.decant.core.plan.Usage;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Unavailable;
 import dev.decant.core.row.Key;

@@ -1,6 +1,5 @@
 package dev.decant.core.documents;
 
-import dev.decant.core.plan.Usage;
 import dev.decant.core.Event;
 import dev.decant.core.Limits;
 import dev.decant.core.Refusal;
@@ -9,6 +8,7 @@ import dev.decant.core.catalog.View;
 import dev.decant.core.flow.Async;
 import dev.decant.core.lease.Lease;
 import dev.decant.core.lease.ViewCache;
+import dev.decant.core.plan.Usage;
 import dev.decant.core.port.Unavailable;
 import dev.decant.core.port.Witness;
 import java.util.concurrent.CompletableFuture;

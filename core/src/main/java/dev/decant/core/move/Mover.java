@@ -1,11 +1,11 @@
 package dev.decant.core.move;
 
-import dev.decant.core.Settings;
-import dev.decant.core.plan.Gauge;
 import dev.decant.core.Limits;
+import dev.decant.core.Settings;
 import dev.decant.core.copy.Crew;
 import dev.decant.core.flow.Gate;
 import dev.decant.core.flow.Routine;
+import dev.decant.core.plan.Gauge;
 import dev.decant.core.port.Ports;
 import java.time.Duration;
 import java.util.HashMap;

@@ -66,7 +66,8 @@ public final class Turns {
         });
     }
 
-    private CompletableFuture<Optional<Duration>> admit(Job job, Turn turn, BooleanSupplier owned, Admission admission) {
+    private CompletableFuture<Optional<Duration>> admit(
+            Job job, Turn turn, BooleanSupplier owned, Admission admission) {
         return admission
                 .ask(job.table(), turn.order())
                 .thenCompose(admitted -> {

@@ -70,8 +70,8 @@ public final class Adviser {
     public Proposal splitHot() {
         for (Table table : largestFirst(any -> true)) {
             int shards = table.primary().shards();
-            double needed =
-                    Math.max((double) table.bytes() / SHARD_BYTES, table.requestsPerSecond() / SHARD_REQUESTS_PER_SECOND);
+            double needed = Math.max(
+                    (double) table.bytes() / SHARD_BYTES, table.requestsPerSecond() / SHARD_REQUESTS_PER_SECOND);
             if (needed > shards && shards < MOST_SHARDS) {
                 int more = Integer.highestOneBit((int) Math.min(MOST_SHARDS, Math.ceil(2 * needed)) * 2 - 1);
                 String why = "%d shards, each with %s and %.0f requests/s"
@@ -109,13 +109,15 @@ public final class Adviser {
     }
 
     private List<Table> largestFirst(Predicate<Table> wanted) {
-        List<Table> tables = new ArrayList<>(survey.tables().stream().filter(wanted).toList());
+        List<Table> tables =
+                new ArrayList<>(survey.tables().stream().filter(wanted).toList());
         tables.sort(comparingLong(Table::bytes).reversed().thenComparing(Table::name));
         return tables;
     }
 
     private void proposeAny(Table table, List<String> targets, String why) {
-        List<String> roomy = targets.stream().filter(it -> space.room(it) >= table.bytes()).toList();
+        List<String> roomy =
+                targets.stream().filter(it -> space.room(it) >= table.bytes()).toList();
         String to = emptiest(roomy.isEmpty() ? targets : roomy)
                 .orElseThrow(() -> new Refusal(
                         Refusal.Kind.CONFLICT, "no-destination", "there is no placement to move to: add or name one"));

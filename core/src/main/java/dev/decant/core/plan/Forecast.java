@@ -1,6 +1,5 @@
 package dev.decant.core.plan;
 
-
 import java.util.Optional;
 
 /** How long moves should take, before any has been timed. The rates are those of a dozen busy nodes, rounded down. */
@@ -15,7 +14,8 @@ public final class Forecast {
     private Forecast() {}
 
     public static double seconds(int moves, long bytes, Optional<Long> cap) {
-        double rate = Math.min(BYTES_PER_SECOND, cap.map(it -> (double) it / PASSES).orElse(BYTES_PER_SECOND));
+        double rate =
+                Math.min(BYTES_PER_SECOND, cap.map(it -> (double) it / PASSES).orElse(BYTES_PER_SECOND));
         return moves == 0 ? 0 : LEAST_SECONDS + moves / MOVES_PER_SECOND + bytes / rate;
     }
 }

@@ -2,6 +2,7 @@ package dev.decant.core.plan;
 
 import dev.decant.core.Limits;
 import dev.decant.core.flow.Async;
+import dev.decant.core.flow.PageSize;
 import dev.decant.core.port.Bulk.Disk;
 import dev.decant.core.port.Ports;
 import dev.decant.core.row.Page;
@@ -10,10 +11,11 @@ import dev.decant.core.row.Storage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Measures storages and disks, in this site. */
 public final class Gauge {
-    /** Below this, being a third out matters to nobody. */
+    /** Below this, being a third out matters to nobody. A second page is larger, and a tenth out. */
     private static final long WORTH_A_SECOND_LOOK = 16 << 20;
 
     private final Ports ports;
@@ -30,14 +32,12 @@ public final class Gauge {
 
     /** Logical bytes. Rows lie in hash order, so the first page is a fair sample, however large the storage. */
     public CompletableFuture<Long> size(Storage storage) {
-        return ports.rows().scan(storage, Span.ALL, limits.firstPageRows()).thenCompose(glimpse -> {
-            if (extrapolate(glimpse) < WORTH_A_SECOND_LOOK) {
-                return CompletableFuture.completedFuture(extrapolate(glimpse));
-            }
-            long rows = limits.pageBytes() * glimpse.rows().size() / glimpse.bytes();
-            int limit = (int) Math.max(limits.firstPageRows(), Math.min(rows, limits.pageRows() / 4));
-            return ports.rows().scan(storage, Span.ALL, limit).thenApply(Gauge::extrapolate);
-        });
+        PageSize pages = new PageSize(limits, ports.witness());
+        Supplier<CompletableFuture<Long>> look = () ->
+                pages.read(rows -> ports.rows().scan(storage, Span.ALL, rows)).thenApply(Gauge::extrapolate);
+        return look.get()
+                .thenCompose(
+                        rough -> rough < WORTH_A_SECOND_LOOK ? CompletableFuture.completedFuture(rough) : look.get());
     }
 
     private static long extrapolate(Page first) {
@@ -47,7 +47,8 @@ public final class Gauge {
     /** By placement, for those that answered lately. It never fails. */
     public CompletableFuture<Map<String, Disk>> disks() {
         long now = ports.loop().nanos();
-        if (disks == null || (disks.isDone() && now - disksAskedAt > limits.lately().toNanos())) {
+        if (disks == null
+                || (disks.isDone() && now - disksAskedAt > limits.lately().toNanos())) {
             Map<String, Disk> answers = new HashMap<>();
             disksAskedAt = now;
             disks = Async.map(placements.all(), placement -> ask(placement.name(), answers))

@@ -121,6 +121,9 @@ public final class Placements {
 
     private void learn(Placement placement) {
         known.put(placement.name(), placement);
-        open = known.values().stream().filter(it -> !it.closed()).map(Placement::name).toList();
+        open = known.values().stream()
+                .filter(it -> !it.closed())
+                .map(Placement::name)
+                .toList();
     }
 }

@@ -99,7 +99,9 @@ public record Plan(String name, String digest, List<Move> moves, List<Problem> p
 
         /** A table may be called "batch" too. Its line has an equals sign, which a name cannot. */
         void take(List<String> words) {
-            if (words.get(0).equals("batch") && words.size() == 2 && !words.get(1).contains("=")) {
+            if (words.get(0).equals("batch")
+                    && words.size() == 2
+                    && !words.get(1).contains("=")) {
                 require(name.isEmpty(), "the batch has a name already");
                 require(words.get(1).matches(NAME), "a batch's name must match " + NAME);
                 name = Optional.of(words.get(1));
@@ -132,7 +134,9 @@ public record Plan(String name, String digest, List<Move> moves, List<Problem> p
                     table,
                     Optional.ofNullable(terms.get("placement")),
                     Optional.ofNullable(terms.get("shards")).map(Parser::shards),
-                    Optional.ofNullable(terms.get("retain")).map(Durations::parse).orElse(USUAL_RETAIN),
+                    Optional.ofNullable(terms.get("retain"))
+                            .map(Durations::parse)
+                            .orElse(USUAL_RETAIN),
                     hold.equals("true"),
                     Integer.parseInt(priority));
         }

@@ -20,11 +20,12 @@ public record Plans(Loop loop, Surveyor surveyor, Placements placements, RateCap
     public CompletableFuture<Proposed> propose(String kind, Function<Adviser, Proposal> advice) {
         return surveyor.fresh()
                 .thenApply(survey -> advice.apply(new Adviser(survey)))
-                .thenCompose(proposal -> seconds(proposal.moves(), proposal.bytes()).thenApply(seconds -> {
-                    String name = kind + "-" + STAMP.format(Instant.ofEpochMilli(loop.wallMicros() / 1000));
-                    String text = proposal.toText(name, Duration.ofSeconds(seconds));
-                    return new Proposed(text, proposal.moves(), proposal.bytes(), seconds);
-                }));
+                .thenCompose(proposal -> seconds(proposal.moves(), proposal.bytes())
+                        .thenApply(seconds -> {
+                            String name = kind + "-" + STAMP.format(Instant.ofEpochMilli(loop.wallMicros() / 1000));
+                            String text = proposal.toText(name, Duration.ofSeconds(seconds));
+                            return new Proposed(text, proposal.moves(), proposal.bytes(), seconds);
+                        }));
     }
 
     /** How long so many moves should take, under the operator's cap. */

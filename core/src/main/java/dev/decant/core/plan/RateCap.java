@@ -49,6 +49,8 @@ public final class RateCap {
     public CompletableFuture<Void> set(Optional<Long> bytesPerSecond) {
         byte[] value = Wire.out().optional(bytesPerSecond, Wire.Out::number).seal();
         return read().thenCompose(before -> ports.ledger()
-                .write(SHEET, List.of(new Line(KEY, Math.max(stamp + 1, ports.loop().wallMicros()), value))));
+                .write(
+                        SHEET,
+                        List.of(new Line(KEY, Math.max(stamp + 1, ports.loop().wallMicros()), value))));
     }
 }

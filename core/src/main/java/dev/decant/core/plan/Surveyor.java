@@ -42,7 +42,9 @@ public final class Surveyor {
 
     /** For looking only. */
     public CompletableFuture<Survey> recent() {
-        boolean good = latest != null && !latest.isCompletedExceptionally() && ports.loop().nanos() - goodUntil < 0;
+        boolean good = latest != null
+                && !latest.isCompletedExceptionally()
+                && ports.loop().nanos() - goodUntil < 0;
         return good ? latest : fresh();
     }
 
@@ -84,7 +86,8 @@ public final class Surveyor {
     /** A table with no use on record has been idle since its oldest known order. */
     private CompletableFuture<Survey.Table> measure(String name, Life life, Usage.Readings readings) {
         Storage primary = life.primary().orElseThrow();
-        long ordered = life.orders().get(life.orders().size() - 1).order().origin().micros();
+        long ordered =
+                life.orders().get(life.orders().size() - 1).order().origin().micros();
         long idle = ports.loop().wallMicros() - readings.lastUsedMicros().getOrDefault(name, ordered);
         return gauge.size(primary)
                 .thenApply(bytes -> new Survey.Table(

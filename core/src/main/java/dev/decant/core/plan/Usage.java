@@ -88,7 +88,9 @@ public final class Usage {
                 .toList();
         return lines.isEmpty()
                 ? CompletableFuture.completedFuture(null)
-                : ports.ledger().write(LAST_USED, lines).thenRun(() -> lines.forEach(it -> unpublished.remove(it.key())));
+                : ports.ledger()
+                        .write(LAST_USED, lines)
+                        .thenRun(() -> lines.forEach(it -> unpublished.remove(it.key())));
     }
 
     CompletableFuture<Readings> read() {

@@ -1,9 +1,8 @@
 package dev.decant.core.role;
 
-import dev.decant.core.batch.Drivers;
-import dev.decant.core.plan.RateCap;
 import dev.decant.core.Limits;
 import dev.decant.core.Settings;
+import dev.decant.core.batch.Drivers;
 import dev.decant.core.catalog.Books;
 import dev.decant.core.catalog.Catalog;
 import dev.decant.core.copy.Crew;
@@ -21,6 +20,7 @@ import dev.decant.core.move.Overseer;
 import dev.decant.core.move.Purge;
 import dev.decant.core.move.Steps;
 import dev.decant.core.move.Turns;
+import dev.decant.core.plan.RateCap;
 import dev.decant.core.port.Ports;
 import dev.decant.core.repair.ContinuousRepair;
 import dev.decant.core.repair.RequestedRepairs;

@@ -1,14 +1,8 @@
 package dev.decant.core.role;
 
-import dev.decant.core.batch.Batches;
-import dev.decant.core.plan.Usage;
-import dev.decant.core.plan.Placements;
-import dev.decant.core.plan.Plans;
-import dev.decant.core.plan.Gauge;
-import dev.decant.core.plan.Surveyor;
-import dev.decant.core.plan.RateCap;
 import dev.decant.core.Limits;
 import dev.decant.core.Settings;
+import dev.decant.core.batch.Batches;
 import dev.decant.core.catalog.Books;
 import dev.decant.core.catalog.Catalog;
 import dev.decant.core.catalog.View;
@@ -16,6 +10,12 @@ import dev.decant.core.documents.Documents;
 import dev.decant.core.lease.Lease;
 import dev.decant.core.lease.Runs;
 import dev.decant.core.lease.ViewCache;
+import dev.decant.core.plan.Gauge;
+import dev.decant.core.plan.Placements;
+import dev.decant.core.plan.Plans;
+import dev.decant.core.plan.RateCap;
+import dev.decant.core.plan.Surveyor;
+import dev.decant.core.plan.Usage;
 import dev.decant.core.port.Ports;
 import dev.decant.core.repair.Repairs;
 import dev.decant.core.tables.Desk;
@@ -53,7 +53,8 @@ public final class ServerRole {
 
         placements = settings.placements();
         Gauge gauge = new Gauge(ports, limits, placements);
-        plans = new Plans(ports.loop(), new Surveyor(ports, settings, gauge, usage), placements, new RateCap(ports, limits));
+        plans = new Plans(
+                ports.loop(), new Surveyor(ports, settings, gauge, usage), placements, new RateCap(ports, limits));
         batches = new Batches(ports, settings, books.catalog(), gauge);
     }
 

@@ -1,6 +1,5 @@
 package dev.decant.core.tables;
 
-import java.util.function.Consumer;
 import dev.decant.core.Refusal;
 import dev.decant.core.Settings;
 import dev.decant.core.catalog.Books;
@@ -9,12 +8,12 @@ import dev.decant.core.catalog.Facts;
 import dev.decant.core.catalog.Order;
 import dev.decant.core.catalog.Step;
 import dev.decant.core.flow.Async;
-import dev.decant.core.lease.ViewCache;
 import dev.decant.core.port.Loop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Where one server takes orders: one at a time for each table, each on fresh facts. */

@@ -11,7 +11,6 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -57,7 +56,8 @@ final class BatchBench implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         if (moves < 1 || tables < moves + WARM_UP_TABLES) {
-            throw new IllegalArgumentException("there must be a move, and " + WARM_UP_TABLES + " more tables than moves");
+            throw new IllegalArgumentException(
+                    "there must be a move, and " + WARM_UP_TABLES + " more tables than moves");
         }
         List<Table> moving = Workload.heavyTailed("moving", moves, megabytes, SKEW);
         List<Table> warmUp = Workload.heavyTailed("warm-up", WARM_UP_TABLES, megabytes / 20, SKEW);
@@ -88,7 +88,8 @@ final class BatchBench implements Callable<Integer> {
         bed.countAsMoving(names::contains);
         Window before = bed.quietWindow();
         report.result("before %s", before);
-        BatchRun.Times times = new BatchRun(bed.operator(), "week", Workload.trips(moving), report).withSecondThoughts();
+        BatchRun.Times times =
+                new BatchRun(bed.operator(), "week", Workload.trips(moving), report).withSecondThoughts();
         Window busy = bed.meter().lap();
         report.result("batch  %s", busy);
         report.result("  CPU ms a move: %s", busy.beyond(before).cpuByKind(1e3 / moves));

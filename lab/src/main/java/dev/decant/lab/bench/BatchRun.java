@@ -80,7 +80,8 @@ final class BatchRun {
         rollbacks.forEach(trip -> awaitTable(trip, table -> isAt(table, Move.State.PURGED)));
         Duration purged = elapsed();
 
-        trips.parallelStream().forEach(trip -> requireArrived(trip, cancels.contains(trip) || rollbacks.contains(trip)));
+        trips.parallelStream()
+                .forEach(trip -> requireArrived(trip, cancels.contains(trip) || rollbacks.contains(trip)));
         return new Times(promoted, purged);
     }
 

@@ -70,8 +70,8 @@ final class MoveBench implements Callable<Integer> {
         List<Table> warmUp = Workload.heavyTailed("warm-up", 6, megabytes * WARM_UP_SHARE, SKEW);
         List<Table> small = Workload.alike("small", SMALL_TABLES, SMALL_DOCS);
         List<Table> all = Workload.interleaved(Workload.still(tables, SMALL_DOCS), moving);
-all.addAll(warmUp);
-all.addAll(small);
+        all.addAll(warmUp);
+        all.addAll(small);
         try (Testbed bed = new Testbed(setup, all, report)) {
             bed.load().createTables();
             bed.load().preload(32);

@@ -1,8 +1,8 @@
 package dev.decant.lab.bench;
 
-import java.util.ArrayList;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Reviews;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 

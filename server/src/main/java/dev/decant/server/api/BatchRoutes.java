@@ -88,8 +88,8 @@ public record BatchRoutes(Batches batches, Plans plans) implements RouteGroup {
 
     private CompletableFuture<Reply> list(Call call) {
         return batches.list()
-                .thenApply(all ->
-                        Reply.json(200, Map.of("batches", all.stream().map(Shown::of).toList())));
+                .thenApply(all -> Reply.json(
+                        200, Map.of("batches", all.stream().map(Shown::of).toList())));
     }
 
     private CompletableFuture<Reply> submit(Call call) {
@@ -111,6 +111,7 @@ public record BatchRoutes(Batches batches, Plans plans) implements RouteGroup {
                 .toList();
         long bytes = review.map(Review::bytes).orElse(0L);
         return plans.seconds(moves.size(), bytes)
-                .thenApply(seconds -> Reply.json(200, new Preview(plan.name(), review.isEmpty(), bytes, seconds, moves)));
+                .thenApply(
+                        seconds -> Reply.json(200, new Preview(plan.name(), review.isEmpty(), bytes, seconds, moves)));
     }
 }

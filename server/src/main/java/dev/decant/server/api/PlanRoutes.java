@@ -54,7 +54,8 @@ public record PlanRoutes(Plans plans) implements RouteGroup {
             return adviser -> adviser.drain(goal.placement(), to);
         }
         throw Problem.invalid(
-                "invalid-body", "\"kind\" must be rebalance, split-hot, archive with \"idle\", or drain with \"placement\"");
+                "invalid-body",
+                "\"kind\" must be rebalance, split-hot, archive with \"idle\", or drain with \"placement\"");
     }
 
     private CompletableFuture<Reply> pace(Call call) {

@@ -1,5 +1,6 @@
 package dev.decant.server.api;
 
+import dev.decant.core.Durations;
 import dev.decant.core.row.Storage;
 import dev.decant.core.tables.TableStatus;
 import dev.decant.core.tables.Tables;
@@ -8,7 +9,6 @@ import dev.decant.server.http.Call;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
-import dev.decant.core.Durations;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

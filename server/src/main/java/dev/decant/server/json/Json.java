@@ -1,6 +1,5 @@
 package dev.decant.server.json;
 
-import dev.decant.core.Durations;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -23,6 +22,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.databind.type.LogicalType;
+import dev.decant.core.Durations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.DateTimeException;

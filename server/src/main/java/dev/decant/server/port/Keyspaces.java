@@ -10,12 +10,12 @@ import dev.decant.core.plan.Placement;
 import dev.decant.core.plan.Placement.Contact;
 import dev.decant.core.port.Loop;
 import dev.decant.core.port.Unavailable;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** Where core's placements meet Cassandra's keyspaces. */
 public final class Keyspaces {
@@ -71,7 +71,8 @@ public final class Keyspaces {
                         (created, failure) -> {
                             if (failure != null) {
                                 throw new Unavailable(
-                                        "cannot make a keyspace on ring " + placement.ring() + ": " + failure.getMessage(),
+                                        "cannot make a keyspace on ring " + placement.ring() + ": "
+                                                + failure.getMessage(),
                                         failure);
                             }
                             return null;
@@ -91,6 +92,7 @@ public final class Keyspaces {
                                 .toList()));
         String keyspace = "decant_" + placement.name().replace('-', '_');
         Profile profile = placement.cold() ? Profile.COLD : Profile.HOT;
-        return config.with(placement.name(), new dev.decant.cassandra.Placement(placement.ring(), keyspace, profile), ring);
+        return config.with(
+                placement.name(), new dev.decant.cassandra.Placement(placement.ring(), keyspace, profile), ring);
     }
 }
