@@ -1,4 +1,4 @@
-import { getIfAllowed } from "../api.js";
+import { get, getIfAllowed } from "../api.js";
 import { h } from "../dom.js";
 import { ago, bytes, number } from "../format.js";
 import { bar, card, grid } from "../parts.js";
@@ -6,21 +6,37 @@ import { trafficPlots } from "../plots.js";
 import { batchCard, hasEnded } from "./batches.js";
 import { siteCards } from "./sites.js";
 
-const NEARLY_FULL = 0.85;
+const NEARLY_FULL = 0.75;
+const SURVEY_MILLIS = 30_000;
+
+const survey = { askedAt: 0, placements: [] };
 
 export const overview = {
-  load: () => Promise.all([getIfAllowed("/v1/batches"), getIfAllowed("/v1/placements")]),
+  load() {
+    refreshSurvey();
+    return getIfAllowed("/v1/batches");
+  },
 
-  render: ([batches, placements], status) => [
+  render: (batches, status) => [
     h("div.stack", batches?.batches.filter((batch) => !hasEnded(batch)).map(batchCard)),
     trafficPlots(status),
     siteCards(status),
-    placementCard(status, placements?.placements ?? []),
+    placementCard(status),
   ],
 };
 
-function placementCard(status, details) {
-  const placements = status.placements.map((seen) => ({ ...details.find(({ name }) => name === seen.name), ...seen }));
+/** Counting each placement's tables reads the whole catalog, so it is asked for seldom, and never waited for. */
+function refreshSurvey() {
+  if (Date.now() - survey.askedAt < SURVEY_MILLIS) return;
+  survey.askedAt = Date.now();
+  get("/v1/placements").then(
+    ({ placements }) => (survey.placements = placements),
+    () => (survey.placements = []),
+  );
+}
+
+function placementCard(status) {
+  const placements = status.placements.map((it) => ({ ...survey.placements.find(({ name }) => name === it.name), ...it }));
   const columns = {
     Placement: ({ name }) => h("strong", name),
     Ring: ({ ring }) => ring,
