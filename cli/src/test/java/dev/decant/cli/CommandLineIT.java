@@ -1,0 +1,143 @@
+package dev.decant.cli;
+
+import static dev.decant.cli.terminal.Exit.FAILED;
+import static dev.decant.cli.terminal.Exit.OK;
+import static dev.decant.cli.terminal.Exit.REFUSED;
+import static dev.decant.cli.terminal.Exit.STILL_RUNNING;
+import static dev.decant.cli.terminal.Exit.USAGE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.decant.client.Document;
+import dev.decant.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's day, typed against a real cluster. */
+@ExtendWith(SharedCluster.class)
+@Timeout(300)
+class CommandLineIT {
+    private final LocalCluster cluster;
+
+    @TempDir
+    private Path folder;
+
+    CommandLineIT(LocalCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    @Test
+    void documentsGoInAndComeOutEvenOfADeletedTable() throws IOException {
+        List<String> documents = IntStream.range(0, 1_500).mapToObj(n -> "{\"id\":\"é/" + n + "\",\"price\":1.10}").toList();
+        Path input = Files.write(folder.resolve("in.jsonl"), documents);
+        Path output = folder.resolve("out.jsonl");
+        decant("table create shop --placement hot").exits(OK);
+
+        assertThat(decant("doc import shop %s --key id --dry-run", input).exits(OK).out()).contains("1,500 documents");
+        assertThat(decant("doc export shop").exits(OK).out()).isEmpty();
+        decant("doc import shop %s --key id", input).exits(OK);
+        decant("doc put shop .. {\"extra\":true}").exits(OK);
+        assertThat(decant("doc get shop .. --json").exits(OK).json().at("/doc/extra").asBoolean()).isTrue();
+        decant("doc delete shop .. --yes").exits(OK);
+        decant("doc get shop ..").exits(REFUSED);
+
+        assertThat(decant("table delete shop").exits(USAGE).err()).contains("--yes");
+        decant("table delete shop --dry-run").exits(OK);
+        decant("doc get shop é/7").exits(OK);
+        decant("table delete shop --yes --wait").exits(OK);
+        decant("doc export shop %s", output).exits(REFUSED);
+        assertThat(output).doesNotExist();
+
+        decant("doc export shop %s --deleted", output).exits(OK);
+        decant("table create shop --placement cold").exits(OK);
+        decant("doc import shop %s", output).exits(OK);
+        assertThat(decant("doc export shop").exits(OK).out().lines().map(line -> Document.parse(line).json()))
+                .containsExactlyInAnyOrderElementsOf(documents);
+
+        Files.writeString(input, "{\"id\": \"fine\"}\n{\"id\": \"\"}\n");
+        assertThat(decant("doc import shop %s --key id", input).exits(FAILED).err()).contains("line 2");
+    }
+
+    @Test
+    void aMoveIsHeldPromotedAndRolledBack() {
+        decant("table create reviews --placement hot --shards 4").exits(OK);
+        decant("doc put reviews r1 {\"stars\":5}").exits(OK);
+        assertThat(decant("move start reviews --shards 3").exits(REFUSED).err()).contains("power of two");
+        assertThat(decant("move start reviews --placement cold --dry-run").exits(OK).out()).contains("hot/4", "cold/4");
+
+        Run held = decant("move start reviews --placement cold --shards 8 --hold --wait --json").exits(OK);
+        assertThat(held.json().path("state").asText()).isEqualTo("consistent");
+        assertThat(held.err()).contains("100%");
+        decant("move watch reviews --timeout 1s").exits(STILL_RUNNING);
+        assertThat(decant("move status reviews").out()).contains("waiting for", "yes: decant move cancel reviews");
+        assertThat(decant("move list --state consistent").out()).contains("hot/4 -> cold/8");
+
+        decant("move promote reviews --wait").exits(OK);
+        assertThat(primaryOf("reviews").path("placement").asText()).isEqualTo("cold");
+        decant("move rollback reviews --yes --wait").exits(OK);
+        assertThat(primaryOf("reviews").path("placement").asText()).isEqualTo("hot");
+
+        decant("repair start reviews --wait").exits(OK);
+        assertThat(decant("doc get reviews r1 --site us-west").exits(OK).out()).isEqualTo("{\"stars\":5}\n");
+        assertThat(decant("audit reviews").exits(OK).out()).contains("/promote", "/cancel");
+    }
+
+    @Test
+    void aPlanIsCheckedAppliedOnceAndWatched() throws IOException {
+        decant("table create log:1 --placement hot --no-wait").exits(OK);
+        decant("table create log:2 --placement hot").exits(OK);
+        decant("table create log:1 --placement hot").exits(OK);
+        assertThat(decant("table list log: --json").json()).hasSize(2);
+        assertThat(decant("plan drain hot --to cold").exits(OK).out()).contains("log:1", "log:2");
+        Path plan = folder.resolve("logs.plan");
+
+        Files.writeString(plan, "batch logs\nlog:1 placement=cold\nlog:2 placement=lukewarm\n");
+        assertThat(decant("apply %s", plan).exits(REFUSED).err()).contains("line 3");
+        Files.writeString(plan, "batch logs\nlog:1 placement=cold\nlog:2 shards=64\n");
+        assertThat(decant("apply %s --dry-run", plan).exits(OK).out()).contains("Would start 2 moves");
+        decant("batch status logs").exits(REFUSED);
+
+        assertThat(decant("apply %s --wait --json", plan).exits(OK).json().at("/moves/promoted").asInt()).isEqualTo(2);
+        assertThat(decant("apply %s --dry-run", plan).exits(OK).out()).contains("applied before");
+        assertThat(decant("batch list").exits(OK).out()).contains("logs", "2/2");
+        assertThat(primaryOf("log:2").path("shards").asInt()).isEqualTo(64);
+        decant("placement remove cold --yes").exits(REFUSED);
+    }
+
+    @Test
+    void aTokenDoesOnlyWhatItsRoleAllowsUntilRevoked() {
+        String token = decant("token create intern --role reader").exits(OK).out().strip();
+
+        assertThat(decant("token list").exits(OK).out()).contains("intern").doesNotContain(token);
+        decant("table list --token %s", token).exits(OK);
+        decant("table create mine --placement hot --token %s", token).exits(REFUSED);
+        decant("token revoke intern --yes").exits(OK);
+        await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> decant("table list --token %s", token).exits(REFUSED));
+    }
+
+    @Test
+    void statusNamesEverySiteAndPlacement() {
+        assertThat(decant("status").exits(OK).out()).contains("us-east", "us-west", "hot", "cold");
+        assertThat(decant("placement list --json").exits(OK).json().findValuesAsText("name")).contains("hot", "cold");
+    }
+
+    private JsonNode primaryOf(String table) {
+        return decant("table show %s --json", table).exits(OK).json().path("primary");
+    }
+
+    /** Splits the command at spaces, and then puts the value in place of %s. */
+    private Run decant(String command, Object... value) {
+        Stream<String> words = Stream.of(command.split(" ")).map(word -> word.formatted(value));
+        return Run.of(Stream.concat(words, Stream.of("--dir", cluster.dir().toString())).toArray(String[]::new));
+    }
+}

@@ -1,0 +1,134 @@
+package dev.decant.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.client.DecantClient;
+import dev.decant.cluster.LocalCluster;
+import dev.decant.cluster.Member;
+import java.io.IOException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** The console in a real browser, on a real cluster. No page is reloaded, so all that is seen has arrived live. */
+@ExtendWith(SharedCluster.class)
+class ConsoleIT {
+    @AutoClose
+    private static Browser browser;
+
+    private final LocalCluster cluster;
+    private final DecantClient client;
+
+    ConsoleIT(LocalCluster cluster) {
+        this.cluster = cluster;
+        this.client = cluster.client("us-east");
+    }
+
+    @BeforeAll
+    static void startBrowser() {
+        browser = new Browser();
+    }
+
+    @BeforeEach
+    void signIn() {
+        browser.open(cluster.processes(Member.Role.SERVER, "us-east").get(0).url());
+        browser.type("input[name=token]", cluster.token() + "\n");
+        browser.sees("Placements");
+    }
+
+    @AfterEach
+    void signOut() {
+        browser.click("Sign out");
+        assertThat(browser.errors()).isEmpty();
+    }
+
+    @Test
+    void aTableIsFoundMovedPromotedAndRolledBack() throws IOException {
+        client.tables().create("films", "hot", 4).execute();
+        client.tables().create("plays", "hot", 4).execute();
+        browser.click("Tables");
+        browser.sees("films", "plays");
+        browser.type("input[type=search]", "fil");
+        browser.stopsSeeing("plays");
+        browser.click("films");
+
+        browser.click("Start a move");
+        browser.click("Start a move");
+        browser.sees("is on hot/4 already");
+        browser.click("cold");
+        browser.click("Hold until promoted by hand");
+        browser.click("Start a move");
+        browser.sees("hot/4 → cold/4", "Waiting for an operator to promote it", "ordered by", "it has swept");
+        browser.photograph("move");
+
+        confirm("Pause");
+        browser.sees("Waiting for an operator to resume it");
+        confirm("Resume");
+        browser.sees("Waiting for an operator to promote it");
+        confirm("Promote");
+        browser.sees("no server reads the old copy");
+        assertThat(primaryOf("films")).isEqualTo("cold");
+
+        confirm("Roll back");
+        browser.sees("cold/4 → hot/4", "rollback by", "no server reads the old copy");
+        assertThat(primaryOf("films")).isEqualTo("hot");
+    }
+
+    @Test
+    void aBatchAppearsWithItsPlotsAndIsCancelled() throws IOException {
+        client.tables().create("songs", "hot", 4).execute();
+        browser.click("Tables");
+        browser.type("input[type=search]", "songs");
+        browser.sees("songs hot/4");
+        browser.click("Overview");
+
+        client.batches().apply("batch quiet-songs\nsongs placement=cold hold=true").execute();
+        browser.sees("quiet-songs", "MB/s", "p99");
+        assertThat(browser.count("svg.plot .curve")).isGreaterThanOrEqualTo(3);
+        browser.photograph("overview");
+
+        browser.click("quiet-songs");
+        confirm("Cancel batch");
+        browser.stopsSeeing("running");
+        browser.stopsSeeing("cancelling");
+        browser.sees("cancelled");
+        assertThat(client.batches().get("quiet-songs").execute().moves().cancelled()).isEqualTo(1);
+        assertThat(primaryOf("songs")).isEqualTo("hot");
+    }
+
+    @Test
+    void saysWhenASitesNewsIsOld() throws IOException {
+        browser.stopsSeeing("No news from");
+        cluster.cut("us-west");
+        try {
+            browser.sees("No news from us-west for", "old news");
+            browser.photograph("cut");
+        } finally {
+            cluster.heal();
+        }
+        browser.stopsSeeing("No news from");
+    }
+
+    @Test
+    void aWrongTokenSeesNothing() {
+        browser.click("Sign out");
+        browser.type("input[name=token]", "guess\n");
+        browser.sees("That token is unknown");
+        browser.stopsSeeing("us-east");
+        signIn();
+    }
+
+    private static void confirm(String action) {
+        browser.click(action);
+        browser.sees("Close");
+        browser.click(action);
+        browser.stopsSeeing("Close");
+    }
+
+    private String primaryOf(String table) {
+        return client.tables().get(table).execute().primary().placement();
+    }
+}
