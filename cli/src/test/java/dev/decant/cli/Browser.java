@@ -46,7 +46,11 @@ final class Browser implements AutoCloseable {
                 .addArguments("--headless", "--no-sandbox", "--disable-dev-shm-usage", "--window-size=1320,1100")
                 .addArguments("--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*");
         options.setCapability("goog:loggingPrefs", Map.of("browser", Level.SEVERE.getName()));
-        driver = new ChromeDriver(new ChromeDriverService.Builder().usingDriverExecutable(chromedriver.get()).build(), options);
+        driver = new ChromeDriver(
+                new ChromeDriverService.Builder()
+                        .usingDriverExecutable(chromedriver.get())
+                        .build(),
+                options);
     }
 
     void open(String url) {
@@ -63,7 +67,9 @@ final class Browser implements AutoCloseable {
 
     /** Clicks the last link, button or option of that name: a dialog comes after the page. */
     void click(String label) {
-        eventually(() -> driver.findElement(By.xpath("(//a|//button|//option|//label)[normalize-space()='" + label + "'][last()]")).click());
+        eventually(() -> driver.findElement(
+                        By.xpath("(//a|//button|//option|//label)[normalize-space()='" + label + "'][last()]"))
+                .click());
     }
 
     void type(String selector, String text) {
@@ -97,10 +103,17 @@ final class Browser implements AutoCloseable {
     }
 
     private static void eventually(ThrowingRunnable step) {
-        Awaitility.await().pollInSameThread().ignoreExceptionsInstanceOf(WebDriverException.class).atMost(Duration.ofMinutes(2)).untilAsserted(step);
+        Awaitility.await()
+                .pollInSameThread()
+                .ignoreExceptionsInstanceOf(WebDriverException.class)
+                .atMost(Duration.ofMinutes(2))
+                .untilAsserted(step);
     }
 
     private static Optional<File> onPath(String program) {
-        return Stream.of(System.getenv("PATH").split(File.pathSeparator)).map(folder -> new File(folder, program)).filter(File::canExecute).findFirst();
+        return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+                .map(folder -> new File(folder, program))
+                .filter(File::canExecute)
+                .findFirst();
     }
 }

@@ -38,16 +38,26 @@ class CommandLineIT {
 
     @Test
     void documentsGoInAndComeOutEvenOfADeletedTable() throws IOException {
-        List<String> documents = IntStream.range(0, 1_500).mapToObj(n -> "{\"id\":\"é/" + n + "\",\"price\":1.10}").toList();
+        List<String> documents = IntStream.range(0, 1_500)
+                .mapToObj(n -> "{\"id\":\"é/" + n + "\",\"price\":1.10}")
+                .toList();
         Path input = Files.write(folder.resolve("in.jsonl"), documents);
         Path output = folder.resolve("out.jsonl");
         decant("table create shop --placement hot").exits(OK);
 
-        assertThat(decant("doc import shop %s --key id --dry-run", input).exits(OK).out()).contains("1,500 documents");
+        assertThat(decant("doc import shop %s --key id --dry-run", input)
+                        .exits(OK)
+                        .out())
+                .contains("1,500 documents");
         assertThat(decant("doc export shop").exits(OK).out()).isEmpty();
         decant("doc import shop %s --key id", input).exits(OK);
         decant("doc put shop .. {\"extra\":true}").exits(OK);
-        assertThat(decant("doc get shop .. --json").exits(OK).json().at("/doc/extra").asBoolean()).isTrue();
+        assertThat(decant("doc get shop .. --json")
+                        .exits(OK)
+                        .json()
+                        .at("/doc/extra")
+                        .asBoolean())
+                .isTrue();
         decant("doc delete shop .. --yes").exits(OK);
         decant("doc get shop ..").exits(REFUSED);
 
@@ -61,11 +71,16 @@ class CommandLineIT {
         decant("doc export shop %s --deleted", output).exits(OK);
         decant("table create shop --placement cold").exits(OK);
         decant("doc import shop %s", output).exits(OK);
-        assertThat(decant("doc export shop").exits(OK).out().lines().map(line -> Document.parse(line).json()))
+        assertThat(decant("doc export shop")
+                        .exits(OK)
+                        .out()
+                        .lines()
+                        .map(line -> Document.parse(line).json()))
                 .containsExactlyInAnyOrderElementsOf(documents);
 
         Files.writeString(input, "{\"id\": \"fine\"}\n{\"id\": \"\"}\n");
-        assertThat(decant("doc import shop %s --key id", input).exits(FAILED).err()).contains("line 2");
+        assertThat(decant("doc import shop %s --key id", input).exits(FAILED).err())
+                .contains("line 2");
     }
 
     @Test
@@ -73,9 +88,13 @@ class CommandLineIT {
         decant("table create reviews --placement hot --shards 4").exits(OK);
         decant("doc put reviews r1 {\"stars\":5}").exits(OK);
         assertThat(decant("move start reviews --shards 3").exits(REFUSED).err()).contains("power of two");
-        assertThat(decant("move start reviews --placement cold --dry-run").exits(OK).out()).contains("hot/4", "cold/4");
+        assertThat(decant("move start reviews --placement cold --dry-run")
+                        .exits(OK)
+                        .out())
+                .contains("hot/4", "cold/4");
 
-        Run held = decant("move start reviews --placement cold --shards 8 --hold --wait --json").exits(OK);
+        Run held = decant("move start reviews --placement cold --shards 8 --hold --wait --json")
+                .exits(OK);
         assertThat(held.json().path("state").asText()).isEqualTo("consistent");
         assertThat(held.err()).contains("100%");
         decant("move watch reviews --timeout 1s").exits(STILL_RUNNING);
@@ -107,7 +126,12 @@ class CommandLineIT {
         assertThat(decant("apply %s --dry-run", plan).exits(OK).out()).contains("Would start 2 moves");
         decant("batch status logs").exits(REFUSED);
 
-        assertThat(decant("apply %s --wait --json", plan).exits(OK).json().at("/moves/promoted").asInt()).isEqualTo(2);
+        assertThat(decant("apply %s --wait --json", plan)
+                        .exits(OK)
+                        .json()
+                        .at("/moves/promoted")
+                        .asInt())
+                .isEqualTo(2);
         assertThat(decant("apply %s --dry-run", plan).exits(OK).out()).contains("applied before");
         assertThat(decant("batch list").exits(OK).out()).contains("logs", "2/2");
         assertThat(primaryOf("log:2").path("shards").asInt()).isEqualTo(64);
@@ -116,19 +140,22 @@ class CommandLineIT {
 
     @Test
     void aTokenDoesOnlyWhatItsRoleAllowsUntilRevoked() {
-        String token = decant("token create intern --role reader").exits(OK).out().strip();
+        String token =
+                decant("token create intern --role reader").exits(OK).out().strip();
 
         assertThat(decant("token list").exits(OK).out()).contains("intern").doesNotContain(token);
         decant("table list --token %s", token).exits(OK);
         decant("table create mine --placement hot --token %s", token).exits(REFUSED);
         decant("token revoke intern --yes").exits(OK);
-        await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> decant("table list --token %s", token).exits(REFUSED));
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> decant("table list --token %s", token).exits(REFUSED));
     }
 
     @Test
     void statusNamesEverySiteAndPlacement() {
         assertThat(decant("status").exits(OK).out()).contains("us-east", "us-west", "hot", "cold");
-        assertThat(decant("placement list --json").exits(OK).json().findValuesAsText("name")).contains("hot", "cold");
+        assertThat(decant("placement list --json").exits(OK).json().findValuesAsText("name"))
+                .contains("hot", "cold");
     }
 
     private JsonNode primaryOf(String table) {
@@ -138,6 +165,7 @@ class CommandLineIT {
     /** Splits the command at spaces, and then puts the value in place of %s. */
     private Run decant(String command, Object... value) {
         Stream<String> words = Stream.of(command.split(" ")).map(word -> word.formatted(value));
-        return Run.of(Stream.concat(words, Stream.of("--dir", cluster.dir().toString())).toArray(String[]::new));
+        return Run.of(Stream.concat(words, Stream.of("--dir", cluster.dir().toString()))
+                .toArray(String[]::new));
     }
 }

@@ -85,7 +85,9 @@ class ConsoleIT {
         browser.sees("songs hot/4");
         browser.click("Overview");
 
-        client.batches().apply("batch quiet-songs\nsongs placement=cold hold=true").execute();
+        client.batches()
+                .apply("batch quiet-songs\nsongs placement=cold hold=true")
+                .execute();
         browser.sees("quiet-songs", "MB/s", "p99");
         assertThat(browser.count("svg.plot .curve")).isGreaterThanOrEqualTo(3);
         browser.photograph("overview");
@@ -95,7 +97,8 @@ class ConsoleIT {
         browser.stopsSeeing("running");
         browser.stopsSeeing("cancelling");
         browser.sees("cancelled");
-        assertThat(client.batches().get("quiet-songs").execute().moves().cancelled()).isEqualTo(1);
+        assertThat(client.batches().get("quiet-songs").execute().moves().cancelled())
+                .isEqualTo(1);
         assertThat(primaryOf("songs")).isEqualTo("hot");
     }
 

@@ -27,7 +27,13 @@ final class SharedCluster implements ParameterResolver {
     }
 
     private static LocalCluster start() {
-        var shape = new Shape().sites(2).nodes(1).sharedRing(true).servers(1).movers(1).delay(Duration.ofMillis(20));
+        var shape = new Shape()
+                .sites(2)
+                .nodes(1)
+                .sharedRing(true)
+                .servers(1)
+                .movers(1)
+                .delay(Duration.ofMillis(20));
         try {
             return LocalCluster.up(Files.createTempDirectory(Path.of("target"), "cluster-"), shape);
         } catch (IOException e) {

@@ -2,7 +2,7 @@ package dev.decant.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.decant.cluster.layout.Authority;
+import dev.decant.client.Trust;
 import dev.decant.cluster.layout.Credentials;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.Topology;
@@ -99,7 +99,7 @@ public record ClusterFile(
     /** What a client of this cluster trusts. */
     public Optional<SSLContext> tls() {
         try {
-            return ca == null ? Optional.empty() : Optional.of(Authority.trusting(Path.of(ca)));
+            return ca == null ? Optional.empty() : Optional.of(Trust.only(Path.of(ca)));
         } catch (IOException e) {
             throw new ClusterException("cannot read the cluster's certificate", e);
         }
