@@ -63,7 +63,7 @@ public record Life(List<Standing> orders) {
     }
 
     /** Whether an order that has reached this step retires the storage. */
-    public boolean isRetired(Storage storage, Step step) {
+    private boolean isRetired(Storage storage, Step step) {
         return orders.stream().anyMatch(it -> it.reached(step) && it.order().retires(storage));
     }
 
@@ -89,12 +89,18 @@ public record Life(List<Standing> orders) {
         return below(rank).flatMap(Life::primary);
     }
 
-    /** Whether the order came too late: its target is retired, and may be purged at any moment. */
+    /** Whether it is too late to order the table back to this storage: it may be purged at any moment. */
+    public boolean hasExpired(Storage storage) {
+        return highest(Step.EXPIRED).filter(it -> it.order().retires(storage)).isPresent()
+                && !primary().equals(Optional.of(storage));
+    }
+
+    /** Whether the order came too late. */
     public boolean isVoid(Order order) {
-        Optional<Standing> expiry = below(order.rank()).flatMap(lower -> lower.highest(Step.EXPIRED));
-        return expiry.isPresent()
-                && order.target().filter(expiry.get().order()::retires).isPresent()
-                && !order.target().equals(primaryBelow(order.rank()));
+        return order.target().isPresent()
+                && below(order.rank())
+                        .filter(lower -> lower.hasExpired(order.target().get()))
+                        .isPresent();
     }
 
     /** A deleted table as it last was, for as long as its storages are retained. */

@@ -85,7 +85,7 @@ final class Statuses {
 
     static boolean isUndoable(Facts facts, Standing move, Storage from) {
         return facts.current()
-                .filter(life -> life.number() == move.rank().life() && !life.isRetired(from, Step.EXPIRED))
+                .filter(life -> life.number() == move.rank().life() && !life.hasExpired(from))
                 .isPresent();
     }
 

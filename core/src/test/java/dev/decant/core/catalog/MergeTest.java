@@ -46,6 +46,12 @@ class MergeTest {
     }
 
     @Test
+    void anExpiryThatLostToARollbackDoesNotExpireThePrimary() {
+        Facts facts = facts(exists, reached(first, EXPIRED), reached(backTo(created, 3, 2), PROMOTED));
+        assertThat(facts.current().orElseThrow().hasExpired(target(created))).isFalse();
+    }
+
+    @Test
     void aReplacementRanksBetweenItsVoidOrderAndAnyOther() {
         Rank replacement = first.rank().justAbove(-1);
         assertThat(replacement).isGreaterThan(first.rank()).isLessThan(rank(1, 2, 2));
