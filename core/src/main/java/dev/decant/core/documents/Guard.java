@@ -50,6 +50,7 @@ final class Guard {
         final boolean checked;
         final Function<View, CompletableFuture<T>> calls;
         int attempts;
+        boolean foundNoTable;
 
         Request(String table, boolean checked, Function<View, CompletableFuture<T>> calls) {
             this.table = table;
@@ -71,8 +72,9 @@ final class Guard {
         void use(ViewCache.Entry entry, View view) {
             if (!view.live().isEmpty()) {
                 Async.call(() -> calls.apply(view)).whenComplete((result, failure) -> check(entry, result, failure));
-            } else if (attempts == 1) {
-                // The load that this request joined may have begun before the request did.
+            } else if (!foundNoTable) {
+                // The load that this request joined may have begun before the request did. The next one has not.
+                foundNoTable = true;
                 attempt();
             } else {
                 answer.completeExceptionally(Refusal.noTable(table));
