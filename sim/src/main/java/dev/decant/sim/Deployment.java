@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** The production roles, running in every site of a world. They are named like {@code east-s1} and {@code east-m1}. */
 public final class Deployment {
@@ -28,6 +29,10 @@ public final class Deployment {
     }
 
     private static final Set<Event> ROUTINE = Set.of(Event.HANDSHAKE_DONE, Event.PASS_DONE, Event.PAGE_HALVED);
+
+    private static final List<String> EVENT_NAMES = Stream.of(Event.values())
+            .map(event -> event.name().toLowerCase(Locale.ROOT).replace('_', '-'))
+            .toList();
 
     private final World world;
     private final Shape shape;
@@ -120,6 +125,6 @@ public final class Deployment {
     }
 
     public static String nameOf(Event event) {
-        return event.name().toLowerCase(Locale.ROOT).replace('_', '-');
+        return EVENT_NAMES.get(event.ordinal());
     }
 }

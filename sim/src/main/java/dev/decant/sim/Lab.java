@@ -4,6 +4,7 @@ import dev.decant.sim.campaign.Outcome;
 import dev.decant.sim.campaign.Simulator;
 import dev.decant.sim.check.Auditor;
 import dev.decant.sim.run.Run;
+import dev.decant.sim.story.Story;
 import java.util.List;
 
 /** The way into the simulator, for a campaign that may have loaded it with an altered protocol. */
@@ -15,7 +16,7 @@ public final class Lab implements Simulator {
 
     @Override
     public String tell(String story, long seed, Reader reader) {
-        return story;
+        return new Story(seed, reader).tell(story);
     }
 
     @Override

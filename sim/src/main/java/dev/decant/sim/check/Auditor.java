@@ -16,12 +16,10 @@ import dev.decant.sim.World;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.store.Call;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 
 /**
  * Watches a deployment. It does not wait for a client to meet a wrong answer: after every event that could matter, it
@@ -52,8 +50,7 @@ public final class Auditor {
     private final World world;
     private final Map<String, Table> tables = new HashMap<>();
     private final Map<Storage, String> owners = new HashMap<>();
-    private final Map<Event, Long> events = new EnumMap<>(Event.class);
-    private long ghostPromotions;
+    private final Map<String, Long> paths = new HashMap<>();
     private long moves;
 
     public Auditor(Deployment deployment) {
@@ -120,9 +117,11 @@ public final class Auditor {
     }
 
     public Map<String, Long> paths() {
-        Map<String, Long> paths = new TreeMap<>(Map.of(GHOST_PROMOTION, ghostPromotions));
-        events.forEach((event, count) -> paths.put(Deployment.nameOf(event), count));
         return paths;
+    }
+
+    public long timesTaken(String path) {
+        return paths.getOrDefault(path, 0L);
     }
 
     /** For when a site's floors have risen: a server that is paused may hold a lease all the same. */
@@ -153,7 +152,9 @@ public final class Auditor {
         table.passed[site] = new Passed(view, rises, table.purges);
         if (!view.primary().equals(table.lastPrimary)) {
             table.lastPrimary = view.primary();
-            ghostPromotions += table.orders.isGhost(view.live().get(0)) ? 1 : 0;
+            if (table.orders.isGhost(view.live().get(0))) {
+                paths.merge(GHOST_PROMOTION, 1L, Long::sum);
+            }
         }
     }
 
@@ -185,7 +186,7 @@ public final class Auditor {
     }
 
     private void saw(Event event, String subject, String detail) {
-        events.merge(event, 1L, Long::sum);
+        paths.merge(Deployment.nameOf(event), 1L, Long::sum);
         switch (event) {
             case INVARIANT_BROKEN -> throw new Violation("invariant", "%s %s", subject, detail);
             case ORDERED -> ordersIn(subject).accepted(idIn(subject));

@@ -14,6 +14,8 @@ import dev.decant.core.row.Version;
 import dev.decant.sim.Member;
 import dev.decant.sim.World;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -71,6 +73,18 @@ public final class Client {
                 "scan",
                 role -> role.documents().scan(table, span, limit),
                 (page, life) -> history.scanned(start, life, span, page));
+    }
+
+    public CompletableFuture<List<Row>> scanAll(Member<ServerRole> server, String table) {
+        List<Row> rows = new ArrayList<>();
+        Span[] rest = {Span.ALL};
+        return Async.repeatWhile(
+                        () -> !rest[0].isEmpty(),
+                        () -> scan(server, table, rest[0], 100).thenAccept(page -> {
+                            rows.addAll(page.rows());
+                            rest[0] = rest[0].startingAt(page.end());
+                        }))
+                .thenApply(ended -> rows);
     }
 
     /** Repairs every table. Done when the server says that the repair is, and by then every site must have all. */

@@ -4,8 +4,6 @@ import dev.decant.core.Refusal;
 import dev.decant.core.catalog.Step;
 import dev.decant.core.flow.Async;
 import dev.decant.core.role.ServerRole;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;
 import dev.decant.core.tables.MoveStatus;
 import dev.decant.core.tables.TableStatus;
@@ -28,7 +26,7 @@ import java.util.function.Supplier;
 /** Faults stop, and then everything must come right within minutes. */
 public final class Ending {
     private static final Duration PATIENCE = Duration.ofMinutes(4);
-    private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+    private static final Duration LOOK_EVERY = Duration.ofMillis(500);
     private static final Duration CALLS_END = Duration.ofSeconds(3);
 
     private final Auditor auditor;
@@ -55,7 +53,8 @@ public final class Ending {
         world.runFor(CALLS_END.plus(deployment.shape().limits().leaseWait()));
     }
 
-    public void run() {
+    /** Gives each table's last primary. */
+    public Map<String, Optional<Storage>> run() {
         // First with what was lost still lost, and what is slow still on its way: Decant must not count on the store.
         eventually("P4", this::unfinished);
         repair();
@@ -66,7 +65,7 @@ public final class Ending {
         eventually("P4", this::unfinished);
         Map<String, Optional<Storage>> converged = new TreeMap<>(primaries);
         converged.forEach((table, primary) -> auditor.orders(table).expectOutcome(primary));
-        eventually("P3", this::staleView);
+        eventually("P3", this::disagreement);
         repair();
         converged.forEach((table, primary) -> primary.ifPresent(storage -> expectSitesEqual(table)));
 
@@ -76,6 +75,7 @@ public final class Ending {
         if (!unfinished().isEmpty() || !primaries.equals(converged)) {
             throw new Violation("P3", "with no new order, %s has become %s", converged, primaries);
         }
+        return converged;
     }
 
     /** Waits until there is no complaint. */
@@ -145,16 +145,20 @@ public final class Ending {
         });
     }
 
-    /** A server that still goes by a view that the facts have left behind, in words, or empty. */
-    private String staleView() {
+    /** A server that still goes by a primary that the facts have left behind, in words, or empty. */
+    public String disagreement() {
         List<String> stale = new ArrayList<>();
-        for (Member<ServerRole> server : deployment.servers()) {
-            server.role().forEachCachedView((table, view) -> {
-                if (!view.live().equals(primaries.get(table).stream().toList())) {
-                    stale.add("%s reads %s of %s, whose primary is %s"
-                            .formatted(server, view.live(), table, primaries.get(table)));
-                }
-            });
+        for (String table : auditor.tables()) {
+            Optional<Storage> primary =
+                    world.await(describe(deployment.servers().get(0), table)).flatMap(TableStatus::primary);
+            for (Member<ServerRole> server : deployment.servers()) {
+                server.role().forEachCachedView((name, view) -> {
+                    if (name.equals(table) && !view.primary().equals(primary)) {
+                        stale.add("%s reads %s of %s, whose primary is %s"
+                                .formatted(server, view.live(), table, primary));
+                    }
+                });
+            }
         }
         return stale.isEmpty() ? "" : stale.get(0);
     }
@@ -178,21 +182,9 @@ public final class Ending {
     }
 
     private boolean areSitesEqual(String table) {
-        return Set.copyOf(world.await(Async.map(onePerSite(), server -> scanAll(server, table))))
+        return Set.copyOf(world.await(Async.map(onePerSite(), server -> client.scanAll(server, table))))
                         .size()
                 == 1;
-    }
-
-    private CompletableFuture<List<Row>> scanAll(Member<ServerRole> server, String table) {
-        List<Row> rows = new ArrayList<>();
-        Span[] rest = {Span.ALL};
-        return Async.repeatWhile(
-                        () -> !rest[0].isEmpty(),
-                        () -> client.scan(server, table, rest[0], 100).thenAccept(page -> {
-                            rows.addAll(page.rows());
-                            rest[0] = rest[0].startingAt(page.end());
-                        }))
-                .thenApply(ended -> rows);
     }
 
     private List<Member<ServerRole>> onePerSite() {

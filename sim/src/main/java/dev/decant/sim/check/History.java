@@ -157,7 +157,8 @@ public final class History {
         lives.getOrDefault(life, Map.of()).forEach((key, registers) -> {
             Floor floor = registers[site].now();
             Optional<Version> found = least.apply(key);
-            if (found.orElse(Register.NOTHING).compareTo(floor.version()) < 0) {
+            boolean isRightlyAbsent = found.isEmpty() && floor.version().equals(leastAbsence(key, floor));
+            if (!isRightlyAbsent && found.orElse(Register.NOTHING).compareTo(floor.version()) < 0) {
                 throw broken(
                         floor,
                         site,

@@ -149,19 +149,12 @@ final class Nemesis {
         boolean outward = dice.chance(0.75);
         boolean inward = !outward || dice.chance(0.67);
         note(site, "is CUT OFF" + (outward == inward ? "" : outward ? ", outward only" : ", inward only"));
-        setCuts(site, outward, inward);
+        store.replication().cutOff(site, outward, inward);
         later(aWhile(), () -> {
             note(site, "is connected again");
-            setCuts(site, false, false);
+            store.replication().cutOff(site, false, false);
             store.replication().replayHints();
         });
-    }
-
-    private void setCuts(int site, boolean outward, boolean inward) {
-        for (int other = 0; other < world.sites().size(); other++) {
-            store.replication().setCut(site, other, outward);
-            store.replication().setCut(other, site, inward);
-        }
     }
 
     private void lag() {

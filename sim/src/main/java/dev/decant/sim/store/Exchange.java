@@ -55,7 +55,12 @@ final class Exchange<T> {
         if (store.trace.wantsEveryCall()) {
             store.trace.note(call.caller(), () -> "  " + call + (result == null ? "" : " -> " + result));
         }
-        next(() -> call.caller().accept(() -> future.complete(result)));
+        Runnable arrive = () -> call.caller().accept(() -> future.complete(result));
+        if (fate == Fate.ANSWER_PARKED) {
+            store.park(arrive);
+        } else {
+            next(arrive);
+        }
     }
 
     void fail(String how) {

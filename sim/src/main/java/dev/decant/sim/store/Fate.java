@@ -7,6 +7,12 @@ public enum Fate {
     RAGGED,
     /** The caller paused just before the call left, and it leaves when the caller wakes. */
     HELD,
+    /** Stuck on its way in until it is released, while its caller runs on. */
+    PARKED,
+    /** Takes effect, and its answer is stuck until it is released. */
+    ANSWER_PARKED,
+    /** Succeeds, with the least that it may: a write reaches one quorum of one site, and a bulk load copies nothing. */
+    SKIMPED,
     /** Fails, and has no effect. */
     REFUSED,
     /** Takes full effect, but the answer is lost. */

@@ -66,6 +66,14 @@ public final class Replication {
         cut[from][to] = isCut && from != to;
     }
 
+    /** Sets both directions between the site and all others. */
+    public void cutOff(int site, boolean outward, boolean inward) {
+        for (int other = 0; other < sites; other++) {
+            setCut(site, other, outward);
+            setCut(other, site, inward);
+        }
+    }
+
     /** Tries again what could not be delivered. */
     public void replayHints() {
         List<Shipment> waiting = hints;

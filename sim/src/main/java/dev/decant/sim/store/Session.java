@@ -51,7 +51,11 @@ public final class Session {
             }
         };
         long travel = FASTEST_NANOS + store.dice.nextLong(JITTER_NANOS) + exchange.gap();
-        store.timeline.after(travel, exchange.fate() == Fate.HELD ? () -> machine.accept(arrive) : arrive);
+        switch (exchange.fate()) {
+            case HELD -> store.timeline.after(travel, () -> machine.accept(arrive));
+            case PARKED -> store.park(arrive);
+            default -> store.timeline.after(travel, arrive);
+        }
         return exchange.future();
     }
 
@@ -83,6 +87,9 @@ public final class Session {
             } else if (exchange.fate() == Fate.GHOST) {
                 parts.forEach(part -> part.accept(ring.avoidedReplica(site)));
                 exchange.fail("timed out");
+            } else if (exchange.fate() == Fate.SKIMPED) {
+                parts.forEach(part -> part.accept(Replicas.ofSite(site) & ~ring.avoidedReplica(site)));
+                exchange.answer(null);
             } else if (exchange.fate() == Fate.SCATTERED) {
                 parts.forEach(part -> store.replication().scatter(ring, site, home, part));
                 exchange.fail("timed out");

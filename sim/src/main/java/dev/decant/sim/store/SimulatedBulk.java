@@ -75,7 +75,8 @@ record SimulatedBulk(Session session) implements Bulk {
                     .cells());
             exchange.next(() -> {
                 try {
-                    exchange.answer(visit(from, rows, span, budget, visit));
+                    boolean isIdle = verb == Verb.LOAD && exchange.fate() == Fate.SKIMPED;
+                    exchange.answer(visit(from, rows, span, budget, isIdle ? (row, doubts) -> {} : visit));
                 } catch (CorruptRow corrupt) {
                     exchange.fail(corrupt);
                 }

@@ -33,6 +33,7 @@ public final class Store {
     private final Map<String, Partition<String, Line>> sharedSheets = new HashMap<>();
     private final List<Map<String, Partition<String, Line>>> siteSheets = new ArrayList<>();
     private final Map<Storage, Partition<Key, Row>> storages = new LinkedHashMap<>();
+    private final List<Runnable> parked = new ArrayList<>();
     private Weather weather = Weather.CALM;
     private Saboteur saboteur = call -> Optional.empty();
     private Consumer<Call> onWrite = call -> {};
@@ -102,6 +103,11 @@ public final class Store {
         replication.replayHints();
     }
 
+    public void releaseParked() {
+        parked.forEach(call -> timeline.after(0, call));
+        parked.clear();
+    }
+
     /** Every storage that a call has ever named. */
     public Set<Storage> storages() {
         return storages.keySet();
@@ -128,6 +134,10 @@ public final class Store {
 
     Saboteur saboteur() {
         return saboteur;
+    }
+
+    void park(Runnable rest) {
+        parked.add(rest);
     }
 
     void sent(Call write) {

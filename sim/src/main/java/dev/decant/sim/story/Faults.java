@@ -1,0 +1,59 @@
+package dev.decant.sim.story;
+
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Storage;
+import dev.decant.sim.Member;
+import dev.decant.sim.machine.Machine;
+import dev.decant.sim.store.Ring;
+import dev.decant.sim.store.Store;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** The commands of a story that break things, and mend them. None of them answers. */
+record Faults(Stage stage, Traps traps) {
+    static final long UNTIL_RECOVERED = Duration.ofDays(365).toNanos();
+
+    void run(Words words) {
+        Store store = stage.world().store();
+        switch (words.verb()) {
+            case "pause" -> each(words, member -> member.machine().pause(UNTIL_RECOVERED));
+            case "suspend" -> each(words, member -> member.machine().suspend(UNTIL_RECOVERED));
+            case "isolate" -> each(words, member -> member.machine().setLink(Machine.Link.MUTE));
+            case "crash" -> each(words, member -> member.machine().crash());
+            case "recover" -> each(words, Member::recover);
+            case "skew" -> each(words, member -> member.machine().clocks().stepWall(nanos(words.word(2))));
+            case "cut" -> store.replication().cutOff(stage.site(words.word(1)), true, true);
+            case "lag" -> store.ring(words.word(1)).setLag(stage.site(words.after("in")), nanos(words.after("by")));
+            case "kill" -> store.ring(words.word(1)).setHealth(stage.site(words.after("in")), Ring.Health.DEAD);
+            case "heal" -> store.heal();
+            case "surface" -> store.ring(words.word(1)).repair();
+            case "spoil" -> spoil(Key.of(words.word(1)), words.after("in"));
+            case "trap" -> traps.set(words);
+            case "untrap" -> traps.clear();
+            case "release" -> store.releaseParked();
+            default -> throw new IllegalArgumentException("no such command: " + words.verb());
+        }
+    }
+
+    /** Damages the row's last byte, on every replica. */
+    private void spoil(Key key, String shape) {
+        Store store = stage.world().store();
+        Storage storage = store.storages().stream()
+                .filter(it -> Stage.nameOf(it).equals(shape))
+                .findFirst()
+                .orElseThrow();
+        Row row = store.assured(0, storage, key).orElseThrow();
+        byte[] cell = row.cell().clone();
+        cell[cell.length - 1]++;
+        store.plant(storage, new Row(key, row.micros(), cell));
+    }
+
+    private void each(Words words, Consumer<Member<?>> fault) {
+        Stage.matching(words.word(1), stage.deployment().members()).forEach(fault);
+    }
+
+    private static long nanos(String duration) {
+        return Words.duration(duration).toNanos();
+    }
+}

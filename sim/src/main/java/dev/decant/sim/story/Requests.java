@@ -1,0 +1,139 @@
+package dev.decant.sim.story;
+
+import static dev.decant.sim.story.Stage.TABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.decant.core.Refusal;
+import dev.decant.core.catalog.Order;
+import dev.decant.core.flow.Async;
+import dev.decant.core.role.ServerRole;
+import dev.decant.core.row.CorruptRow;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Row;
+import dev.decant.core.tables.MoveRequest;
+import dev.decant.core.tables.MoveStatus;
+import dev.decant.core.tables.TableStatus;
+import dev.decant.sim.Member;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** The commands of a story that clients and operators give. Their answers leave out ids, versions and times. */
+final class Requests {
+    static final Set<String> VERBS = Set.of(
+            "put", "get", "delete", "scan", "create", "drop", "table", "move", "cancel", "promote", "hold", "status",
+            "repair");
+
+    private static final String BY = "operator";
+
+    private final Stage stage;
+    private final Map<String, String> moveIds = new HashMap<>();
+
+    Requests(Stage stage) {
+        this.stage = stage;
+    }
+
+    /** Several servers' answers are counted. */
+    CompletableFuture<String> run(Words words) {
+        return Async.map(stage.servers(words), server -> send(words, server).exceptionally(Requests::describe))
+                .thenApply(answers -> answers.size() == 1 ? answers.get(0) : count(answers));
+    }
+
+    CompletableFuture<MoveStatus> status(Member<ServerRole> server, String name) {
+        return server.ask(role -> role.moves().status(TABLE, moveIds.get(name)));
+    }
+
+    private CompletableFuture<String> send(Words words, Member<ServerRole> server) {
+        return switch (words.verb()) {
+            case "put" -> ok(stage.client().put(server, TABLE, Key.of(words.word(1)), words.word(2)));
+            case "delete" -> ok(stage.client().delete(server, TABLE, Key.of(words.word(1))));
+            case "get" ->
+                stage.client()
+                        .get(server, TABLE, Key.of(words.word(1)))
+                        .thenApply(row -> row.map(Requests::documentOf).orElse("not found"));
+            case "scan" ->
+                stage.client()
+                        .scanAll(server, TABLE)
+                        .thenApply(rows -> rows.stream()
+                                .map(row -> row.key().text() + "=" + documentOf(row))
+                                .sorted()
+                                .collect(Collectors.joining(" ")));
+            case "repair" -> stage.client().repair(server).thenApply(done -> "done");
+            case "status" -> status(server, words.word(1)).thenApply(Requests::describe);
+            default -> server.ask(role -> operate(words, role));
+        };
+    }
+
+    private CompletableFuture<String> operate(Words words, ServerRole role) {
+        Duration retain = words.duration("retain", Duration.ZERO);
+        return switch (words.verb()) {
+            case "create" -> ok(role.tables().create(TABLE, placementIn(words), shardsIn(words), BY));
+            case "drop" -> ok(role.tables().delete(TABLE, retain, BY));
+            case "table" -> role.tables().describe(TABLE).thenApply(Requests::describe);
+            case "move" -> {
+                Order.Terms terms = new Order.Terms(retain, words.has("held"), 0, "");
+                MoveRequest request = new MoveRequest(
+                        Optional.of(placementIn(words)), Optional.of(shardsIn(words)), terms, Optional.empty());
+                yield named(words, role.moves().start(TABLE, request, BY));
+            }
+            case "cancel" -> named(words, role.moves().cancel(TABLE, moveIds.get(words.word(1)), BY));
+            case "promote" -> ok(role.moves().promote(TABLE, moveIds.get(words.word(1))));
+            default -> ok(role.moves().pause(TABLE, moveIds.get(words.word(1))));
+        };
+    }
+
+    private CompletableFuture<String> named(Words words, CompletableFuture<MoveStatus> order) {
+        return ok(order.thenAccept(move -> words.option("as").ifPresent(name -> moveIds.put(name, move.id()))));
+    }
+
+    private static CompletableFuture<String> ok(CompletableFuture<?> request) {
+        return request.thenApply(answer -> "ok");
+    }
+
+    private static String placementIn(Words words) {
+        return words.word(1).split("/")[0];
+    }
+
+    private static int shardsIn(Words words) {
+        return Integer.parseInt(words.word(1).split("/")[1]);
+    }
+
+    private static String documentOf(Row row) {
+        return UTF_8.decode(row.document()).toString();
+    }
+
+    private static String describe(MoveStatus move) {
+        return move.state() + (move.paused() ? ", paused" : "");
+    }
+
+    private static String describe(TableStatus table) {
+        List<String> others = table.storages().stream()
+                .filter(storage -> !table.primary().equals(Optional.of(storage)))
+                .map(Stage::nameOf)
+                .toList();
+        return "primary " + table.primary().map(Stage::nameOf).orElse("none")
+                + (others.isEmpty() ? "" : ", also " + String.join(" and ", others));
+    }
+
+    private static String describe(Throwable failure) {
+        Throwable cause = Async.cause(failure);
+        if (cause instanceof Refusal refusal) {
+            return "refused: " + refusal.code();
+        }
+        return cause instanceof CorruptRow ? "failed: bad checksum" : "failed: outcome unknown";
+    }
+
+    private static String count(List<String> answers) {
+        Map<String, Integer> counts = new TreeMap<>();
+        answers.forEach(answer -> counts.merge(answer, 1, Integer::sum));
+        return counts.keySet().stream()
+                .map(answer -> counts.get(answer) + " servers: " + answer)
+                .collect(Collectors.joining("; "));
+    }
+}

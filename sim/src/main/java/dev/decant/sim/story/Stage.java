@@ -1,0 +1,64 @@
+package dev.decant.sim.story;
+
+import dev.decant.core.Limits;
+import dev.decant.core.role.ServerRole;
+import dev.decant.core.row.Storage;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.Member;
+import dev.decant.sim.World;
+import dev.decant.sim.check.Auditor;
+import dev.decant.sim.check.Client;
+import dev.decant.sim.check.Graveyard;
+import dev.decant.sim.store.Weather;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Where a story plays: a calm world with one table, production's limits, and the same checks as a random run. */
+record Stage(World world, Deployment deployment, Auditor auditor, Client client, Graveyard graveyard) {
+    static final String TABLE = "t";
+
+    private record StoryLimits(int logBacklog, Duration roundRest) implements Limits {}
+
+    static Stage of(long seed, Words deploy) {
+        boolean bulk = deploy.has("bulk");
+        World world = new World(seed, List.of(deploy.word(1).split(",")), Map.of("hot", bulk, "cold", bulk));
+        world.store().setWeather(Weather.CALM.withPageBytes(deploy.number("page-bytes", Integer.MAX_VALUE)));
+        Limits limits = new StoryLimits(
+                deploy.number("log-backlog", Limits.STANDARD.logBacklog()),
+                deploy.duration("round-rest", Limits.STANDARD.roundRest()));
+        Deployment deployment = new Deployment(
+                world, new Deployment.Shape(deploy.number("servers", 2), 1, Duration.ofSeconds(10), limits));
+        Auditor auditor = new Auditor(deployment);
+        return new Stage(world, deployment, auditor, new Client(auditor), new Graveyard(deployment));
+    }
+
+    /** Names with commas between, in which a star stands for anything. */
+    static <M> List<M> matching(String names, List<M> members) {
+        Pattern pattern = Pattern.compile(names.replace("*", ".*").replace(',', '|'));
+        List<M> found = members.stream()
+                .filter(member -> pattern.matcher(member.toString()).matches())
+                .toList();
+        if (found.isEmpty()) {
+            throw new IllegalArgumentException("nobody is called " + names);
+        }
+        return found;
+    }
+
+    /** A story gives each storage a shape of its own, and calls it by that. */
+    static String nameOf(Storage storage) {
+        return storage.placement() + "/" + storage.shards();
+    }
+
+    /** Those named after "at", or else the first. */
+    List<Member<ServerRole>> servers(Words words) {
+        return words.option("at")
+                .map(names -> matching(names, deployment.servers()))
+                .orElse(deployment.servers().subList(0, 1));
+    }
+
+    int site(String name) {
+        return world.sites().indexOf(matching(name, world.sites()).get(0));
+    }
+}

@@ -1,0 +1,153 @@
+package dev.decant.sim.story;
+
+import dev.decant.core.catalog.Step;
+import dev.decant.core.row.Storage;
+import dev.decant.core.tables.MoveStatus;
+import dev.decant.sim.World;
+import dev.decant.sim.campaign.Simulator;
+import dev.decant.sim.check.Ending;
+import dev.decant.sim.check.Violation;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Plays a transcript. Commands start at the margin, and answers are indented below them. It drops the answers that it
+ * is given and writes those that it gets, so a story holds if it comes back unchanged.
+ */
+public final class Story {
+    /** How the last line begins if a check has failed. */
+    public static final String BROKEN = "  BROKEN ";
+
+    private static final Duration START_UP = Duration.ofSeconds(2);
+    private static final Duration LONGEST_WAIT = Duration.ofMinutes(20);
+
+    private final long seed;
+    private final Simulator.Reader reader;
+    private final StringBuilder told = new StringBuilder();
+    private final Queue<CompletableFuture<String>> background = new ArrayDeque<>();
+    private Stage stage;
+    private World world;
+    private Requests requests;
+    private Traps traps;
+    private Ending ending;
+
+    public Story(long seed, Simulator.Reader reader) {
+        this.seed = seed;
+        this.reader = reader;
+    }
+
+    public String tell(String transcript) {
+        try {
+            transcript.lines().filter(line -> !line.startsWith(" ")).forEach(this::play);
+        } catch (Violation violation) {
+            told.append(BROKEN).append(violation.getMessage()).append('\n');
+        }
+        return told.toString();
+    }
+
+    private void play(String line) {
+        told.append(line).append('\n');
+        if (line.isEmpty() || line.startsWith("#")) {
+            return;
+        }
+        if (world != null) {
+            world.trace().note("STORY", () -> line);
+        }
+        Words words = Words.of(line);
+        switch (words.verb()) {
+            case "deploy" -> deploy(words);
+            case "wait" -> world.runFor(Words.duration(words.word(1)));
+            case "await" -> await(words);
+            case "join" -> answer(background.remove());
+            case "seen" -> say(timesSeen(words.word(1)) > 0 ? "yes" : "no");
+            case "end" -> end();
+            default -> act(words);
+        }
+    }
+
+    private void deploy(Words words) {
+        stage = Stage.of(seed, words);
+        world = stage.world();
+        requests = new Requests(stage);
+        traps = new Traps(stage);
+        ending = new Ending(stage.auditor(), stage.client(), stage.graveyard());
+        world.store().setSaboteur(traps);
+        if (reader != null) {
+            world.trace().tell(reader.lines(), reader.everyCall());
+        }
+        world.runFor(START_UP);
+    }
+
+    private void act(Words words) {
+        if (!Requests.VERBS.contains(words.verb())) {
+            new Faults(stage, traps).run(words);
+        } else if (words.has("&")) {
+            background.add(requests.run(words));
+        } else {
+            answer(requests.run(words));
+        }
+    }
+
+    /** The waits for a table or a move are checks too: it must get there within minutes. */
+    private void await(Words words) {
+        switch (words.word(1)) {
+            case "trap" -> awaitCue(traps::isLastSprung);
+            case "event" -> {
+                long before = timesSeen(words.word(2));
+                awaitCue(() -> timesSeen(words.word(2)) > before);
+            }
+            case "table" -> ending.eventually("P4", this::unready);
+            case "agreement" -> ending.eventually("P3", ending::disagreement);
+            default -> ending.eventually("P4", () -> shortOf(words));
+        }
+    }
+
+    private void awaitCue(Supplier<Boolean> cue) {
+        if (!world.runUntil(cue::get, LONGEST_WAIT)) {
+            say("it never came");
+        }
+    }
+
+    private String unready() {
+        for (String site : world.sites()) {
+            String table = world.await(requests.run(Words.of("table at " + site + "-s1")));
+            if (!table.startsWith("primary") || table.startsWith("primary none")) {
+                return site + " says of the table: " + table;
+            }
+        }
+        return "";
+    }
+
+    private String shortOf(Words words) {
+        MoveStatus move = world.await(requests.status(stage.servers(words).get(0), words.word(1)));
+        return move.step().isAtLeast(Words.constant(Step.class, words.word(2)))
+                ? ""
+                : "%s is %s, waiting for %s"
+                        .formatted(
+                                words.word(1), move.state(), move.waitingFor().orElse("nothing"));
+    }
+
+    private void end() {
+        world.store().releaseParked();
+        ending.heal();
+        Optional<Storage> primary = ending.run().get(Stage.TABLE);
+        say("every promise held; the table "
+                + primary.map(it -> "is on " + Stage.nameOf(it)).orElse("is gone"));
+    }
+
+    private long timesSeen(String path) {
+        return stage.auditor().timesTaken(path);
+    }
+
+    private void answer(CompletableFuture<String> request) {
+        say(world.runUntil(request::isDone, LONGEST_WAIT) ? request.join() : "no answer");
+    }
+
+    private void say(String answer) {
+        told.append("  ").append(answer).append('\n');
+    }
+}

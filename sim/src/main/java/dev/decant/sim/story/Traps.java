@@ -1,0 +1,77 @@
+package dev.decant.sim.story;
+
+import dev.decant.core.row.Storage;
+import dev.decant.sim.Member;
+import dev.decant.sim.check.Auditor;
+import dev.decant.sim.store.Call;
+import dev.decant.sim.store.Fate;
+import dev.decant.sim.store.Saboteur;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Calls that a story lies in wait for: {@code trap WHO VERB WHAT FATE [always]}. */
+final class Traps implements Saboteur {
+    private static final class Trap {
+        final Words words;
+        final List<Member<?>> unsprung;
+        final List<Member<?>> members;
+
+        Trap(Words words, List<Member<?>> members) {
+            this.words = words;
+            this.members = members;
+            unsprung = new ArrayList<>(members);
+        }
+    }
+
+    private final Stage stage;
+    private final List<Trap> traps = new ArrayList<>();
+
+    Traps(Stage stage) {
+        this.stage = stage;
+    }
+
+    void set(Words words) {
+        traps.add(
+                new Trap(words, Stage.matching(words.word(1), stage.deployment().members())));
+    }
+
+    void clear() {
+        traps.clear();
+    }
+
+    /** Whether the last trap has caught each process that it was set for. */
+    boolean isLastSprung() {
+        return traps.get(traps.size() - 1).unsprung.isEmpty();
+    }
+
+    @Override
+    public Optional<Fate> fateOf(Call call) {
+        for (Trap trap : traps) {
+            List<Member<?>> prey = trap.words.has("always") ? trap.members : trap.unsprung;
+            if (matches(trap.words, call) && prey.stream().anyMatch(member -> member.machine() == call.caller())) {
+                trap.unsprung.removeIf(member -> member.machine() == call.caller());
+                Fate fate = Words.constant(Fate.class, trap.words.word(4));
+                if (fate == Fate.HELD) {
+                    call.caller().pause(Faults.UNTIL_RECOVERED);
+                }
+                return Optional.of(fate);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** What is a storage, the start of a sheet's name, or the step that a fact records. */
+    private static boolean matches(Words trap, Call call) {
+        String what = trap.word(3);
+        if (call.verb() != Words.constant(Call.Verb.class, trap.word(2))) {
+            return false;
+        }
+        if (call.target() instanceof Storage storage) {
+            return Stage.nameOf(storage).equals(what);
+        }
+        return call.target().toString().startsWith(what)
+                || Auditor.stepsIn(call).stream()
+                        .anyMatch(fact -> fact.step().toString().equals(what));
+    }
+}

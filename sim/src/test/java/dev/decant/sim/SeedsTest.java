@@ -1,0 +1,77 @@
+package dev.decant.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.sim.campaign.Campaign;
+import dev.decant.sim.campaign.Outcome;
+import dev.decant.sim.campaign.Rules;
+import dev.decant.sim.campaign.Seeds;
+import dev.decant.sim.campaign.SimCommand;
+import dev.decant.sim.campaign.Simulator;
+import dev.decant.sim.campaign.Summary;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+class SeedsTest {
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    /** The same seeds on every machine, so that what passes on one passes on all. */
+    @Test
+    void everyPromiseHoldsAndEveryRarePathIsTaken() throws Exception {
+        Summary summary = run(new Seeds(1, 1000));
+        assertThat(summary.failures())
+                .as("replay with ./decant lab sim --seeds SEED --trace")
+                .isEmpty();
+        assertThat(summary.neverReached()).isEmpty();
+        assertThat(summary.moves()).isGreaterThan(10_000);
+    }
+
+    /** There, identity hashes and the order of {@code Set.of} differ, and one thread takes the seeds in turn. */
+    @Test
+    void anotherJvmPlaysTheSameRuns() throws Exception {
+        Process other = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-XX:+UnlockExperimentalVMOptions",
+                        "-XX:hashCode=3",
+                        "-Duser.language=tr",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        SimCommand.class.getName(),
+                        "--seeds=1..30",
+                        "--threads=1",
+                        "--json")
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        String fingerprint = run(new Seeds(1, 30)).fingerprint();
+        assertThat(new String(other.getInputStream().readAllBytes())).contains(fingerprint);
+        assertThat(other.waitFor()).isZero();
+    }
+
+    @Test
+    void tellingARunDoesNotChangeIt() {
+        for (long seed = 1; seed <= 3; seed++) {
+            Outcome told = Rules.all().run(seed, new Simulator.Reader(line -> {}, true));
+            assertThat(told).isEqualTo(Rules.all().run(seed, null));
+        }
+    }
+
+    @Test
+    void aFailurePrintsItsTraceAndHowToReplayIt() {
+        StringWriter errors = new StringWriter();
+        int exit = new CommandLine(new SimCommand())
+                .setOut(new PrintWriter(new StringWriter()))
+                .setErr(new PrintWriter(errors))
+                .execute("--seeds", "1..1000", "--threads", "2", "--without", "handshake");
+        assertThat(exit).isOne();
+        assertThat(errors.toString())
+                .containsPattern("(?m)^ +[0-9.]+ +\\w+-[sm]\\d ")
+                .containsPattern("replay: ./decant lab sim --seeds \\d+ --without handshake --trace");
+    }
+
+    private static Summary run(Seeds seeds) throws Exception {
+        return new Campaign(Rules.all(), seeds, 1).run(CORES, progress -> {});
+    }
+}
