@@ -1,0 +1,68 @@
+package dev.decant.core.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.core.flow.Wire;
+import java.time.Duration;
+import java.util.Optional;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class PlanTest {
+    @Test
+    void readsEveryWordAndStoresIt() {
+        Plan plan = Plan.parse("""
+                # a comment
+                batch spring
+
+                reviews placement=cold shards=256 retain=1h hold=true priority=-3 # why
+                batch shards=2
+                """);
+
+        assertThat(plan.problems()).isEmpty();
+        assertThat(plan.name()).isEqualTo("spring");
+        assertThat(plan.moves())
+                .containsExactly(
+                        new Plan.Move(4, "reviews", Optional.of("cold"), Optional.of(256), Duration.ofHours(1), true, -3),
+                        new Plan.Move(5, "batch", Optional.empty(), Optional.of(2), Duration.ofHours(24), false, 0))
+                .allSatisfy(move -> assertThat(Wire.read(move.write(Wire.out()).seal(), Plan.Move::read))
+                        .isEqualTo(move));
+    }
+
+    @Test
+    void namesEveryBadLine() {
+        Plan plan = Plan.parse("""
+                good shards=4
+                a
+                B shards=4
+                c shards=3
+                d shards=131072
+                e shards=4 shards=8
+                f shard=4
+                g shards=4 retain=soon
+                h shards=4 hold=yes
+                i shards=4 priority=10
+                good placement=cold
+                batch No
+                """);
+
+        assertThat(plan.moves()).extracting(Plan.Move::table).containsExactly("good");
+        assertThat(plan.problems()).extracting(Plan.Problem::line).containsExactly(2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12);
+    }
+
+    @Test
+    void isNamedAfterItsMovesAlone() {
+        String name = Plan.parse("a shards=4").name();
+
+        assertThat(Plan.parse("# note\r\n  a\tshards=4 retain=1d # again\r\n").name()).isEqualTo(name);
+        assertThat(Plan.parse("a shards=8").name()).isNotEqualTo(name);
+    }
+
+    @Property
+    void takesAnyText(@ForAll String text) {
+        Plan plan = Plan.parse(text);
+
+        assertThat(plan.name()).matches(Plan.NAME);
+    }
+}

@@ -1,0 +1,287 @@
+package dev.decant.sim.batch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.core.Event;
+import dev.decant.core.Limits;
+import dev.decant.core.batch.BadPlan;
+import dev.decant.core.batch.Batch;
+import dev.decant.core.batch.Batch.Counts;
+import dev.decant.core.batch.Batch.State;
+import dev.decant.core.catalog.Step;
+import dev.decant.core.flow.Async;
+import dev.decant.core.plan.Adviser;
+import dev.decant.core.plan.Plan;
+import dev.decant.core.plan.Proposal;
+import dev.decant.core.role.ServerRole;
+import dev.decant.core.row.Key;
+import dev.decant.core.tables.TableStatus;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.Member;
+import dev.decant.sim.World;
+import dev.decant.sim.store.Ring;
+import dev.decant.sim.store.Weather;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Plans and batches on the production roles, in two simulated sites. */
+class BatchTest {
+    private static final int EAST = 0;
+    private static final int WEST = 1;
+    private static final int TABLES = 12;
+    private static final byte[] DOCUMENT = ("{\"text\":\"" + "x".repeat(1000) + "\"}").getBytes(UTF_8);
+
+    private static final Limits NARROW = new Limits() {
+        @Override
+        public int batchWindow() {
+            return 3;
+        }
+
+        @Override
+        public int movesAtOnce() {
+            return 1;
+        }
+
+        @Override
+        public long largeTableBytes() {
+            return 50_000;
+        }
+
+        @Override
+        public long stretchBytes() {
+            return 10_000;
+        }
+    };
+
+    private final List<String> movesOrdered = new ArrayList<>();
+    private final List<String> bugs = new ArrayList<>();
+    private World world;
+    private Deployment deployment;
+
+    private void start(long seed) {
+        world = new World(seed, List.of("east", "west"), Map.of("hot", true, "cold", true));
+        deployment = new Deployment(world, new Deployment.Shape(1, 2, Duration.ofSeconds(10), NARROW));
+        deployment.listen((machine, event, subject, detail) -> {
+            if (event == Event.ORDERED && detail.startsWith("MOVE")) {
+                movesOrdered.add(subject.split(" ")[0]);
+            } else if (event == Event.INVARIANT_BROKEN) {
+                bugs.add(detail);
+            }
+        });
+        names().forEach(name -> ask(EAST, server -> server.tables().create(name, "hot", 1, "test")));
+        world.runFor(Duration.ofSeconds(5));
+        names().forEach(name -> fill(name, 1));
+    }
+
+    @AfterEach
+    void noBugs() {
+        assertThat(bugs).isEmpty();
+    }
+
+    @Test
+    void applyingTwiceMovesEachTableOnce() {
+        start(1);
+        apply(EAST, allToCold());
+        apply(WEST, allToCold());
+        awaitPurged(TABLES);
+        apply(WEST, allToCold());
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThat(status(WEST).state()).isEqualTo(State.DONE);
+        assertThat(status(WEST).fraction()).isEqualTo(1);
+        assertThat(movesOrdered).containsExactlyInAnyOrderElementsOf(names());
+        assertThat(tablesOn("cold")).isEqualTo(TABLES);
+        assertThatThrownBy(() -> apply(WEST, "batch b\nt0 shards=2")).hasMessageContaining("has other moves");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void outlivesItsServerAndEveryMover(long seed) {
+        start(seed);
+        world.store().setWeather(Weather.CHOPPY);
+        apply(EAST, allToCold());
+        for (int crash = 0; crash < 12; crash++) {
+            Member<?> victim = deployment.members().get(crash % deployment.members().size());
+            victim.machine().crash();
+            world.runFor(Duration.ofMillis(300 * seed));
+            victim.restart();
+        }
+        awaitPurged(TABLES);
+
+        assertThat(status(EAST).progress().moves()).isEqualTo(new Counts(TABLES, 0, 0, TABLES, TABLES, 0, 0));
+        assertThat(tablesOn("cold")).isEqualTo(TABLES);
+    }
+
+    @Test
+    void badLinesAreNamedAndNothingStarts() {
+        start(1);
+        world.store().ring("cold").setHealth(EAST, Ring.Health.FULL);
+        String plan = "t0 shards=2\nnone shards=2\nt1 placement=nowhere\nt2 shards=3\nt3 placement=cold";
+
+        // The simulator takes any failure but a refusal for a bug, so it is turned into a value first.
+        Throwable failure = ask(
+                EAST, server -> server.batches().apply(Plan.parse(plan), "test").handle((batch, it) -> Async.cause(it)));
+        world.runFor(Duration.ofSeconds(5));
+
+        List<Plan.Problem> problems = ((BadPlan) failure).problems();
+        assertThat(problems).extracting(Plan.Problem::line).containsExactly(2, 3, 4, 5);
+        assertThat(problems.get(3).message()).contains("would overfill cold");
+        assertThat(movesOrdered).isEmpty();
+    }
+
+    @Test
+    void aDiskThatFillsLaterMakesMovesWaitAndSayWhy() {
+        start(1);
+        apply(EAST, allToCold());
+        world.store().ring("cold").setHealth(EAST, Ring.Health.FULL);
+        world.runFor(Duration.ofSeconds(30));
+
+        assertThat(status(WEST).progress().waitingFor().orElseThrow()).contains("would overfill cold");
+        assertThat(table("t0").move().orElseThrow().step()).isEqualTo(Step.QUEUED);
+
+        world.store().heal();
+        awaitPurged(TABLES);
+    }
+
+    @Test
+    void pausesResumesAndCancelsFromAnotherSite() {
+        start(1);
+        apply(EAST, allToCold());
+        await(() -> status(EAST).progress().moves().promoted() > 0);
+        ask(WEST, server -> server.batches().pause("b"));
+        world.runFor(Duration.ofSeconds(5));
+        long whenPaused = tablesOn("cold");
+        world.runFor(Duration.ofMinutes(1));
+        assertThat(status(EAST).state()).isEqualTo(State.PAUSED);
+        assertThat(tablesOn("cold")).isEqualTo(whenPaused);
+
+        ask(WEST, server -> server.batches().resume("b"));
+        await(() -> tablesOn("cold") > whenPaused);
+        ask(WEST, server -> server.batches().cancel("b"));
+        await(() -> status(WEST).state() == State.CANCELLED);
+        world.runFor(Duration.ofMinutes(1));
+
+        Counts counts = status(WEST).progress().moves();
+        assertThat(tablesOn("cold")).isEqualTo(counts.promoted());
+        assertThat(tablesOn("hot")).isEqualTo(counts.cancelled());
+        assertThat(names()).allSatisfy(name -> assertThat(table(name).storages()).hasSize(1));
+    }
+
+    @Test
+    void higherPriorityGoesFirstAndALostTableIsReported() {
+        start(1);
+        apply(EAST, allToCold().replace("t11 ", "t11 priority=1 "));
+        ask(EAST, server -> server.tables().delete("t10", Duration.ZERO, "test"));
+        awaitPurged(TABLES - 1);
+
+        assertThat(movesOrdered.subList(0, 3)).contains("t11");
+        assertThat(status(EAST).progress().problems()).extracting(Plan.Problem::line).containsExactly(12);
+    }
+
+    @Test
+    void largeTablesUnderACapHoldUpNoSmallOneAndSayThatTheyAreThrottled() {
+        start(1);
+        List<String> large = names().subList(0, 4);
+        large.forEach(name -> fill(name, 400));
+        ask(WEST, server -> server.plans().cap().set(Optional.of(20_000L)));
+        world.runFor(Duration.ofSeconds(5));
+        apply(EAST, allToCold());
+        await(() -> status(EAST).progress().moves().promoted() >= TABLES - large.size());
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThat(large).allSatisfy(name -> assertThat(isOn(name, "hot")).isTrue());
+        assertThat(status(EAST).progress().waitingFor().orElseThrow()).contains("throttled");
+        assertThat(status(EAST).progress().etaSeconds()).isPresent();
+
+        ask(EAST, server -> server.plans().cap().set(Optional.empty()));
+        awaitPurged(TABLES);
+    }
+
+    @Test
+    void archivesWhatNoSiteUsesThenDrainsAndRemovesThePlacement() {
+        start(1);
+        world.runFor(Duration.ofMinutes(2));
+        ask(WEST, server -> server.documents().get("t3", Key.of("0")));
+        world.runFor(Duration.ofSeconds(10));
+
+        Plan archive = propose(adviser -> adviser.archive(Duration.ofMinutes(1), Optional.empty()));
+        assertThat(archive.moves()).extracting(Plan.Move::table).hasSize(TABLES - 1).doesNotContain("t3");
+        assertThat(propose(adviser -> adviser.drain("hot", Optional.empty())).moves()).hasSize(TABLES);
+        assertThatThrownBy(() -> ask(EAST, server -> server.plans().remove("hot"))).hasMessageContaining("drain it");
+
+        apply(EAST, allToCold());
+        awaitPurged(TABLES);
+        ask(EAST, server -> server.plans().remove("hot"));
+        world.runFor(Duration.ofSeconds(5));
+        assertThatThrownBy(() -> ask(WEST, server -> server.tables().create("new", "hot", 1, "test")))
+                .isInstanceOf(CompletionException.class)
+                .hasMessageContaining("placement must be one of: cold");
+    }
+
+    private static List<String> names() {
+        return IntStream.range(0, TABLES).mapToObj(n -> "t" + n).toList();
+    }
+
+    private static String allToCold() {
+        return names().stream().map(name -> name + " placement=cold retain=0s").collect(joining("\n", "batch b\n", ""));
+    }
+
+    private void fill(String table, int documents) {
+        List<Key> keys = IntStream.range(0, documents).mapToObj(n -> Key.of("" + n)).toList();
+        ask(EAST, server -> Async.forEach(keys, 16, key -> server.documents().put(table, key, DOCUMENT)));
+    }
+
+    private Plan propose(Function<Adviser, Proposal> advice) {
+        return Plan.parse(ask(EAST, server -> server.plans().propose("test", advice)).plan());
+    }
+
+    private void apply(int site, String plan) {
+        ask(site, server -> server.batches().apply(Plan.parse(plan), "test"));
+    }
+
+    private Batch status(int site) {
+        return ask(site, server -> server.batches().status("b"));
+    }
+
+    private TableStatus table(String name) {
+        return ask(EAST, server -> server.tables().describe(name));
+    }
+
+    private boolean isOn(String name, String placement) {
+        return table(name).primary().orElseThrow().placement().equals(placement);
+    }
+
+    private long tablesOn(String placement) {
+        return names().stream().filter(name -> isOn(name, placement)).count();
+    }
+
+    private void awaitPurged(int moves) {
+        await(() -> status(EAST).progress().moves().purged() == moves);
+    }
+
+    private void await(BooleanSupplier condition) {
+        for (int looks = 0; !condition.getAsBoolean(); looks++) {
+            assertThat(looks).as("waiting, at %s", status(EAST)).isLessThan(3000);
+            world.runFor(Duration.ofMillis(100));
+        }
+    }
+
+    private <T> T ask(int site, Function<ServerRole, CompletableFuture<T>> call) {
+        return world.await(deployment.serversOf(site).get(0).ask(call));
+    }
+}
