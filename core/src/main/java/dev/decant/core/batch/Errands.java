@@ -42,7 +42,9 @@ record Errands(Settings settings, Catalog catalog, Moves moves, Header header) {
 
     private CompletableFuture<Seen> judge(Item item, MoveStatus move, Optional<Wish> newWish) {
         if (move.step().isAtLeast(Step.PROMOTED)) {
-            return ended(item.at(Item.Stage.PROMOTED));
+            // A pause can cross the promotion. The batch lets go of the move here, and would never lift it.
+            CompletableFuture<?> running = move.paused() ? moves.resume(move.table(), move.id()) : Async.done();
+            return running.thenCompose(resumed -> ended(item.at(Item.Stage.PROMOTED)));
         }
         if (move.superseded()) {
             return ended(item.at(Item.Stage.CANCELLED));

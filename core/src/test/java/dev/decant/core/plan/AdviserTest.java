@@ -99,7 +99,8 @@ class AdviserTest {
         Plan plan = Plan.parse(proposal.toText("b", Duration.ZERO));
         assertThat(plan.problems()).isEmpty();
         return plan.moves().stream()
-                .map(move -> move.table() + " " + move.placement().orElseGet(() -> "" + move.shards().orElseThrow()))
+                .map(move -> move.table() + " "
+                        + move.placement().orElseGet(() -> "" + move.shards().orElseThrow()))
                 .toList();
     }
 }

@@ -24,7 +24,8 @@ class PlanTest {
         assertThat(plan.name()).isEqualTo("spring");
         assertThat(plan.moves())
                 .containsExactly(
-                        new Plan.Move(4, "reviews", Optional.of("cold"), Optional.of(256), Duration.ofHours(1), true, -3),
+                        new Plan.Move(
+                                4, "reviews", Optional.of("cold"), Optional.of(256), Duration.ofHours(1), true, -3),
                         new Plan.Move(5, "batch", Optional.empty(), Optional.of(2), Duration.ofHours(24), false, 0))
                 .allSatisfy(move -> assertThat(Wire.read(move.write(Wire.out()).seal(), Plan.Move::read))
                         .isEqualTo(move));
@@ -55,7 +56,8 @@ class PlanTest {
     void isNamedAfterItsMovesAlone() {
         String name = Plan.parse("a shards=4").name();
 
-        assertThat(Plan.parse("# note\r\n  a\tshards=4 retain=1d # again\r\n").name()).isEqualTo(name);
+        assertThat(Plan.parse("# note\r\n  a\tshards=4 retain=1d # again\r\n").name())
+                .isEqualTo(name);
         assertThat(Plan.parse("a shards=8").name()).isNotEqualTo(name);
     }
 

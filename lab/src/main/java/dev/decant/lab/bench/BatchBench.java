@@ -68,7 +68,7 @@ final class BatchBench implements Callable<Integer> {
             bed.load().createTables();
             double createSeconds = Report.round((System.nanoTime() - began) / 1e9);
             report.result("%,d tables are usable in every site after %.1f s", tables, createSeconds);
-            bed.load().preload(32);
+            Preload.run(bed.cluster(), bed.load());
             report.progress("loaded %,d documents", Workload.docs(all));
             fillCaches(bed, all);
             bed.quiesce();

@@ -110,7 +110,8 @@ final class BatchRun {
         Batch batch = client.batches().get(name).execute();
         if (elapsed().minus(reported).compareTo(REPORT_EVERY) > 0) {
             reported = elapsed();
-            report.progress("%s, %s s to go, waiting for %s", batch.moves(), batch.etaSeconds(), batch.waitingFor());
+            Batch.Counts moves = batch.moves();
+            report.progress("%d promoted, %d purged, ETA %s", moves.promoted(), moves.purged(), batch.etaSeconds());
         }
         return batch;
     }

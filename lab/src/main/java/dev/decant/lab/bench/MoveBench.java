@@ -74,7 +74,7 @@ final class MoveBench implements Callable<Integer> {
         all.addAll(small);
         try (Testbed bed = new Testbed(setup, all, report)) {
             bed.load().createTables();
-            bed.load().preload(32);
+            Preload.run(bed.cluster(), bed.load());
             report.progress("loaded %,d documents", Workload.docs(all));
             bed.quiesce();
             bed.startTraffic();
@@ -97,6 +97,7 @@ final class MoveBench implements Callable<Integer> {
         double smallSeconds = smallMoves(operator, small);
         bed.quiesce();
 
+        report.progress("measuring");
         bed.countAsMoving(names::contains);
         Window before = bed.quietWindow();
         report.result("before   %s", before);
@@ -175,8 +176,7 @@ final class MoveBench implements Callable<Integer> {
     private static List<Piece> pieces(DecantClient client, List<Trip> trips) {
         List<Piece> pieces = new ArrayList<>();
         for (Trip trip : trips) {
-            var primary = client.tables().get(trip.table().name()).execute().primary();
-            Storage from = new Storage(primary.id(), primary.placement(), primary.shards());
+            Storage from = Preload.primaryOf(client, trip.table());
             Storage to = newStorage(trip.placement(), trip.shards());
             int count = Math.max(to.shards(), Integer.highestOneBit(trip.table().docs() / DOCS_PER_PIECE));
             IntStream.range(0, count).forEach(n -> pieces.add(new Piece(from, to, Span.slice(n, count))));

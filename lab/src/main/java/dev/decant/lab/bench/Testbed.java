@@ -8,7 +8,10 @@ import dev.decant.cassandra.RingConfig;
 import dev.decant.cassandra.StoreConfig;
 import dev.decant.client.DecantClient;
 import dev.decant.cluster.LocalCluster;
+import dev.decant.lab.check.Checker;
+import dev.decant.lab.check.Rule;
 import dev.decant.lab.check.Verdict;
+import dev.decant.lab.history.Entry.Settled;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Load;
 import dev.decant.lab.load.Mix;
@@ -30,6 +33,7 @@ import java.util.stream.Stream;
 /** A local cluster with tables, clients in every site, and a meter on all of it. */
 final class Testbed implements AutoCloseable {
     private static final Duration REPLICATION_PATIENCE = Duration.ofMinutes(2);
+    private static final int LEAST_ANSWERS = 10;
 
     private final Setup setup;
     private final Report report;
@@ -73,6 +77,7 @@ final class Testbed implements AutoCloseable {
 
     /** Warms every JIT at full load, and gives the rate to measure at. */
     double warmUp() {
+        report.progress("warming up");
         double capacity;
         try (Traffic probe = load.start(Mix.PLAIN, Capacity.FIRST_RATE)) {
             capacity = Capacity.probe(probe, setup.warmUp());
@@ -130,8 +135,20 @@ final class Testbed implements AutoCloseable {
     }
 
     Verdict judge() {
-        settle();
-        Verdict verdict = load.check();
+        report.progress("reading every row in every site");
+        long stopped = load.recorder().now();
+        sleep(Duration.ofSeconds(1));
+        Settled claim = new Settled(stopped, load.recorder().now());
+        load.audit();
+        report.progress("checking the history");
+        Verdict verdict =
+                new Checker(true, LEAST_ANSWERS).check(load.recorder().history().with(claim));
+        if (verdict.broken().containsKey(Rule.LOST_WRITE)) {
+            // Replication may take longer than a second. A check of so many rows is slow, so it is repeated only now.
+            settle();
+            verdict = load.check();
+        }
+        report.progress("done");
         report.result("%s", verdict);
         return verdict;
     }

@@ -116,7 +116,8 @@ class BatchTest {
         world.store().setWeather(Weather.CHOPPY);
         apply(EAST, allToCold());
         for (int crash = 0; crash < 12; crash++) {
-            Member<?> victim = deployment.members().get(crash % deployment.members().size());
+            Member<?> victim =
+                    deployment.members().get(crash % deployment.members().size());
             victim.machine().crash();
             world.runFor(Duration.ofMillis(300 * seed));
             victim.restart();
@@ -135,7 +136,8 @@ class BatchTest {
 
         // The simulator takes any failure but a refusal for a bug, so it is turned into a value first.
         Throwable failure = ask(
-                EAST, server -> server.batches().apply(Plan.parse(plan), "test").handle((batch, it) -> Async.cause(it)));
+                EAST,
+                server -> server.batches().apply(Plan.parse(plan), "test").handle((batch, it) -> Async.cause(it)));
         world.runFor(Duration.ofSeconds(5));
 
         List<Plan.Problem> problems = ((BadPlan) failure).problems();
@@ -179,7 +181,8 @@ class BatchTest {
         Counts counts = status(WEST).progress().moves();
         assertThat(tablesOn("cold")).isEqualTo(counts.promoted());
         assertThat(tablesOn("hot")).isEqualTo(counts.cancelled());
-        assertThat(names()).allSatisfy(name -> assertThat(table(name).storages()).hasSize(1));
+        assertThat(names())
+                .allSatisfy(name -> assertThat(table(name).storages()).hasSize(1));
     }
 
     @Test
@@ -190,7 +193,9 @@ class BatchTest {
         awaitPurged(TABLES - 1);
 
         assertThat(movesOrdered.subList(0, 3)).contains("t11");
-        assertThat(status(EAST).progress().problems()).extracting(Plan.Problem::line).containsExactly(12);
+        assertThat(status(EAST).progress().problems())
+                .extracting(Plan.Problem::line)
+                .containsExactly(12);
     }
 
     @Test
@@ -220,9 +225,14 @@ class BatchTest {
         world.runFor(Duration.ofSeconds(10));
 
         Plan archive = propose(adviser -> adviser.archive(Duration.ofMinutes(1), Optional.empty()));
-        assertThat(archive.moves()).extracting(Plan.Move::table).hasSize(TABLES - 1).doesNotContain("t3");
-        assertThat(propose(adviser -> adviser.drain("hot", Optional.empty())).moves()).hasSize(TABLES);
-        assertThatThrownBy(() -> ask(EAST, server -> server.plans().remove("hot"))).hasMessageContaining("drain it");
+        assertThat(archive.moves())
+                .extracting(Plan.Move::table)
+                .hasSize(TABLES - 1)
+                .doesNotContain("t3");
+        assertThat(propose(adviser -> adviser.drain("hot", Optional.empty())).moves())
+                .hasSize(TABLES);
+        assertThatThrownBy(() -> ask(EAST, server -> server.plans().remove("hot")))
+                .hasMessageContaining("drain it");
 
         apply(EAST, allToCold());
         awaitPurged(TABLES);
@@ -242,12 +252,14 @@ class BatchTest {
     }
 
     private void fill(String table, int documents) {
-        List<Key> keys = IntStream.range(0, documents).mapToObj(n -> Key.of("" + n)).toList();
+        List<Key> keys =
+                IntStream.range(0, documents).mapToObj(n -> Key.of("" + n)).toList();
         ask(EAST, server -> Async.forEach(keys, 16, key -> server.documents().put(table, key, DOCUMENT)));
     }
 
     private Plan propose(Function<Adviser, Proposal> advice) {
-        return Plan.parse(ask(EAST, server -> server.plans().propose("test", advice)).plan());
+        return Plan.parse(
+                ask(EAST, server -> server.plans().propose("test", advice)).plan());
     }
 
     private void apply(int site, String plan) {
