@@ -14,7 +14,6 @@ public final class Subject {
     private final Trial trial;
     private final Moves moves;
     private final Site site;
-    private int shards = 4;
 
     Subject(Trial trial, Moves moves, Site site) {
         this.trial = trial;
@@ -24,7 +23,7 @@ public final class Subject {
 
     /** To another shard count, keeping the old copy for no time. */
     public Move start(String placement, boolean hold) {
-        shards = shards == 8 ? 2 : 8;
+        int shards = until("the table to be shown", () -> moves.latest(site)).shards() == 8 ? 2 : 8;
         return order("a move", () -> moves.start(site, placement, shards, "0s", hold));
     }
 
