@@ -44,6 +44,9 @@ public final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--seed", description = "Chooses the operators' orders and the soak's faults.")
     private long seed = 1;
 
+    @Option(names = "--cql-only", description = "Copy and sweep through CQL, as on rings without the bulk service.")
+    private boolean cqlOnly;
+
     @Override
     public Integer call() {
         Form form = brief ? Form.SHORT : Form.LONG;
@@ -51,8 +54,8 @@ public final class FaultsCommand implements Callable<Integer> {
                 .flatMap(name -> named(name, form).stream())
                 .distinct()
                 .toList();
-        List<Result> results =
-                new Programme(form, dir.toAbsolutePath(), seed, moves).run(scenarios, lanes, System.err::println);
+        List<Result> results = new Programme(form, dir.toAbsolutePath(), seed, moves, cqlOnly)
+                .run(scenarios, lanes, System.err::println);
         results.forEach(System.out::println);
         long passed = results.stream()
                 .filter(result -> result.status() == Result.Status.PASSED)

@@ -19,8 +19,9 @@ import java.util.stream.IntStream;
  * @param dir holds the clusters, and afterwards each scenario's story and any evidence
  * @param seed chooses the operators' and the soak's moves; real processes never repeat a run exactly
  * @param soakMoves how many moves each soak must see promoted
+ * @param cqlOnly whether moves do without the bulk service
  */
-public record Programme(Form form, Path dir, long seed, int soakMoves) {
+public record Programme(Form form, Path dir, long seed, int soakMoves, boolean cqlOnly) {
 
     /** @param lanes how many clusters run side by side */
     public List<Result> run(List<Scenario> scenarios, int lanes, Consumer<String> progress) {
@@ -43,7 +44,8 @@ public record Programme(Form form, Path dir, long seed, int soakMoves) {
         Scenario next = take(lane, waiting);
         while (next != null) {
             Layout layout = next.layout;
-            try (Stage stage = new Stage(dir.resolve("cluster-" + lane), layout.shape(form))) {
+            try (Stage stage =
+                    new Stage(dir.resolve("cluster-" + lane), layout.shape(form).cqlOnly(cqlOnly))) {
                 Result result;
                 do {
                     result = runOne(next, stage, progress);

@@ -202,6 +202,7 @@ public final class Trial {
                 "a primary has no rows in storage");
         left.retainAll(retired);
         note("%d of %d retired copies still have rows".formatted(left.size(), retired.size()));
+        expect(left.size() <= 1 + retired.size() / 10, "too many retired copies still have rows: " + left);
     }
 
     public Form form() {

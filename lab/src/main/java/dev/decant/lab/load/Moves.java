@@ -54,11 +54,12 @@ public final class Moves {
     }
 
     public Optional<Move> latest(Site site) {
-        return answerTo(site.call("GET", path, "")).map(table -> note(Move.of(table.path("move"))));
+        return answerTo(site.call(site.idlest(), "GET", path, "")).map(table -> note(Move.of(table.path("move"))));
     }
 
     public Optional<Move> status(Site site, Move move) {
-        return answerTo(site.call("GET", path + "/moves/" + move.id(), "")).map(Move::of);
+        return answerTo(site.call(site.idlest(), "GET", path + "/moves/" + move.id(), ""))
+                .map(Move::of);
     }
 
     /** The ids of all the copies that the table has been seen to have. */
@@ -84,7 +85,7 @@ public final class Moves {
 
     private Optional<Move> post(Site site, String rest, String body) {
         recorder.add(new Order(index, recorder.now()));
-        return answerTo(site.call("POST", path + rest, body)).map(move -> note(Move.of(move)));
+        return answerTo(site.call(site.idlest(), "POST", path + rest, body)).map(move -> note(Move.of(move)));
     }
 
     private Move note(Move move) {

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The way to one site's API servers, on an event loop of its own. It spreads requests as a load balancer would, and
@@ -40,15 +41,15 @@ public final class Site implements AutoCloseable {
 
     private static final class Server {
         final URI url;
-        int unanswered;
-        long shunnedUntil = System.nanoTime();
+        final AtomicInteger unanswered = new AtomicInteger();
+        volatile long shunnedUntil = System.nanoTime();
 
         Server(URI url) {
             this.url = url;
         }
 
         int burden() {
-            return shunnedUntil - System.nanoTime() > 0 ? Integer.MAX_VALUE : unanswered;
+            return shunnedUntil - System.nanoTime() > 0 ? Integer.MAX_VALUE : unanswered.get();
         }
     }
 
@@ -104,14 +105,19 @@ public final class Site implements AutoCloseable {
         Call call = new Call(method, path, body, new CompletableFuture<>());
         Optional<Server> named = only.map(url -> servers.get(servers().indexOf(url)));
         int othersToTry = only.isPresent() ? 0 : Math.min(3, servers.size() - 1);
-        loop.runOnContext(ignored -> connect(call, named.orElseGet(this::choose), othersToTry));
+        loop.runOnContext(ignored -> connect(call, named.orElseGet(() -> choose(BUSY)), othersToTry));
         return call.answer();
     }
 
-    private Server choose() {
+    /** For an operator, who would otherwise hang on a paused server just when its tables should move. */
+    URI idlest() {
+        return choose(1).url;
+    }
+
+    private Server choose(int busy) {
         int first = ThreadLocalRandom.current().nextInt(servers.size());
         Server best = servers.get(first);
-        for (int i = 1; i < servers.size() && best.burden() >= BUSY; i++) {
+        for (int i = 1; i < servers.size() && best.burden() >= busy; i++) {
             Server other = servers.get((first + i) % servers.size());
             best = other.burden() < best.burden() ? other : best;
         }
@@ -125,18 +131,18 @@ public final class Site implements AutoCloseable {
                 .setPort(server.url.getPort())
                 .setSsl(server.url.getScheme().equals("https"))
                 .setURI(call.path());
-        server.unanswered++;
+        server.unanswered.incrementAndGet();
         http.request(options)
                 .onComplete(
                         request -> send(call, request).otherwise(Answer::none).onSuccess(answer -> {
-                            server.unanswered--;
+                            server.unanswered.decrementAndGet();
                             call.answer().complete(answer);
                         }),
                         failure -> {
-                            server.unanswered--;
+                            server.unanswered.decrementAndGet();
                             server.shunnedUntil = System.nanoTime() + SHUN_NANOS;
                             if (othersToTry > 0) {
-                                connect(call, choose(), othersToTry - 1);
+                                connect(call, choose(BUSY), othersToTry - 1);
                             } else {
                                 call.answer().complete(Answer.none(failure));
                             }

@@ -13,11 +13,14 @@ class FaultsIT {
 
     @TestFactory
     Stream<DynamicTest> thePromisesHold() {
-        Programme programme = new Programme(Form.SHORT, Path.of("target", "faults").toAbsolutePath(), 1, 0);
+        Programme programme =
+                new Programme(Form.SHORT, Path.of("target", "faults").toAbsolutePath(), 1, 0, false);
         return programme.run(Scenario.all(Form.SHORT), Form.lanesOnThisMachine(), System.out::println).stream()
                 .map(result -> DynamicTest.dynamicTest(result.scenario().toString(), () -> {
                     assumeFalse(result.status() == Result.Status.SKIPPED, result.summary());
-                    assertThat(result.failures()).as("the evidence is in %s", result.evidence()).isEmpty();
+                    assertThat(result.failures())
+                            .as("the evidence is in %s", result.evidence())
+                            .isEmpty();
                 }));
     }
 }

@@ -3,10 +3,12 @@ package dev.decant.lab.faults.scenario;
 import dev.decant.cluster.Member;
 import dev.decant.cluster.Member.Role;
 import dev.decant.lab.faults.Disk;
+import dev.decant.lab.faults.Logs;
 import dev.decant.lab.faults.Subject;
 import dev.decant.lab.faults.Trial;
 import dev.decant.lab.load.Move;
 import dev.decant.lab.load.Stats;
+import java.time.Duration;
 import java.util.List;
 
 /** A move whose destination fails before the copy is done. Clients must not notice, and a cancel must work. */
@@ -18,6 +20,35 @@ public final class Destinations {
         Move move = startAndPause(trial);
         trial.sites().forEach(site -> trial.stage().nodes(site, "cold").forEach(trial.stage()::kill));
         copyInVain(trial, move);
+        trial.endFaults();
+        missMirroredWrites(trial);
+    }
+
+    /**
+     * One site's destination is dead for a while after the copy, and the source's writes do not cross between sites.
+     * Only that site's own sweep can then bring its latest writes along.
+     */
+    private static void missMirroredWrites(Trial trial) {
+        Subject subject = trial.subject(1);
+        List<Member> destination = trial.stage().nodes(trial.lastSite(), "cold");
+        // The move goes no further than its copy while the destination lags.
+        trial.cluster().lag("hot", Duration.ofMinutes(10));
+        trial.cluster().lag("cold", Duration.ofMinutes(10));
+        trial.pass(3, 3);
+        Move move = subject.await(subject.start("cold", false), "mirroring");
+        trial.pass(2, 5);
+        Logs logs = new Logs(trial.cluster());
+        destination.forEach(trial.stage()::kill);
+        trial.pass(4, 10);
+        trial.cluster().lag("cold", Duration.ZERO);
+        trial.stage().revive(destination);
+        subject.await(move, "purged");
+        long found = logs.events("sweep-found-rows").stream()
+                .filter(line -> line.contains(move.id()))
+                .count();
+        trial.note(found + " sweeps found rows that the destination had missed");
+        trial.demand(found > 0, "the destination missed nothing");
+        trial.load().audit();
     }
 
     public static void full(Trial trial) {

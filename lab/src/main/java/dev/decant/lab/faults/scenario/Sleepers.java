@@ -30,6 +30,9 @@ public final class Sleepers {
 
     /** In each site a server is paused or isolated as a move is at some step, and comes back after the purge. */
     public static void staleServers(Trial trial) {
+        for (int round = trial.form().of(2, 8); round > 0; round--) {
+            nap(trial, round % 2);
+        }
         int turn = 0;
         for (String step : trial.form().of(List.of("mirroring", "promoted"), STEPS)) {
             List<Member> sleepers = new ArrayList<>();
@@ -49,15 +52,29 @@ public final class Sleepers {
             Subject subject = trial.subject(turn++ % 2);
             subject.await(subject.start(turn % 4 < 2 ? "cold" : "hot", false), "purged");
             trial.expect(!logs.events("handshake-outwaited").isEmpty(), "no handshake had to outwait a lease");
-
-            // These wait in the sleepers' sockets, and are the first that they see on waking.
-            List<CompletableFuture<?>> waiting = new ArrayList<>();
-            sleepers.forEach(server -> waiting.addAll(askOfEveryTable(trial, server)));
-            Persist.sleep(Duration.ofMillis(200));
-            trial.endFaults();
-            waiting.forEach(CompletableFuture::join);
+            wake(trial, sleepers);
             trial.note("servers slept from moves at %s until after a purge; %s".formatted(states, trial.lap()));
         }
+    }
+
+    /** Long enough for a move, but not for a lease to lapse: only the handshake keeps these servers from being stale. */
+    private static void nap(Trial trial, int which) {
+        List<Member> nappers = trial.sites().stream()
+                .map(site -> trial.cluster().processes(Role.SERVER, site).get(which))
+                .toList();
+        nappers.forEach(server -> trial.cluster().pause(server.name()));
+        Persist.sleep(trial.stage().lease().multipliedBy(2).dividedBy(3));
+        wake(trial, nappers);
+        trial.pass(1, 2);
+    }
+
+    /** Requests wait in the sleepers' sockets, and are the first that they see on waking. */
+    private static void wake(Trial trial, List<Member> sleepers) {
+        List<CompletableFuture<?>> waiting = new ArrayList<>();
+        sleepers.forEach(server -> waiting.addAll(askOfEveryTable(trial, server)));
+        Persist.sleep(Duration.ofMillis(200));
+        trial.endFaults();
+        waiting.forEach(CompletableFuture::join);
     }
 
     private static List<CompletableFuture<?>> askOfEveryTable(Trial trial, Member server) {
