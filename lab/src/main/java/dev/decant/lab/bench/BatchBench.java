@@ -3,6 +3,10 @@ package dev.decant.lab.bench;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
+import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Site;
@@ -26,6 +30,7 @@ final class BatchBench implements Callable<Integer> {
     private static final int STILL_DOCS = 1;
     private static final int WARM_UP_TABLES = 100;
     private static final int GETS_PER_REQUEST = 200;
+    private static final Pattern HANDSHAKE = Pattern.compile("handshake-.* tables in ([0-9]+) ms");
 
     @Mixin
     private Setup setup;
@@ -39,6 +44,12 @@ final class BatchBench implements Callable<Integer> {
     @Option(names = "--megabytes", description = "How much moves. Default: ${DEFAULT-VALUE}.")
     private double megabytes = 2_000;
 
+    @Option(names = "--lease-holders", description = "Add servers without clients, up to so many in all.")
+    private int leaseHolders;
+
+    @Option(names = "--pause", description = "Keep 1%% of the lease holders paused in rotation, each for so many seconds.")
+    private int pauseSeconds;
+
     private final Report report = new Report();
 
     record Figures(
@@ -51,7 +62,7 @@ final class BatchBench implements Callable<Integer> {
             long failedRequests,
             long violations,
             long serverRssMb,
-            long moverRssMb) {}
+            long moverRssMb, double longestHandshakeSeconds) {}
 
     @Override
     public Integer call() throws IOException {
@@ -59,11 +70,15 @@ final class BatchBench implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "there must be a move, and " + WARM_UP_TABLES + " more tables than moves");
         }
+        if (pauseSeconds > 0 && leaseHolders < 100) {
+            throw new IllegalArgumentException("to pause 1% of them takes at least 100 --lease-holders");
+        }
         List<Table> moving = Workload.heavyTailed("moving", moves, megabytes, SKEW);
         List<Table> warmUp = Workload.heavyTailed("warm-up", WARM_UP_TABLES, megabytes / 20, SKEW);
         List<Table> all = Workload.interleaved(Workload.still(tables - moves - WARM_UP_TABLES, STILL_DOCS), moving);
         all.addAll(warmUp);
-        try (Testbed bed = new Testbed(setup, all, report)) {
+        try (Testbed bed = new Testbed(setup, all, report);
+LeaseHolders holders = new LeaseHolders(bed.cluster())) {
             long began = System.nanoTime();
             bed.load().createTables();
             double createSeconds = Report.round((System.nanoTime() - began) / 1e9);
@@ -72,9 +87,13 @@ final class BatchBench implements Callable<Integer> {
             report.progress("loaded %,d documents", Workload.docs(all));
             fillCaches(bed, all);
             bed.quiesce();
+            holders.growTo(leaseHolders);
             bed.startTraffic();
             new BatchRun(bed.operator(), "warm-up", Workload.trips(warmUp), report).undisturbed();
             bed.quiesce();
+            if (pauseSeconds > 0) {
+                holders.pauseInRotation(leaseHolders / 100, Duration.ofSeconds(pauseSeconds));
+            }
             Figures figures = measure(bed, moving, createSeconds);
             if (setup.json) {
                 report.json(figures);
@@ -107,7 +126,7 @@ final class BatchBench implements Callable<Integer> {
                 bed.meter().failedRequests(),
                 violations,
                 peakResidentMb(bed, Member.Role.SERVER),
-                peakResidentMb(bed, Member.Role.MOVER));
+                peakResidentMb(bed, Member.Role.MOVER), longestHandshakeSeconds(bed.cluster()));
     }
 
     /** Has every server read from every table, as it soon would in production. */
@@ -132,6 +151,17 @@ final class BatchBench implements Callable<Integer> {
         });
     }
 
+    private static double longestHandshakeSeconds(LocalCluster cluster) {
+        return cluster.processes(Member.Role.MOVER).stream()
+                        .flatMap(mover -> lines(cluster.log(mover.name())).stream())
+                        .map(HANDSHAKE::matcher)
+                        .filter(Matcher::find)
+                        .mapToLong(handshake -> Long.parseLong(handshake.group(1)))
+                        .max()
+                        .orElseThrow()
+                / 1e3;
+    }
+
     /** The most that any such process has had resident at any time. */
     private static long peakResidentMb(Testbed bed, Member.Role role) {
         return bed.cluster().processes(role).stream()
@@ -141,11 +171,15 @@ final class BatchBench implements Callable<Integer> {
     }
 
     private static long peakResidentKib(long pid) {
+        return lines(Path.of("/proc/" + pid + "/status")).stream()
+                .filter(line -> line.startsWith("VmHWM:"))
+                .mapToLong(line -> Long.parseLong(line.replaceAll("[^0-9]", "")))
+                .sum();
+    }
+
+    private static List<String> lines(Path file) {
         try {
-            return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
-                    .filter(line -> line.startsWith("VmHWM:"))
-                    .mapToLong(line -> Long.parseLong(line.replaceAll("[^0-9]", "")))
-                    .sum();
+            return Files.readAllLines(file);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,5 +1,6 @@
 package dev.decant.lab.bench;
 
+import java.util.function.Supplier;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
 import dev.decant.lab.load.Stats;
@@ -12,21 +13,21 @@ import java.util.TreeMap;
 /** Cuts time into windows with no gap between them, so that no failed request goes uncounted. */
 final class Meter {
     private final LocalCluster cluster;
-    private final Traffic traffic;
+    private final Supplier<Stats> laps;
     private long nanos;
     private Map<String, Double> cpuSeconds = Map.of();
     private long crossSiteBytes;
     private long failedRequests;
 
-    Meter(LocalCluster cluster, Traffic traffic) {
+    Meter(LocalCluster cluster, Supplier<Stats> laps) {
         this.cluster = cluster;
-        this.traffic = traffic;
+        this.laps = laps;
         lap();
     }
 
     /** The window since the last lap. */
     Window lap() {
-        Stats stats = traffic.lap();
+        Stats stats = laps.get();
         long now = System.nanoTime();
         Map<String, Double> cpu = cpuSoFar();
         long bytes = cluster.crossSiteBytes();

@@ -117,7 +117,7 @@ final class RequestsBench implements Callable<Integer> {
     /** Leaves out the start, when connections open. */
     private Window window(String name, Testbed bed, Traffic started) {
         try (Traffic traffic = started) {
-            Meter meter = new Meter(bed.cluster(), traffic);
+            Meter meter = new Meter(bed.cluster(), traffic::lap);
             Testbed.sleep(RUN_IN);
             Window window = meter.during(() -> Testbed.sleep(setup.quiet()));
             failedRequests += meter.failedRequests();

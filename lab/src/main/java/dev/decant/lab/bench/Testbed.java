@@ -72,7 +72,7 @@ final class Testbed implements AutoCloseable {
     /** Warms up, then leaves the traffic running at its rate. Only now do failures count. */
     void startTraffic() {
         traffic = load.start(Mix.PLAIN, warmUp());
-        meter = new Meter(cluster, traffic);
+        meter = new Meter(cluster, traffic::lap);
     }
 
     /** Warms every JIT at full load, and gives the rate to measure at. */
