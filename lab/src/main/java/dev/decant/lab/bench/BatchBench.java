@@ -3,9 +3,6 @@ package dev.decant.lab.bench;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
-import java.time.Duration;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
 import dev.decant.lab.history.Table;
@@ -15,10 +12,13 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,7 +47,9 @@ final class BatchBench implements Callable<Integer> {
     @Option(names = "--lease-holders", description = "Add servers without clients, up to so many in all.")
     private int leaseHolders;
 
-    @Option(names = "--pause", description = "Keep 1%% of the lease holders paused in rotation, each for so many seconds.")
+    @Option(
+            names = "--pause",
+            description = "Keep 1%% of the lease holders paused in rotation, each for so many seconds.")
     private int pauseSeconds;
 
     private final Report report = new Report();
@@ -62,7 +64,8 @@ final class BatchBench implements Callable<Integer> {
             long failedRequests,
             long violations,
             long serverRssMb,
-            long moverRssMb, double longestHandshakeSeconds) {}
+            long moverRssMb,
+            double longestHandshakeSeconds) {}
 
     @Override
     public Integer call() throws IOException {
@@ -78,7 +81,7 @@ final class BatchBench implements Callable<Integer> {
         List<Table> all = Workload.interleaved(Workload.still(tables - moves - WARM_UP_TABLES, STILL_DOCS), moving);
         all.addAll(warmUp);
         try (Testbed bed = new Testbed(setup, all, report);
-LeaseHolders holders = new LeaseHolders(bed.cluster())) {
+                LeaseHolders holders = new LeaseHolders(bed.cluster())) {
             long began = System.nanoTime();
             bed.load().createTables();
             double createSeconds = Report.round((System.nanoTime() - began) / 1e9);
@@ -126,7 +129,8 @@ LeaseHolders holders = new LeaseHolders(bed.cluster())) {
                 bed.meter().failedRequests(),
                 violations,
                 peakResidentMb(bed, Member.Role.SERVER),
-                peakResidentMb(bed, Member.Role.MOVER), longestHandshakeSeconds(bed.cluster()));
+                peakResidentMb(bed, Member.Role.MOVER),
+                longestHandshakeSeconds(bed.cluster()));
     }
 
     /** Has every server read from every table, as it soon would in production. */

@@ -6,5 +6,12 @@ import picocli.CommandLine.Command;
 @Command(
         name = "bench",
         description = "Measure Decant on a local cluster of its own.",
-        subcommands = {MoveBench.class, BatchBench.class, IdleBench.class, WearBench.class, RequestsBench.class, YcsbBench.class})
+        subcommands = {
+            MoveBench.class,
+            BatchBench.class,
+            IdleBench.class,
+            WearBench.class,
+            RequestsBench.class,
+            YcsbBench.class
+        })
 public final class Bench {}

@@ -41,7 +41,9 @@ final class LeaseHolders implements AutoCloseable {
 
     LeaseHolders(LocalCluster cluster) {
         this.cluster = cluster;
-        this.sites = cluster.sites().stream().map(site -> SiteStore.open(cluster, site)).toList();
+        this.sites = cluster.sites().stream()
+                .map(site -> SiteStore.open(cluster, site))
+                .toList();
     }
 
     /** Until there are so many with the cluster's own servers. They start apart, as real ones would beat. */
@@ -58,10 +60,12 @@ final class LeaseHolders implements AutoCloseable {
 
     private ServerRole newRole(SiteStore site, Ledger ledger, String name) {
         UdpDoorbell doorbell = new UdpDoorbell(site.loop(), InetAddress.getLoopbackAddress());
-        Ports ports = new Ports(site.loop(), ledger, site.store().rows(), noBulk, doorbell, (event, subject, detail) -> {});
+        Ports ports =
+                new Ports(site.loop(), ledger, site.store().rows(), noBulk, doorbell, (event, subject, detail) -> {});
         Placements placements = new Placements(ports, Limits.STANDARD, List.of(), added -> {});
         Duration lease = Durations.parse(cluster.file().lease());
-        return new ServerRole(ports, new Settings(site.site(), cluster.sites(), name, lease, placements, Limits.STANDARD));
+        return new ServerRole(
+                ports, new Settings(site.site(), cluster.sites(), name, lease, placements, Limits.STANDARD));
     }
 
     /** From now on so many are paused at any time, each for this long, one after another in a random order. */

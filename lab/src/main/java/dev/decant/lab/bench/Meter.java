@@ -1,14 +1,13 @@
 package dev.decant.lab.bench;
 
-import java.util.function.Supplier;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
 import dev.decant.lab.load.Stats;
-import dev.decant.lab.load.Traffic;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** Cuts time into windows with no gap between them, so that no failed request goes uncounted. */
 final class Meter {

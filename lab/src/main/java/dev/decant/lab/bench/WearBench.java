@@ -62,7 +62,8 @@ final class WearBench implements Callable<Integer> {
 
     private void wearOut(DecantClient client) {
         for (int done = 1; done <= moves; done++) {
-            MoveRequest request = MoveRequest.to(done % 2 == 1 ? "cold" : "hot", null).retaining(Duration.ZERO);
+            MoveRequest request =
+                    MoveRequest.to(done % 2 == 1 ? "cold" : "hot", null).retaining(Duration.ZERO);
             Move move = client.moves().start(WORN.name(), request).execute();
             long deadline = System.nanoTime() + PATIENCE.toNanos();
             while (!move.state().hasReached(Move.State.PURGED)) {
@@ -80,8 +81,10 @@ final class WearBench implements Callable<Integer> {
 
     /** In turns, so that both meet the same noise. The first half only warms up. */
     private Loads time(Testbed bed) {
-        try (SiteStore site = SiteStore.open(bed.cluster(), bed.cluster().sites().get(0))) {
-            Ports ports = new Ports(site.loop(), site.store().ledger(), null, null, null, (event, subject, detail) -> {});
+        try (SiteStore site =
+                SiteStore.open(bed.cluster(), bed.cluster().sites().get(0))) {
+            Ports ports =
+                    new Ports(site.loop(), site.store().ledger(), null, null, null, (event, subject, detail) -> {});
             Catalog catalog = new Catalog(ports, Limits.STANDARD);
             List<Histogram> micros = List.of(new Histogram(2), new Histogram(2));
             for (int load = -LOADS; load < LOADS; load++) {
@@ -90,7 +93,8 @@ final class WearBench implements Callable<Integer> {
                 site.await(() -> catalog.load((which == 0 ? WORN : NEW).name()));
                 micros.get(which).recordValueWithCount((System.nanoTime() - began) / 1000, load < 0 ? 0 : 1);
             }
-            Loads loads = new Loads(micros.get(0).getValueAtPercentile(50), micros.get(1).getValueAtPercentile(50));
+            Loads loads = new Loads(
+                    micros.get(0).getValueAtPercentile(50), micros.get(1).getValueAtPercentile(50));
             report.result("moved %d times: %d us; new: %d us", moves, loads.wornMicros(), loads.newMicros());
             return loads;
         }

@@ -52,6 +52,13 @@ class ApiIT {
     }
 
     @Nested
+    class Batches extends BatchCases {
+        Batches() {
+            super(sites);
+        }
+    }
+
+    @Nested
     class Access extends AccessCases {
         Access() {
             super(sites);

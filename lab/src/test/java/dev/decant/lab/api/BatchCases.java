@@ -1,0 +1,96 @@
+package dev.decant.lab.api;
+
+import static dev.decant.lab.api.Sites.await;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.decant.cluster.LocalCluster;
+import dev.decant.cluster.Member;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** docs/batches.md. */
+abstract class BatchCases {
+    private final Sites sites;
+    private final LocalCluster cluster;
+    private final Api api;
+
+    BatchCases(Sites sites) {
+        this.sites = sites;
+        this.cluster = sites.cluster();
+        this.api = sites.first();
+    }
+
+    @Test
+    void aNewRingIsFilledByABatchThatOutlivesItsMoversThenDrainedAndRemoved() {
+        Map<String, String> versions = sites.fill(sites.create("guest-1", 2), 300);
+        sites.create("guest-2", 1);
+        sites.repair("guest-1");
+        api.put("/v1/placements/annex", newRing()).expect(202);
+
+        String plan = "batch in\nguest-1 placement=annex retain=0s\nguest-2 placement=annex retain=0s";
+        api.put("/v1/pace", "{'maxBytesPerSecond':1}").expect(200);
+        apply(api, plan).expect(202);
+        apply(sites.last(), plan).expect(202);
+        sites.last().post("/v1/batches/in/pause", "").expect(202);
+        List<Member> movers =
+                cluster.processes(Member.Role.MOVER, cluster.sites().get(0));
+        movers.forEach(mover -> cluster.kill(mover.name()));
+        api.put("/v1/pace", "{'maxBytesPerSecond':null}").expect(200);
+        api.post("/v1/batches/in/resume", "").expect(202);
+        movers.forEach(mover -> cluster.start(mover.name()));
+        movers.forEach(mover -> cluster.awaitReady(mover.name()));
+        awaitPurged("in");
+
+        sites.all().forEach(server -> assertThat(Sites.scan(server, "guest-1")).isEqualTo(versions));
+        api.delete("/v1/placements/annex").expect(409, "placement-not-empty");
+
+        JsonNode drain =
+                api.post("/v1/plans", "{'kind':'drain','placement':'annex'}").expect(200);
+        assertThat(drain.get("moves").asInt()).isEqualTo(2);
+        String edited = drain.get("plan").asText().replace("placement=hot", "placement=hot retain=0s");
+        awaitPurged(apply(api, edited).expect(202).get("name").asText());
+        api.delete("/v1/placements/annex").expect(202);
+        await(
+                () -> sites.last().get("/v1/placements").expect(200),
+                it -> !it.toString().contains("annex"));
+        sites.all().forEach(server -> assertThat(Sites.scan(server, "guest-1")).isEqualTo(versions));
+    }
+
+    @Test
+    void whatIsWrongIsRefusedAndNamed() {
+        Api.Answer bad = apply(api, "# mine\nnowhere placement=cold\nother shards=3");
+        bad.expect(400, "bad-plan");
+        assertThat(bad.json().get("problems").findValuesAsText("line")).containsExactly("2", "3");
+
+        apply(api, "# nothing").expect(400, "bad-plan");
+        api.get("/v1/batches/none").expect(404, "batch-not-found");
+        api.post("/v1/plans", "{'kind':'archive'}").expect(400, "invalid-body");
+        api.post("/v1/plans", "{'kind':'drain','placement':'none'}").expect(400, "invalid-placement");
+        api.put("/v1/pace", "{'maxBytesPerSecond':0}").expect(400, "invalid-body");
+        api.put("/v1/placements/x", "{'ring':'unknown'}").expect(400, "invalid-placement");
+        api.put("/v1/placements/catalog", "{'ring':'hot'}").expect(400, "invalid-placement");
+        api.put("/v1/placements/cold", "{'ring':'hot','profile':'hot'}").expect(409, "placement-exists");
+        api.delete("/v1/placements/none").expect(404, "placement-not-found");
+    }
+
+    /** The cluster's one ring under another name, which no process can tell from a second ring. */
+    private String newRing() {
+        return cluster.processes(Member.Role.STORAGE).stream()
+                .map(node -> "'%s':['%s']".formatted(node.site(), node.cql()))
+                .collect(joining(",", "{'ring':'second','contactPoints':{", "}}"));
+    }
+
+    private static Api.Answer apply(Api server, String plan) {
+        return server.post(
+                "/v1/batches", Api.JSON.createObjectNode().put("plan", plan).toString());
+    }
+
+    private void awaitPurged(String batch) {
+        await(
+                () -> sites.last().get("/v1/batches/" + batch).expect(200),
+                it -> it.at("/moves/purged").asInt() == 2);
+    }
+}
