@@ -45,6 +45,7 @@ public final class BulkService implements BulkNode {
     // Apart, because a writer waits for a reader, which may be on the same node.
     private final Background readers = new Background("bulk-read", FBUtilities.getAvailableProcessors());
     private final Background writers = new Background("bulk-write", FBUtilities.getAvailableProcessors());
+    private final Background takers = new Background("bulk-take", 2 * FBUtilities.getAvailableProcessors());
 
     private BulkService(int port, Access access) {
         site = new Site(port);
@@ -119,7 +120,7 @@ public final class BulkService implements BulkNode {
         PatientCompaction.use(store);
         Disks.unchecked(() -> {
             try (Crate crate = Crate.emptyFor(store, shipment)) {
-                crate.take(shipment, dialer.dial(BulkNode.class, shipment.writer()));
+                takers.run(() -> crate.take(shipment, dialer.dial(BulkNode.class, shipment.writer())));
                 crate.unpack();
             }
         });

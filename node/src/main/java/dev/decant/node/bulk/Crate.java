@@ -9,6 +9,17 @@ import dev.decant.bulk.BulkNode.Shipment;
 import dev.decant.bulk.wire.Address;
 import dev.decant.bulk.wire.Parcel;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.SortedMap;
+import java.util.function.Supplier;
+import org.apache.cassandra.db.DecoratedKey;
+import org.apache.cassandra.db.DeletionTime;
+import org.apache.cassandra.db.rows.AbstractUnfilteredRowIterator;
+import org.apache.cassandra.db.rows.Row;
+import org.apache.cassandra.db.rows.Rows;
+import org.apache.cassandra.db.rows.Unfiltered;
+import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.utils.Throwables;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -46,7 +57,8 @@ final class Crate implements AutoCloseable {
     /** A read looks at the Bloom filter of every loaded file, so these are sized to be wrong far less than usual. */
     private static final int FILTER_SLACK = 4;
 
-    private static final int PIECE_BYTES = 400 << 10;
+    /** What goes to the disk, or to another node, at a time. */
+    private static final int PIECE_BYTES = 256 << 10;
 
     /** Nothing in a crate needs a transaction log. */
     private static final LifecycleNewTracker UNTRACKED = new LifecycleNewTracker() {
@@ -86,8 +98,30 @@ final class Crate implements AutoCloseable {
                 store, version, shipment.parts().stream().mapToLong(Part::bytes).sum());
     }
 
-    /** Partitions go in by ascending token. Finishing the writer syncs the files. */
-    SSTableMultiWriter writer(int partitions) {
+    /** Writes and syncs the file, unless there is no row. Each supplier gives a partition's rows in order, then null. */
+    boolean fill(SortedMap<DecoratedKey, Supplier<Row>> partitions) {
+        try (SSTableMultiWriter writer = writer(partitions.size());
+                FileChannel data = FileChannel.open(path(Components.DATA))) {
+            long[] trickled = {0};
+            partitions.forEach((key, rows) -> writer.append(new Partition(store.metadata(), key, () -> {
+                if (writer.getOnDiskBytesWritten() - trickled[0] > PIECE_BYTES) {
+                    trickled[0] = writer.getOnDiskBytesWritten();
+                    Linux.trickle(data);
+                }
+                return rows.get();
+            })));
+            if (writer.getBytesWritten() == 0) {
+                return false;
+            }
+            writer.setOpenResult(false).prepareToCommit();
+            Throwables.maybeFail(writer.commit(null));
+            return true;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private SSTableMultiWriter writer(int partitions) {
         SerializationHeader header = new SerializationHeader(
                 true, store.metadata(), store.metadata().regularAndStaticColumns(), EncodingStats.NO_STATS);
         return SimpleSSTableMultiWriter.create(
@@ -136,6 +170,7 @@ final class Crate implements AutoCloseable {
                     for (ByteBuffer rest = piece.contents(); rest.hasRemaining(); ) {
                         file.write(rest);
                     }
+                    Linux.trickle(file);
                 }
             }
         }
@@ -183,5 +218,27 @@ final class Crate implements AutoCloseable {
     @Override
     public void close() {
         descriptor.directory.deleteRecursive();
+    }
+
+    private static final class Partition extends AbstractUnfilteredRowIterator {
+        private final Supplier<Row> rows;
+
+        Partition(TableMetadata table, DecoratedKey key, Supplier<Row> rows) {
+            super(
+                    table,
+                    key,
+                    DeletionTime.LIVE,
+                    table.regularAndStaticColumns(),
+                    Rows.EMPTY_STATIC_ROW,
+                    false,
+                    EncodingStats.NO_STATS);
+            this.rows = rows;
+        }
+
+        @Override
+        protected Unfiltered computeNext() {
+            Row row = rows.get();
+            return row == null ? endOfData() : row;
+        }
     }
 }

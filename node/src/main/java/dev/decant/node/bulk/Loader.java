@@ -132,13 +132,12 @@ final class Loader {
                 loads.stream().mapToLong(load -> load.tally().bytes()).sum());
     }
 
-    /** Each supplier gives its partition's rows in order, then null. */
     private void write(Destination to, SortedMap<DecoratedKey, Supplier<Row>> partitions, long expectedBytes) {
         Disks.unchecked(() -> {
             Crate crate = Crate.empty(to.table().store(), expectedBytes);
             boolean filled = false;
             try {
-                filled = writers.call(() -> fill(crate, to.table().store().metadata(), partitions));
+                filled = writers.call(() -> crate.fill(partitions));
             } finally {
                 if (!filled) {
                     crate.close();
@@ -148,39 +147,5 @@ final class Loader {
                 courier.deliver(crate, to.holders());
             }
         });
-    }
-
-    private static boolean fill(Crate crate, TableMetadata table, SortedMap<DecoratedKey, Supplier<Row>> partitions) {
-        try (SSTableMultiWriter writer = crate.writer(partitions.size())) {
-            partitions.forEach((key, rows) -> writer.append(new Partition(table, key, rows)));
-            if (writer.getBytesWritten() == 0) {
-                return false;
-            }
-            writer.setOpenResult(false).prepareToCommit();
-            Throwables.maybeFail(writer.commit(null));
-            return true;
-        }
-    }
-
-    private static final class Partition extends AbstractUnfilteredRowIterator {
-        private final Supplier<Row> rows;
-
-        Partition(TableMetadata table, DecoratedKey key, Supplier<Row> rows) {
-            super(
-                    table,
-                    key,
-                    DeletionTime.LIVE,
-                    table.regularAndStaticColumns(),
-                    Rows.EMPTY_STATIC_ROW,
-                    false,
-                    EncodingStats.NO_STATS);
-            this.rows = rows;
-        }
-
-        @Override
-        protected Unfiltered computeNext() {
-            Row row = rows.get();
-            return row == null ? endOfData() : row;
-        }
     }
 }

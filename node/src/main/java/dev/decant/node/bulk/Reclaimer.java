@@ -1,5 +1,6 @@
 package dev.decant.node.bulk;
 
+import dev.decant.bulk.wire.Threads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -59,6 +60,7 @@ final class Reclaimer {
 
     private final ColumnFamilyStore store;
     private final Inventory inventory;
+    private final Background rewriter = new Background("bulk-rewrite", 1);
 
     /** The storages that may still take space, and when each was last asked for. */
     private final Map<String, Long> asked = new ConcurrentHashMap<>();
@@ -72,7 +74,7 @@ final class Reclaimer {
     Reclaimer(ColumnFamilyStore store, Inventory inventory) {
         this.store = store;
         this.inventory = inventory;
-        Executors.newSingleThreadScheduledExecutor(Background.yielding("bulk-reclaim"))
+        Executors.newSingleThreadScheduledExecutor(Threads.named("bulk-reclaim"))
                 .scheduleWithFixedDelay(this::tick, 1, 1, TimeUnit.SECONDS);
     }
 
@@ -95,7 +97,7 @@ final class Reclaimer {
                     // Garbage collection heeds only the tombstones that are in files.
                     store.forceBlockingFlush(ColumnFamilyStore.FlushReason.USER_FORCED);
                 }
-                round(now - QUIET.toNanos());
+                rewriter.run(() -> round(now - QUIET.toNanos()));
             } catch (RuntimeException e) {
                 LOG.warn("Could not give back the space of purged storages in {}; will try again", store, e);
             }

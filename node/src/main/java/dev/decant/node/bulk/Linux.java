@@ -1,0 +1,68 @@
+package dev.decant.node.bulk;
+
+import com.sun.jna.NativeLibrary;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.apache.cassandra.utils.FBUtilities;
+
+/** What keeps bulk work out of clients' way, and Java cannot ask for. On another system these do nothing. */
+final class Linux {
+    private static final int CALLING_THREAD = 0;
+    private static final int PRIO_PROCESS = 0;
+    private static final int NICEST = 19;
+    private static final int SCHED_IDLE = 5;
+    private static final int WAIT_WRITE_AND_WAIT = 7;
+
+    /** Clock ticks of the cores that this process may use. The spare ones were idle, or went to nice threads. */
+    record Ticks(long spare, long all) {}
+
+    private Linux() {}
+
+    /** From now on this thread gets a core only while nothing else wants it, and loses it at once. */
+    static void yieldToAll() {
+        call("setpriority", PRIO_PROCESS, CALLING_THREAD, NICEST);
+        call("sched_setscheduler", CALLING_THREAD, SCHED_IDLE, new int[] {0});
+    }
+
+    /**
+     * Sends what has been written so far to the disk. Done often, it keeps a large file from going all at once, with
+     * clients' commit log behind it in the queue. Cassandra's own {@code trickle_fsync} skips compressed files.
+     */
+    static void trickle(FileChannel file) {
+        call("sync_file_range", org.apache.cassandra.utils.NativeLibrary.getfd(file), 0L, 0L, WAIT_WRITE_AND_WAIT);
+    }
+
+    static Ticks ticks() {
+        try {
+            BigInteger allowed = Files.readAllLines(Path.of("/proc/self/status")).stream()
+                    .filter(line -> line.startsWith("Cpus_allowed:"))
+                    .map(line -> new BigInteger(line.split("\\s+")[1].replace(",", ""), 16))
+                    .findFirst()
+                    .orElse(BigInteger.ZERO);
+            long spare = 0;
+            long all = 0;
+            for (String line : Files.readAllLines(Path.of("/proc/stat"))) {
+                // cpuN user nice system idle iowait irq softirq steal
+                String[] fields = line.split(" ", 10);
+                if (fields[0].matches("cpu\\d+") && allowed.testBit(Integer.parseInt(fields[0].substring(3)))) {
+                    long[] ticks = Arrays.stream(fields, 1, 9).mapToLong(Long::parseLong).toArray();
+                    spare += ticks[1] + ticks[3] + ticks[4];
+                    all += Arrays.stream(ticks).sum();
+                }
+            }
+            return new Ticks(spare, all);
+        } catch (IOException notLinux) {
+            return new Ticks(0, 0);
+        }
+    }
+
+    private static void call(String function, Object... arguments) {
+        if (FBUtilities.isLinux) {
+            NativeLibrary.getProcess().getFunction(function).invokeInt(arguments);
+        }
+    }
+}
