@@ -25,7 +25,7 @@ class CassandraStoreIT {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        store = new RealStore(dir, 3);
+        store = new RealStore(dir, 2, 3);
     }
 
     @AfterAll

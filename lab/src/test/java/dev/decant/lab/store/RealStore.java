@@ -34,7 +34,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
-/** One ring of real nodes in two sites, and the ports of a process in each. */
+/** One ring of real nodes, and the ports of a process in each site. */
 final class RealStore implements Subject, AutoCloseable {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -45,17 +45,17 @@ final class RealStore implements Subject, AutoCloseable {
     private final List<BulkClient> bulks = new ArrayList<>();
     private final List<Ports> ports = new ArrayList<>();
 
-    RealStore(Path dir, int nodes) {
+    RealStore(Path dir, int sites, int nodes) {
         cluster = LocalCluster.up(
                 dir,
                 new Shape()
-                        .sites(2)
+                        .sites(sites)
                         .nodes(nodes)
                         .sharedRing(true)
                         .servers(0)
                         .movers(0)
                         .nodeHeapMiB(512));
-        for (int site = 0; site < 2; site++) {
+        for (int site = 0; site < cluster.sites().size(); site++) {
             Store store = Store.open(config(site), loop, new Wiring(loop.netty(), channel -> {}));
             stores.add(store);
             BulkClient bulk = new BulkClient(loop, store::bulkRing, () -> {});
@@ -133,7 +133,7 @@ final class RealStore implements Subject, AutoCloseable {
     }
 
     void awaitSettling() {
-        for (int site = 0; site < 2; site++) {
+        for (int site = 0; site < cluster.sites().size(); site++) {
             callUntilAnswered(site, each -> each.ledger().settle(Sheet.everywhere("probe"), "", 1));
         }
     }

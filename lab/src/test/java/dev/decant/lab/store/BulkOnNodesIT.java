@@ -1,0 +1,272 @@
+package dev.decant.lab.store;
+
+import static dev.decant.lab.store.Samples.storage;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.bulk.BulkNode;
+import dev.decant.bulk.BulkNode.Load;
+import dev.decant.bulk.BulkNode.Shelf;
+import dev.decant.bulk.Holders;
+import dev.decant.bulk.Layout;
+import dev.decant.bulk.wire.Access;
+import dev.decant.bulk.wire.Address;
+import dev.decant.bulk.wire.Dialer;
+import dev.decant.cassandra.RingConfig;
+import dev.decant.cluster.Member;
+import dev.decant.core.port.Bulk;
+import dev.decant.core.port.Bulk.Stretch;
+import dev.decant.core.port.Unavailable;
+import dev.decant.core.row.CorruptRow;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import dev.decant.core.row.Version;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the bulk port does to each replica, on a ring of four, where no node holds every shard. */
+@Timeout(300)
+class BulkOnNodesIT {
+    private static final int DOCUMENT_BYTES = 4_000;
+    private static final long ALL_AT_ONCE = 1L << 30;
+
+    private static RealStore store;
+    private static RingConfig ring;
+    private static Dialer dialer;
+
+    @BeforeAll
+    static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+        store = new RealStore(dir, 1, 4);
+        ring = store.config(0).rings().values().iterator().next();
+        dialer = new Dialer(new Access(ring.bulk().secret(), Optional.empty()), () -> {});
+    }
+
+    @AfterAll
+    static void stop() {
+        dialer.close();
+        store.close();
+    }
+
+    @Test
+    void aLargeTableIsSplitOntoEveryReplicaAndItsSpaceComesBackAfterAPurge() {
+        List<Row> rows = incompressible(5_000);
+        Storage from = filled("hot", 4, rows);
+        Storage to = storage("cold", 64);
+        long before = usedBytes();
+
+        load(from, to);
+
+        assertThat(Samples.scan(store, 0, to)).isEqualTo(rows);
+        assertThat(doubts(from, to)).isEmpty();
+        until(() -> copiesOfRows(to) == 3L * rows.size());
+        assertThat(usedBytes() - before).isGreaterThan(2L * rows.size() * DOCUMENT_BYTES);
+
+        store.callUntilAnswered(0, ports -> ports.rows().purge(to, 2));
+        store.callUntilAnswered(0, ports -> ports.bulk().reclaim(to));
+        until(() -> usedBytes() - before < 1 << 20);
+    }
+
+    @Test
+    void givingSpaceBackSparesTheRowsThatShareAFileAndThoseThatNoPurgeHides() {
+        List<Row> rows = incompressible(500);
+        Storage purged = filled("cold", 8, rows);
+        Storage neighbour = filled("cold", 8, rows);
+        ring.bulkAddresses().forEach(node -> node(node).quiesce("decant_cold"));
+        long before = usedBytes();
+
+        store.callUntilAnswered(0, ports -> ports.rows().purge(purged, 2));
+        store.callUntilAnswered(0, ports -> ports.bulk().reclaim(purged));
+        store.callUntilAnswered(0, ports -> ports.bulk().reclaim(neighbour));
+
+        until(() -> before - usedBytes() > 2.5 * rows.size() * DOCUMENT_BYTES);
+        assertThat(copiesOfRows(neighbour)).isEqualTo(3L * rows.size());
+    }
+
+    @Test
+    void aPausedNodeStallsNothingAndGetsItsRowsOnceItWakes() {
+        List<Row> rows = Samples.rows(300, 1);
+        Storage from = filled("hot", 16, rows);
+        Storage to = storage("hot", 8);
+        Member paused = store.nodes(0).get(1);
+
+        store.cluster.pause(paused.name());
+        try {
+            load(from, to);
+            assertThat(doubts(from, to)).isEmpty();
+        } finally {
+            store.cluster.resume(paused.name());
+        }
+
+        until(() -> copiesOfRows(to) == 3L * rows.size());
+    }
+
+    @Test
+    void rowsOnTwoSourceReplicasMustBeOnTwoTargetReplicasWhicheverOnesLag() {
+        List<Row> rows = Samples.rows(50, 1);
+        Storage origin = filled("hot", 1, rows);
+        for (int lagging = 0; lagging < 3; lagging++) {
+            Storage from = storage("hot", 1);
+            Storage to = storage("hot", 1);
+            loadOnto(origin, from, lagging + 1);
+            loadOnto(origin, from, lagging + 2);
+
+            loadOnto(origin, to, lagging + 1);
+            List<Span> doubts = doubts(from, to);
+            assertThat(rows).allMatch(row -> doubts.stream().anyMatch(it -> it.contains(row.key().hash())));
+
+            loadOnto(origin, to, lagging + 2);
+            until(() -> doubts(from, to).isEmpty());
+        }
+    }
+
+    @Test
+    void aDamagedRowIsNeitherLoadedNorPassedInTheTarget() {
+        Row good = Samples.row("damaged", 1, 1);
+        byte[] cell = good.cell().clone();
+        cell[cell.length - 1]++;
+        Storage intact = filled("hot", 1, List.of(good));
+        Storage damaged = filled("hot", 1, List.of(new Row(good.key(), good.micros(), cell)));
+
+        assertThatThrownBy(() -> store.call(0, ports -> ports.bulk().load(damaged, storage("hot", 1), Span.ALL, ALL_AT_ONCE)))
+                .hasCauseInstanceOf(CorruptRow.class)
+                .hasMessageContaining("\"damaged\"");
+        assertThatThrownBy(() -> store.call(0, ports -> ports.bulk().compare(intact, damaged, Span.ALL, ALL_AT_ONCE)))
+                .hasCauseInstanceOf(CorruptRow.class)
+                .hasMessageContaining(damaged.id());
+    }
+
+    @Test
+    void aNodeSaysNothingOfAShardThatItDoesNotHold() {
+        Shelf shelf = shelf(storage("hot", 1));
+        List<Address> others = new ArrayList<>(ring.bulkAddresses());
+        others.removeAll(layout(shelf).at(0).holders().replicas());
+
+        assertThat(others).hasSize(1);
+        assertThatThrownBy(() -> node(others.get(0)).digest(shelf, List.of(Span.ALL)))
+                .hasMessageContaining("not a replica");
+    }
+
+    @Test
+    void aLoadThatWouldFillTheDiskIsRefused() {
+        Shelf from = shelf(storage("hot", 1));
+        Shelf to = shelf(storage("hot", 1));
+        Holders holders = layout(to).at(0).holders();
+        Load petabyte = new Load(from, layout(from), to, List.of(Span.ALL), holders, 1L << 50);
+
+        assertThatThrownBy(() -> node(holders.replicas().get(0)).load(petabyte))
+                .isInstanceOf(Unavailable.class)
+                .hasMessageContaining("its disk is nearly full");
+    }
+
+    /** With a deletion marker among them, in key order. */
+    private static List<Row> incompressible(int count) {
+        Random random = new Random(count);
+        List<Row> rows = new ArrayList<>(List.of(Row.deletion(Key.of("deleted"), new Version(1, 0))));
+        for (int n = 0; n < count; n++) {
+            byte[] document = new byte[DOCUMENT_BYTES];
+            random.nextBytes(document);
+            rows.add(Row.document(Key.of("key-" + n), new Version(1, n), document));
+        }
+        return Samples.sorted(rows);
+    }
+
+    /** Written until all three replicas have it, since a load reads any one of them. */
+    private static Storage filled(String placement, int shards, List<Row> rows) {
+        Storage storage = storage(placement, shards);
+        for (int from = 0; from < rows.size(); from += 250) {
+            List<Row> some = rows.subList(from, Math.min(rows.size(), from + 250));
+            store.callUntilAnswered(0, ports -> ports.rows().write(storage, some));
+        }
+        until(() -> copiesOfRows(storage) == 3L * rows.size());
+        return storage;
+    }
+
+    private static void load(Storage from, Storage to) {
+        whole((bulk, span) -> bulk.load(from, to, span, ALL_AT_ONCE));
+    }
+
+    /** Onto just one of the replicas of a storage of one shard. */
+    private static void loadOnto(Storage from, Storage to, int replica) {
+        Address only = layout(shelf(to)).at(0).holders().replicas().get(replica % 3);
+        Holders alone = new Holders(List.of(only), 1, List.of());
+        node(only).load(new Load(shelf(from), layout(shelf(from)), shelf(to), List.of(Span.ALL), alone, 0));
+    }
+
+    private static List<Span> doubts(Storage from, Storage to) {
+        return whole((bulk, span) -> bulk.compare(from, to, span, ALL_AT_ONCE));
+    }
+
+    private static List<Span> whole(BiFunction<Bulk, Span, CompletableFuture<Stretch>> step) {
+        List<Span> doubts = new ArrayList<>();
+        for (Span rest = Span.ALL; !rest.isEmpty(); ) {
+            Span span = rest;
+            Stretch stretch = store.callUntilAnswered(0, ports -> step.apply(ports.bulk(), span));
+            doubts.addAll(stretch.doubts());
+            rest = span.startingAt(stretch.end());
+        }
+        return doubts;
+    }
+
+    /** Counted on each replica by itself. */
+    private static long copiesOfRows(Storage storage) {
+        long copies = 0;
+        for (Layout.Run run : layout(shelf(storage)).runs()) {
+            for (Address replica : run.holders().replicas()) {
+                for (Span rest = run.span(); !rest.isEmpty(); ) {
+                    BulkNode.Sample some = node(replica).sample(shelf(storage), rest);
+                    copies += some.tally().rows();
+                    rest = rest.startingAt(some.end());
+                }
+            }
+        }
+        return copies;
+    }
+
+    private static long usedBytes() {
+        return ring.bulkAddresses().stream().mapToLong(node -> node(node).disk("decant_cold").usedBytes()).sum();
+    }
+
+    /** The class's timeout ends the wait. A node that has just woken may fail a call. */
+    private static void until(BooleanSupplier condition) {
+        while (!holds(condition)) {
+            assertThat(Thread.interrupted()).as("timed out").isFalse();
+            LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+        }
+    }
+
+    private static boolean holds(BooleanSupplier condition) {
+        try {
+            return condition.getAsBoolean();
+        } catch (Unavailable notYet) {
+            return false;
+        }
+    }
+
+    private static Layout layout(Shelf shelf) {
+        return node(ring.bulkAddresses().get(0)).locate(shelf, Span.ALL);
+    }
+
+    private static Shelf shelf(Storage storage) {
+        return new Shelf("decant_" + storage.placement(), storage);
+    }
+
+    private static BulkNode node(Address address) {
+        return dialer.dial(BulkNode.class, address);
+    }
+}
