@@ -109,17 +109,21 @@ public interface Limits {
 
     /** By how much a copy may raise clients' 99th percentile. */
     default double tolerableSlowdown() {
-        return 1.2;
+        return 1.15;
     }
 
-    /** One mover's rate before it has heard what clients make of it. */
+    /** A site's rate before its movers have heard what clients make of it. */
     default long firstBytesPerSecond() {
         return 32 << 20;
     }
 
     /** Clients may be slow for reasons of their own, and a move must end all the same. */
     default long leastBytesPerSecond() {
-        return 4 << 20;
+        return 8 << 20;
+    }
+
+    default long mostBytesPerSecond() {
+        return 64L << 30;
     }
 
     /** How often a long copy takes a break of a few seconds, to hear what clients see without it. */

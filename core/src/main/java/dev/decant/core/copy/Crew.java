@@ -29,7 +29,7 @@ public final class Crew {
     private List<String> members = List.of();
     private List<Pass> wanted = List.of();
     private boolean copying;
-    private boolean othersAreCopying;
+    private long othersCopying;
     private long counter;
 
     public Crew(Ports ports, Limits limits, String run) {
@@ -88,8 +88,8 @@ public final class Crew {
         this.copying = copying;
     }
 
-    boolean othersAreCopying() {
-        return othersAreCopying;
+    long othersCopying() {
+        return othersCopying;
     }
 
     private CompletableFuture<?> beat() {
@@ -113,7 +113,7 @@ public final class Crew {
                 .map(it -> Wire.read(it.line().value(), in -> new Word(in.flag(), in.list(Pass::read))))
                 .toList();
         wanted = words.stream().flatMap(word -> word.offered().stream()).toList();
-        othersAreCopying = words.stream().anyMatch(Word::copying);
+        othersCopying = words.stream().filter(Word::copying).count();
         List<String> now = Stream.concat(
                         Stream.of(run), others.stream().map(it -> it.line().key()))
                 .map(Runs::nameOf)

@@ -21,6 +21,7 @@ public final class Governor {
     private final Loop loop;
     private final Limits limits;
     private final Crew crew;
+    private final LongSupplier cap;
     private final Roster roster;
     private final Throttle throttle;
     private final Pace pace;
@@ -34,10 +35,10 @@ public final class Governor {
         this.loop = ports.loop();
         this.limits = limits;
         this.crew = crew;
+        this.cap = cap;
         this.roster = new Roster(ports, limits);
         this.throttle = new Throttle(limits);
-        this.pace = new Pace(
-                loop, limits.lanes(), () -> isListening() ? 0 : Math.min(cap.getAsLong(), throttle.bytesPerSecond()));
+        this.pace = new Pace(loop, limits.lanes(), () -> isListening() ? 0 : Math.min(cap.getAsLong(), share()));
         this.routine = new Routine(ports, limits::heartbeat, this::round);
         this.lastQuiet = loop.nanos();
     }
@@ -50,18 +51,23 @@ public final class Governor {
         return routine;
     }
 
+    private long share() {
+        return throttle.bytesPerSecond() / (1 + crew.othersCopying());
+    }
+
     private CompletableFuture<Void> round() {
         return roster.read().thenAccept(servers -> {
             Lap lap = latestLaps(servers);
             Pace.Use use = pace.look();
-            crew.setCopying(use.worked());
-            idleBeats = use.worked() || crew.othersAreCopying() ? 0 : Math.min(LAG + 1, idleBeats + 1);
+            boolean copying = use.worked() || (use.heldBack() && !isListening() && cap.getAsLong() > 0);
+            crew.setCopying(copying);
+            idleBeats = copying || crew.othersCopying() > 0 ? 0 : Math.min(LAG + 1, idleBeats + 1);
             hasClients = Throttle.hasClients(lap);
-            if (idleBeats > LAG && (isListening() || !use.heldBack())) {
+            if (idleBeats > LAG) {
                 throttle.quiet(lap);
                 lastQuiet = isListening() ? lastQuiet : loop.nanos();
-            } else if ((use.worked() || use.heldBack()) && !isListening()) {
-                throttle.busy(lap, use.heldBack());
+            } else if (copying && !isListening()) {
+                throttle.busy(lap, use.heldBack() && share() < cap.getAsLong());
             }
         });
     }

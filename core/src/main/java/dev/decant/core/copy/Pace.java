@@ -22,11 +22,15 @@ public final class Pace {
     /** The rate may rise, or a stretch turn out cheaper than it paid, while another waits. */
     private static final Duration LONGEST_REST = Duration.ofMillis(50);
 
+    /** What stretches that paid too much may pass on to later ones. */
+    private static final double MOST_CREDIT = 8 << 20;
+
     private final Loop loop;
     private final int lanes;
     private final LongSupplier bytesPerSecond;
     private final Queue large;
     private final Queue small;
+    private long usualSmallBytes = Long.MAX_VALUE;
     private int running;
     private int resting;
     private long started;
@@ -59,18 +63,30 @@ public final class Pace {
         return resting > 0;
     }
 
-    CompletableFuture<Stretch> run(boolean isSmall, long expectedBytes, Supplier<CompletableFuture<Stretch>> stretch) {
+    public CompletableFuture<Stretch> run(
+            boolean isSmall, long expectedBytes, Supplier<CompletableFuture<Stretch>> stretch) {
         Queue queue = isSmall ? small : large;
         return queue.lanes.pass(() -> queue.turnstile
-                .pass(() -> Async.repeatWhile(queue::mustWait, queue::rest).thenRun(() -> charge(queue, expectedBytes)))
-                .thenCompose(paid -> {
-                    running++;
-                    started++;
-                    return Async.call(stretch).whenComplete((done, failure) -> {
-                        running--;
-                        charge(queue, (done == null ? 0 : done.bytes()) - expectedBytes);
-                    });
-                }));
+                .pass(() -> Async.repeatWhile(queue::mustWait, queue::rest).thenApply(rested -> {
+                    long price = isSmall ? Math.min(expectedBytes, usualSmallBytes) : expectedBytes;
+                    charge(queue, price);
+                    return price;
+                }))
+                .thenCompose(paid -> runPaid(queue, paid, stretch)));
+    }
+
+    private CompletableFuture<Stretch> runPaid(Queue queue, long paid, Supplier<CompletableFuture<Stretch>> stretch) {
+        running++;
+        started++;
+        return Async.call(stretch).whenComplete((done, failure) -> {
+            running--;
+            long bytes = done == null ? 0 : done.bytes();
+            charge(queue, bytes - paid);
+            if (queue == small) {
+                // Quick to rise and slower to fall, since paying too little lets a burst through.
+                usualSmallBytes = Math.max(bytes, (3 * Math.min(paid, usualSmallBytes) + bytes) / 4);
+            }
+        });
     }
 
     /** The large stretches get what the small ones leave. */
@@ -93,10 +109,9 @@ public final class Pace {
 
         void owe(long bytes) {
             long now = loop.nanos();
-            long rate = bytesPerSecond.getAsLong();
-            // Never a credit: a quiet spell must not be made up for in a rush.
-            owedBytes =
-                    rate == UNLIMITED ? 0 : Math.max(0, Math.max(0, owedBytes - (now - owedAt) / 1e9 * rate) + bytes);
+            // Time pays off a debt but earns no credit: a quiet spell must not be made up for in a rush.
+            double paid = (now - owedAt) / 1e9 * bytesPerSecond.getAsLong();
+            owedBytes = Math.max(-MOST_CREDIT, owedBytes - Math.min(paid, Math.max(0, owedBytes)) + bytes);
             owedAt = now;
         }
 

@@ -7,8 +7,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Finds the copy rate that clients do not notice. It remembers their 99th percentile from when nothing was copied, and
- * then steers so that only one request in a hundred is slower than that by more than the tolerance.
+ * Finds the copy rate that a site's clients do not notice. It remembers their 99th percentile from when nothing was
+ * copied, and then steers so that only one request in a hundred is slower than that by more than the tolerance.
  *
  * <p>It counts slow requests rather than comparing percentiles. A percentile of half a second is mostly noise, whereas
  * counts add up: what a bad moment overspends, the following ones make good.
@@ -17,26 +17,33 @@ final class Throttle {
     private static final double TAIL = 0.01;
     private static final int QUIET_LAPS = 40;
 
-    /** With fewer requests than this there is no 99th percentile to keep. */
+    /** With fewer requests than this in all the quiet laps, there is no 99th percentile to keep. */
     private static final int FEWEST_QUIET_REQUESTS = 200;
 
     /** The share by which a lap without a slow request raises the rate. */
-    private static final double GAIN = 0.08;
+    private static final double GAIN = 0.05;
 
     /** One lap counts as at most this many times too slow: a single long pause says little about the copy. */
-    private static final double WORST_LAP = 4;
+    private static final double WORST_LAP = 10;
+
+    /** How far the rate that reads would bear may run ahead of the one that writes do, or the other way round. */
+    private static final double MOST_LEAD = 2;
 
     private final Limits limits;
     private final Deque<Lap> quietLaps = new ArrayDeque<>();
-    private double bytesPerSecond;
+
+    // Apart, since the worse of two noisy counts, taken lap by lap, would always look bad.
+    private double forReads;
+    private double forWrites;
 
     Throttle(Limits limits) {
         this.limits = limits;
-        this.bytesPerSecond = limits.firstBytesPerSecond();
+        this.forReads = limits.firstBytesPerSecond();
+        this.forWrites = forReads;
     }
 
     long bytesPerSecond() {
-        return (long) bytesPerSecond;
+        return (long) Math.min(forReads, forWrites);
     }
 
     /** What clients saw while nothing was being copied. */
@@ -45,32 +52,49 @@ final class Throttle {
         if (quietLaps.size() > QUIET_LAPS) {
             quietLaps.remove();
         }
-        // What was learnt in the last copy fades, since clients may be others by the next.
-        bytesPerSecond *= StrictMath.pow(limits.firstBytesPerSecond() / bytesPerSecond, 1.0 / (4 * QUIET_LAPS));
+        // What the last copy taught fades, since clients may be others by the next.
+        double fade = StrictMath.pow((double) limits.firstBytesPerSecond() / bytesPerSecond(), 1.0 / QUIET_LAPS);
+        scale(fade, fade);
     }
 
     /** What they saw during a copy. A rate that held nothing back has not been put to the test, and does not rise. */
     void busy(Lap lap, boolean heldBack) {
         Lap quiet = Lap.empty();
         quietLaps.forEach(quiet::add);
-        double spent = Math.max(spent(lap.reads(), quiet.reads()), spent(lap.writes(), quiet.writes()));
-        double factor = hasClients(lap) ? StrictMath.exp(GAIN * (1 - Math.min(spent, WORST_LAP))) : 2;
-        bytesPerSecond =
-                Math.max(limits.leastBytesPerSecond(), bytesPerSecond * (heldBack ? factor : Math.min(1, factor)));
+        double reads = factor(lap.reads(), quiet.reads());
+        double writes = factor(lap.writes(), quiet.writes());
+        if (heldBack) {
+            scale(reads, writes);
+        } else if (bytesPerSecond() > limits.firstBytesPerSecond()) {
+            scale(Math.min(1, reads), Math.min(1, writes));
+        }
     }
 
     static boolean hasClients(Lap lap) {
-        return lap.reads().count() + lap.writes().count() >= FEWEST_QUIET_REQUESTS / QUIET_LAPS;
+        return !isQuiet(lap.reads()) || !isQuiet(lap.writes());
     }
 
-    /** The slow requests of a lap, over as many as it may have. Where nothing tells what is slow, just that many. */
-    private double spent(Latencies now, Latencies quiet) {
-        if (now.count() * QUIET_LAPS < FEWEST_QUIET_REQUESTS) {
-            return 0;
+    private static boolean isQuiet(Latencies lap) {
+        return lap.count() * QUIET_LAPS < FEWEST_QUIET_REQUESTS;
+    }
+
+    private double factor(Latencies now, Latencies quiet) {
+        boolean knowsSlow = quiet.count() >= FEWEST_QUIET_REQUESTS;
+        if (isQuiet(now) && (!knowsSlow || now.count() == 0)) {
+            return MOST_LEAD;
         }
-        if (quiet.count() < FEWEST_QUIET_REQUESTS) {
+        if (!knowsSlow) {
             return 1;
         }
-        return now.slowerThan(limits.tolerableSlowdown() * quiet.exceededBy(TAIL)) / (TAIL * now.count());
+        double slow = now.slowerThan(limits.tolerableSlowdown() * quiet.exceededBy(TAIL));
+        return StrictMath.exp(GAIN * (1 - Math.min(slow / (TAIL * now.count()), WORST_LAP)));
+    }
+
+    private void scale(double reads, double writes) {
+        forReads = Math.max(limits.leastBytesPerSecond(), forReads * reads);
+        forWrites = Math.max(limits.leastBytesPerSecond(), forWrites * writes);
+        double most = Math.min(limits.mostBytesPerSecond(), MOST_LEAD * bytesPerSecond());
+        forReads = Math.min(most, forReads);
+        forWrites = Math.min(most, forWrites);
     }
 }

@@ -128,7 +128,9 @@ class BulkOnNodesIT {
 
             loadOnto(origin, to, lagging + 1);
             List<Span> doubts = doubts(from, to);
-            assertThat(rows).allMatch(row -> doubts.stream().anyMatch(it -> it.contains(row.key().hash())));
+            assertThat(rows)
+                    .allMatch(row ->
+                            doubts.stream().anyMatch(it -> it.contains(row.key().hash())));
 
             loadOnto(origin, to, lagging + 2);
             until(() -> doubts(from, to).isEmpty());
@@ -143,7 +145,8 @@ class BulkOnNodesIT {
         Storage intact = filled("hot", 1, List.of(good));
         Storage damaged = filled("hot", 1, List.of(new Row(good.key(), good.micros(), cell)));
 
-        assertThatThrownBy(() -> store.call(0, ports -> ports.bulk().load(damaged, storage("hot", 1), Span.ALL, ALL_AT_ONCE)))
+        assertThatThrownBy(() ->
+                        store.call(0, ports -> ports.bulk().load(damaged, storage("hot", 1), Span.ALL, ALL_AT_ONCE)))
                 .hasCauseInstanceOf(CorruptRow.class)
                 .hasMessageContaining("\"damaged\"");
         assertThatThrownBy(() -> store.call(0, ports -> ports.bulk().compare(intact, damaged, Span.ALL, ALL_AT_ONCE)))
@@ -239,7 +242,9 @@ class BulkOnNodesIT {
     }
 
     private static long usedBytes() {
-        return ring.bulkAddresses().stream().mapToLong(node -> node(node).disk("decant_cold").usedBytes()).sum();
+        return ring.bulkAddresses().stream()
+                .mapToLong(node -> node(node).disk("decant_cold").usedBytes())
+                .sum();
     }
 
     /** The class's timeout ends the wait. A node that has just woken may fail a call. */

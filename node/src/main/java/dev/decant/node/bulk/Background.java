@@ -31,10 +31,12 @@ final class Background {
 
     Background(String name, int threads) {
         ordinary = Threads.pool(threads, Threads.named(name));
-        yielding = Threads.pool(threads, task -> Threads.named(name + "-idle").newThread(() -> {
-            Linux.yieldToAll();
-            task.run();
-        }));
+        yielding = Threads.pool(
+                threads,
+                task -> Threads.named(name + "-idle").newThread(() -> {
+                    Linux.yieldToAll();
+                    task.run();
+                }));
     }
 
     <T> T call(Supplier<T> work) {

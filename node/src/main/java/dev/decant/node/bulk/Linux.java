@@ -49,7 +49,9 @@ final class Linux {
                 // cpuN user nice system idle iowait irq softirq steal
                 String[] fields = line.split(" ", 10);
                 if (fields[0].matches("cpu\\d+") && allowed.testBit(Integer.parseInt(fields[0].substring(3)))) {
-                    long[] ticks = Arrays.stream(fields, 1, 9).mapToLong(Long::parseLong).toArray();
+                    long[] ticks = Arrays.stream(fields, 1, 9)
+                            .mapToLong(Long::parseLong)
+                            .toArray();
                     spare += ticks[1] + ticks[3] + ticks[4];
                     all += Arrays.stream(ticks).sum();
                 }

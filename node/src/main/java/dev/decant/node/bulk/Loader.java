@@ -20,15 +20,8 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.apache.cassandra.db.Clustering;
 import org.apache.cassandra.db.DecoratedKey;
-import org.apache.cassandra.db.DeletionTime;
-import org.apache.cassandra.db.rows.AbstractUnfilteredRowIterator;
-import org.apache.cassandra.db.rows.EncodingStats;
 import org.apache.cassandra.db.rows.Row;
 import org.apache.cassandra.db.rows.Rows;
-import org.apache.cassandra.db.rows.Unfiltered;
-import org.apache.cassandra.io.sstable.SSTableMultiWriter;
-import org.apache.cassandra.schema.TableMetadata;
-import org.apache.cassandra.utils.Throwables;
 
 /**
  * Turns loads into SSTables. A large one streams into a file of its own, in constant memory. Small ones wait in memory

@@ -1,5 +1,6 @@
 package dev.decant.node.bulk;
 
+import com.google.common.collect.Sets;
 import dev.decant.bulk.wire.Threads;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,6 +49,11 @@ final class Reclaimer {
     private static final long ALLOWANCE_A_SECOND = 2 << 20;
     private static final long MOST_ALLOWANCE = 4L << 30;
 
+    /** Rows outlive a rewrite if their tombstone is late on this replica, or if they are newer than it. */
+    private static final int MOST_TRIES = 3;
+
+    private record Request(long at, int tries) {}
+
     private record Candidate(SSTableReader file, long purgedBytes) {
         double purgedShare() {
             return (double) purgedBytes / file.uncompressedLength();
@@ -63,9 +69,9 @@ final class Reclaimer {
     private final Background rewriter = new Background("bulk-rewrite", 1);
 
     /** The storages that may still take space, and when each was last asked for. */
-    private final Map<String, Long> asked = new ConcurrentHashMap<>();
+    private final Map<String, Request> asked = new ConcurrentHashMap<>();
 
-    /** What was left of a storage by a rewrite that followed its request is not hidden, and will never go. */
+    /** The files that came of a rewrite, and up to when it dealt with requests. */
     private final Map<SSTableReader, Long> rewrittenAsOf = new WeakHashMap<>();
 
     private long lastRound = System.nanoTime();
@@ -79,7 +85,7 @@ final class Reclaimer {
     }
 
     void ask(String storageId) {
-        asked.put(storageId, System.nanoTime());
+        asked.put(storageId, new Request(System.nanoTime(), 1));
     }
 
     private void tick() {
@@ -89,8 +95,8 @@ final class Reclaimer {
             lastRound = now;
             return;
         }
-        boolean hasNew = asked.values().stream().anyMatch(at -> at - lastRound > -QUIET.toNanos());
-        boolean isQuiet = asked.values().stream().allMatch(at -> now - at > QUIET.toNanos());
+        boolean hasNew = asked.values().stream().anyMatch(request -> request.at() - lastRound > -QUIET.toNanos());
+        boolean isQuiet = asked.values().stream().allMatch(request -> now - request.at() > QUIET.toNanos());
         if ((hasNew && isQuiet) || now - lastRound > MOST_GATHERING.toNanos()) {
             try {
                 if (hasNew) {
@@ -107,23 +113,29 @@ final class Reclaimer {
 
     /** Deals with the requests made up to {@code asOf}. */
     private void round(long asOf) {
-        Map<String, Long> due = new HashMap<>(asked);
-        due.values().removeIf(at -> at - asOf > 0);
-        Set<String> takingSpace = new HashSet<>();
+        Map<String, Request> due = new HashMap<>(asked);
+        due.values().removeIf(request -> request.at() - asOf > 0);
+        Set<String> untried = new HashSet<>();
+        Set<String> survivors = new HashSet<>();
         List<Candidate> candidates = new ArrayList<>();
         inventory.of(store).forEach((file, contents) -> {
             Long rewritten = rewrittenAsOf.get(file);
-            List<String> purged = contents.keySet().stream()
-                    .filter(id -> due.containsKey(id) && (rewritten == null || due.get(id) - rewritten > 0))
-                    .toList();
-            if (!purged.isEmpty()) {
-                takingSpace.addAll(purged);
-                candidates.add(new Candidate(
-                        file, purged.stream().mapToLong(contents::get).sum()));
+            long purgedBytes = 0;
+            for (String id : Sets.intersection(contents.keySet(), due.keySet())) {
+                boolean tried = rewritten != null && due.get(id).at() - rewritten <= 0;
+                (tried ? survivors : untried).add(id);
+                purgedBytes += tried ? 0 : contents.get(id);
+            }
+            if (purgedBytes > 0) {
+                candidates.add(new Candidate(file, purgedBytes));
             }
         });
-        due.keySet().removeAll(takingSpace);
-        due.forEach(asked::remove);
+        due.keySet().removeAll(untried);
+        due.forEach((id, request) -> {
+            if (asked.remove(id, request) && survivors.contains(id) && request.tries() < MOST_TRIES) {
+                asked.putIfAbsent(id, new Request(System.nanoTime(), request.tries() + 1));
+            }
+        });
 
         candidates.sort(Comparator.comparingDouble(Candidate::purgedShare).reversed());
         for (Candidate candidate : candidates) {

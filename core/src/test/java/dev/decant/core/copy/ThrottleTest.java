@@ -1,0 +1,87 @@
+package dev.decant.core.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.core.Limits;
+import dev.decant.core.lease.Latencies;
+import dev.decant.core.lease.Stopwatch.Lap;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ThrottleTest {
+    private static final Limits LIMITS = Limits.STANDARD;
+
+    private final Random random = new Random(1);
+    private final Throttle throttle = new Throttle(LIMITS);
+
+    /** The copy slows writes in proportion to its rate, and doubles their latency at the rate given. */
+    @ParameterizedTest
+    @ValueSource(doubles = {100e6, 1e9, 10e9})
+    void itFindsTheRateAtWhichClientsAreJustWithinTheTolerance(double doublingRate) {
+        Lap quiet = hearQuiet();
+        Lap busy = Lap.empty();
+        for (int n = 0; n < 2_000; n++) {
+            Lap lap = lap(1, 1 + throttle.bytesPerSecond() / doublingRate);
+            throttle.busy(lap, true);
+            if (n >= 1_000) {
+                busy.add(lap);
+            }
+        }
+
+        assertThat(busy.writes().exceededBy(0.01) / quiet.writes().exceededBy(0.01))
+                .isBetween(1.1, 1.2);
+    }
+
+    @Test
+    void itTakesAllTheRoomWhenThereAreNoClients() {
+        hearQuiet();
+        for (int n = 0; n < 12; n++) {
+            throttle.busy(Lap.empty(), true);
+        }
+
+        assertThat(throttle.bytesPerSecond()).isEqualTo(LIMITS.mostBytesPerSecond());
+    }
+
+    @Test
+    void aCopyGoesOnHoweverSlowClientsAre() {
+        hearQuiet();
+        for (int n = 0; n < 100; n++) {
+            throttle.busy(lap(10, 1), true);
+        }
+
+        assertThat(throttle.bytesPerSecond()).isEqualTo(LIMITS.leastBytesPerSecond());
+    }
+
+    @Test
+    void theRateRisesNeitherUntestedNorBeforeItIsKnownWhatIsSlow() {
+        throttle.busy(lap(0.1, 0.1), true);
+        hearQuiet();
+        throttle.busy(lap(0.1, 0.1), false);
+
+        assertThat(throttle.bytesPerSecond()).isEqualTo(LIMITS.firstBytesPerSecond());
+    }
+
+    private Lap hearQuiet() {
+        Lap all = Lap.empty();
+        for (int n = 0; n < 40; n++) {
+            Lap lap = lap(1, 1);
+            throttle.quiet(lap);
+            all.add(lap);
+        }
+        return all;
+    }
+
+    private Lap lap(double readSlowdown, double writeSlowdown) {
+        return new Lap(latencies(1_000, 2e6 * readSlowdown), latencies(200, 5e6 * writeSlowdown));
+    }
+
+    private Latencies latencies(int count, double medianNanos) {
+        Latencies latencies = new Latencies();
+        for (int n = 0; n < count; n++) {
+            latencies.record((long) (medianNanos * Math.exp(0.3 * random.nextGaussian())));
+        }
+        return latencies;
+    }
+}

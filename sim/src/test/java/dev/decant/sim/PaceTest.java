@@ -1,0 +1,51 @@
+package dev.decant.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.core.copy.Pace;
+import dev.decant.core.flow.Async;
+import dev.decant.core.port.Bulk.Stretch;
+import dev.decant.core.port.Loop;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class PaceTest {
+    private static final long MB = 1_000_000;
+
+    private final World world = new World(1, List.of("a"), Map.of("hot", true));
+    private final Loop loop = world.ports(world.boot("mover", "a"), (event, subject, detail) -> {})
+            .loop();
+    private final Pace pace = new Pace(loop, 8, () -> 10 * MB);
+
+    @Test
+    void smallStretchesPayForWhatTheyHeldAndNotForWhatTheyMightHave() {
+        assertThat(secondsFor(stretches(1_000, true, 2 * MB, MB / 10))).isBetween(10.0, 13.0);
+    }
+
+    @Test
+    void aSmallStretchPassesAQueueOfLargeOnesWhichKeepToTheRate() {
+        CompletableFuture<?> large = stretches(10, false, 30 * MB, 30 * MB);
+
+        assertThat(secondsFor(stretches(1, true, 2 * MB, MB))).isLessThan(0.2);
+        assertThat(secondsFor(large)).isBetween(26.0, 28.0);
+    }
+
+    private CompletableFuture<?> stretches(int count, boolean small, long expectedBytes, long bytes) {
+        return Async.map(
+                Collections.nCopies(count, new Stretch(1, 1, bytes, List.of())),
+                stretch -> pace.run(
+                        small,
+                        expectedBytes,
+                        () -> Async.sleep(loop, Duration.ofMillis(100)).thenApply(slept -> stretch)));
+    }
+
+    private double secondsFor(CompletableFuture<?> work) {
+        long began = loop.nanos();
+        world.await(work);
+        return (loop.nanos() - began) / 1e9;
+    }
+}
