@@ -2,7 +2,6 @@ package dev.decant.cluster.deploy;
 
 import static java.util.Objects.requireNonNullElse;
 
-import org.bouncycastle.util.IPAddress;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.bouncycastle.util.IPAddress;
 
 /**
  * What an operator writes. docs/deploy.md describes each field.
@@ -149,7 +149,9 @@ record TopologyFile(
             List<String> hosts = Hosts.expand(requireNonNullElse(parts.rings().get(ring), List.of()));
             require(!hosts.isEmpty(), "ring " + ring + " has no host in site " + site);
             // Callers learn of a node by its address, and check its certificate against that.
-            require(plaintext || hosts.stream().allMatch(IPAddress::isValidIPv4), "with TLS, list ring " + ring + " by IP address");
+            require(
+                    plaintext || hosts.stream().allMatch(IPAddress::isValidIPv4),
+                    "with TLS, list ring " + ring + " by IP address");
             for (int n = 0; n < hosts.size(); n++) {
                 nodes.add(new Ring.Node(site + "-" + ring + "-" + (n + 1), site, hosts.get(n)));
             }
