@@ -43,7 +43,7 @@ class ClusterVerbsIT {
 
     @BeforeAll
     static void up() {
-        cluster("up --sites 2 --nodes 1 --servers 1 --movers 1 --shared-ring --node-heap 384")
+        cluster("up --sites 2 --nodes 1 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal")
                 .exits(Exit.OK);
         cluster = LocalCluster.attach(dir);
         east = cluster.client("us-east").documents("t");

@@ -22,7 +22,7 @@ class ReleaseIT {
             paths: {release: DIR/opt, config: DIR/etc, data: DIR/data, state: DIR/state, logs: DIR/logs}
             placements: {hot: main, cold: main}
             catalogRing: main
-            sizes: {main: {heapMiB: 384, cores: 2}, server: {heapMiB: 192}, mover: {heapMiB: 192}}
+            sizes: {main: {heapMiB: 384, frugal: true}, server: {heapMiB: 192}, mover: {heapMiB: 192}}
             sites:
               home:
                 rings: {main: [HOST]}

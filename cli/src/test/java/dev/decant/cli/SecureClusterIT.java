@@ -50,7 +50,7 @@ class SecureClusterIT {
                         .servers(1)
                         .movers(1)
                         .nodeHeapMiB(384)
-                        .secure(true));
+                        .frugal(true).secure(true));
         trusting = cluster.file().tls().orElseThrow();
         node = cluster.process("us-east-hot-1");
     }

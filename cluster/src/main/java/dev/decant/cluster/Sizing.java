@@ -24,7 +24,7 @@ record Sizing(Shape shape, Machine machine) {
 
     private boolean isFrugal() {
         return shape.isFrugal()
-                || machine.cores() < 8
+                || shape.frugal() || machine.cores() < Math.max(8, shape.storageNodes() * 2 / 3)
                 || 2 * machine.cores() < shape.storageNodes() + shape.serversAndMovers();
     }
 

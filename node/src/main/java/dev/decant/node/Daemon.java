@@ -30,7 +30,6 @@ final class Daemon extends CassandraDaemon {
 
     /** Replays the commit log and joins gossip. The node takes writes, but answers neither reads nor clients. */
     static Daemon joinRing(Disk disk) {
-        IdleWorkers.parkSooner();
         Daemon daemon = new Daemon(disk);
         daemon.activate();
         DatabaseDescriptor.setDiskFailurePolicy(daemon.configuredPolicy);

@@ -5,7 +5,7 @@ import dev.decant.cluster.Shape;
 
 /** How much the demo asks of this machine. */
 record Scale(int replicas, int documents, int requestsPerSecond) {
-    static final Scale FULL = new Scale(3, 100_000, 1_000);
+    static final Scale FULL = new Scale(3, 50_000, 600);
     static final Scale SMALL = new Scale(1, 20_000, 100);
 
     static Scale of(Machine machine) {
@@ -13,6 +13,6 @@ record Scale(int replicas, int documents, int requestsPerSecond) {
     }
 
     Shape shape() {
-        return new Shape().nodes(replicas).nodeHeapMiB(512);
+        return new Shape().nodes(replicas).nodeHeapMiB(512).frugal(true);
     }
 }
