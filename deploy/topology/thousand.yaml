@@ -13,7 +13,7 @@ sizes:
   hot: {heapMiB: 24576}
   cold: {heapMiB: 16384}
   catalog: {heapMiB: 8192}
-  server: {heapMiB: 1024, cores: 2}
+  server: {heapMiB: 256, cores: 2}
   mover: {heapMiB: 2048, cores: 4}
 sites:
   us-east:

@@ -50,7 +50,8 @@ class SecureClusterIT {
                         .servers(1)
                         .movers(1)
                         .nodeHeapMiB(384)
-                        .frugal(true).secure(true));
+                        .frugal(true)
+                        .secure(true));
         trusting = cluster.file().tls().orElseThrow();
         node = cluster.process("us-east-hot-1");
     }

@@ -43,7 +43,7 @@ final class Blueprint {
         for (Service service : topology.services()) {
             Launch launch = rigged(service.name(), service.address(), jars);
             new ServiceFiles(topology, credentials, service)
-                    .render(sizing.serverOrMover(), launch, "dev.decant.cluster.rig.RiggedService")
+                    .render(sizing.of(service), launch, "dev.decant.cluster.rig.RiggedService")
                     .writeTo(launch.folder());
         }
         ClusterFile.of(topology, credentials, folder::data)

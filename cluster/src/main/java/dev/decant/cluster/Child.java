@@ -1,7 +1,9 @@
 package dev.decant.cluster;
 
 import java.io.BufferedReader;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -14,6 +16,7 @@ import java.util.stream.Stream;
 /** One JVM of a local cluster, as the operating system sees it. Another command may have started it. */
 record Child(Folder folder, String name, long pid) {
     private static final int LAST_WORDS = 15;
+    private static final int COMMAND_LINE_BYTES = 16 * 1024;
 
     /**
      * Job control gives the JVM a process group of its own, so that it outlives this command and a Ctrl-C. It stays in
@@ -30,8 +33,8 @@ record Child(Folder folder, String name, long pid) {
     static Child launch(Folder folder, String name, List<String> arguments) {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         Path log = folder.log(name);
-        List<String> command =
-                new ArrayList<>(List.of("bash", "-c", COARSE_TIMERS + DETACH, log.toString(), java, "@" + folder.arguments(name)));
+        List<String> command = new ArrayList<>(
+                List.of("bash", "-c", COARSE_TIMERS + DETACH, log.toString(), java, "@" + folder.arguments(name)));
         command.addAll(arguments);
         try {
             ProcessBuilder builder = new ProcessBuilder(command)
@@ -49,23 +52,34 @@ record Child(Folder folder, String name, long pid) {
 
     /** Goes by the command line, so that a pid which the system has given to another process is never signalled. */
     boolean isRunning() {
-        try {
-            byte[] commandLine = Files.readAllBytes(proc("cmdline"));
-            return new String(commandLine, StandardCharsets.UTF_8).contains("@" + folder.arguments(name));
-        } catch (IOException gone) {
-            return false;
-        }
+        return isOurs(commandLine());
     }
 
     /** A killed JVM keeps its sockets until its last thread has gone; a zombie that nobody reaps keeps nothing. */
     boolean isGone() {
+        String command = commandLine();
+        if (!command.isEmpty()) {
+            return !isOurs(command);
+        }
         try (Stream<Path> threads = Files.list(proc("task"))) {
             String status = Files.readString(proc("stat"));
-            boolean zombie = status.charAt(status.lastIndexOf(')') + 2) == 'Z';
-            boolean another = Files.readAllBytes(proc("cmdline")).length > 0 && !isRunning();
-            return another || (zombie && threads.count() <= 1);
+            return status.charAt(status.lastIndexOf(')') + 2) == 'Z' && threads.count() <= 1;
         } catch (IOException | UncheckedIOException gone) {
             return true;
+        }
+    }
+
+    private boolean isOurs(String commandLine) {
+        return commandLine.contains("@" + folder.arguments(name));
+    }
+
+    /** In one read, as it changes while the process starts. Empty in the middle of an exec, and once it has died. */
+    private String commandLine() {
+        try (InputStream in = new FileInputStream(proc("cmdline").toFile())) {
+            byte[] bytes = new byte[COMMAND_LINE_BYTES];
+            return new String(bytes, 0, Math.max(0, in.read(bytes)), StandardCharsets.UTF_8);
+        } catch (IOException gone) {
+            return "";
         }
     }
 

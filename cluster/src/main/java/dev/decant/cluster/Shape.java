@@ -60,12 +60,12 @@ public final class Shape {
     @Option(names = "--cql-only", description = "Copy and sweep through CQL, as on rings without the bulk service.")
     private boolean cqlOnly;
 
-    @Option(names = "--frugal", description = "Less CPU in the first minutes, less speed after (default: on few cores).")
-    private boolean frugal;
-
     @Option(names = "--node-heap", paramLabel = "MiB", description = "A storage node's heap (default: by the machine).")
     private int nodeHeapMiB;
 
+    @Option(
+            names = "--frugal",
+            description = "Less CPU in the first minutes, less speed after (default: on few cores).")
     private boolean frugal;
 
     public Shape sites(int count) {
@@ -118,12 +118,6 @@ public final class Shape {
         return this;
     }
 
-    /** For any cluster that lives only minutes and is not timed: the optimizing compiler would never pay for itself. */
-    public Shape frugal(boolean always) {
-        frugal = always;
-        return this;
-    }
-
     public Shape nodeHeapMiB(int heap) {
         nodeHeapMiB = heap;
         return this;
@@ -170,10 +164,6 @@ public final class Shape {
     boolean cqlOnly() {
         return cqlOnly;
     }
-
-    boolean frugal() {
- return frugal;
- }
 
     int nodeHeapMiB() {
         return nodeHeapMiB;

@@ -1,6 +1,7 @@
 package dev.decant.cluster;
 
 import dev.decant.cluster.layout.Jvm;
+import dev.decant.cluster.layout.Service;
 
 /** Shares one machine among all the processes of a local cluster. */
 record Sizing(Shape shape, Machine machine) {
@@ -12,10 +13,11 @@ record Sizing(Shape shape, Machine machine) {
         return new Jvm(heap, clamp(2L * machine.cores() / shape.storageNodes(), 2, 8), isFrugal());
     }
 
-    Jvm serverOrMover() {
-        int count = Math.max(1, shape.serversAndMovers());
+    Jvm of(Service service) {
+        int count = shape.serversAndMovers();
+        int most = service.kind() == Service.Kind.SERVER ? 256 : 768;
         return new Jvm(
-                clamp(machine.memoryMiB() / 12 / count, 192, 768), clamp(machine.cores() / count, 2, 4), isFrugal());
+                clamp(machine.memoryMiB() / 12 / count, 192, most), clamp(machine.cores() / count, 2, 4), isFrugal());
     }
 
     Jvm link() {
@@ -24,7 +26,7 @@ record Sizing(Shape shape, Machine machine) {
 
     private boolean isFrugal() {
         return shape.isFrugal()
-                || shape.frugal() || machine.cores() < Math.max(8, shape.storageNodes() * 2 / 3)
+                || machine.cores() < 8
                 || 2 * machine.cores() < shape.storageNodes() + shape.serversAndMovers();
     }
 

@@ -42,7 +42,8 @@ record TopologyFile(
 
     private static final String NAME = "[a-z][a-z0-9-]{0,23}";
     private static final Jvm NODE = new Jvm(8192, 0, false);
-    private static final Jvm SERVICE = new Jvm(768, 2, false);
+    private static final Jvm SERVER = new Jvm(256, 2, false);
+    private static final Jvm MOVER = new Jvm(768, 2, false);
 
     /** The same on every host. */
     record Paths(String release, String config, String data, String state, String logs) {
@@ -175,7 +176,7 @@ record TopologyFile(
     }
 
     Jvm sizeOf(Service service) {
-        return sizes.getOrDefault(service.kind().toString(), SERVICE);
+        return sizes.getOrDefault(service.kind().toString(), service.kind() == Service.Kind.SERVER ? SERVER : MOVER);
     }
 
     static void require(boolean holds, String otherwise) {
