@@ -10,6 +10,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -22,6 +25,9 @@ import java.util.stream.IntStream;
  * @param cqlOnly whether moves do without the bulk service
  */
 public record Programme(Form form, Path dir, long seed, int soakMoves, boolean cqlOnly) {
+
+    /** An overload would starve the other lanes too, so it runs alone. */
+    private static final ReadWriteLock MACHINE = new ReentrantReadWriteLock(true);
 
     /** @param lanes how many clusters run side by side */
     public List<Result> run(List<Scenario> scenarios, int lanes, Consumer<String> progress) {
@@ -77,10 +83,14 @@ public record Programme(Form form, Path dir, long seed, int soakMoves, boolean c
                     0,
                     dir);
         }
+        Lock machine = scenario == Scenario.OVERLOAD ? MACHINE.writeLock() : MACHINE.readLock();
+        machine.lock();
         try {
             return new Trial(scenario, this, stage, progress).run();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } finally {
+            machine.unlock();
         }
     }
 }

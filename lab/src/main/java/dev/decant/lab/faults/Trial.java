@@ -187,22 +187,12 @@ public final class Trial {
         IntStream.range(0, load.tables().size())
                 .forEach(table -> retired.addAll(load.moves(table).storages()));
         sightings.forEach(sighting -> retired.remove(sighting.primary()));
-        Set<String> left = new HashSet<>();
-        for (String site : sites()) {
-            for (String placement : Shape.PLACEMENTS) {
-                try (Cql cql = new Cql(stage.nodeOf(site, placement))) {
-                    cql.run("SELECT DISTINCT storage, shard FROM decant_" + placement + ".rows")
-                            .forEach(row -> left.add(HexFormat.of()
-                                    .formatHex(row.getByteBuffer(0).array())));
-                }
-            }
-        }
-        expect(
-                sightings.stream().allMatch(sighting -> left.contains(sighting.primary())),
-                "a primary has no rows in storage");
-        left.retainAll(retired);
-        note("%d of %d retired copies still have rows".formatted(left.size(), retired.size()));
+        Leftovers found = Leftovers.find(stage, retired);
+        expect(sightings.stream().allMatch(sighting -> found.storages().contains(sighting.primary())), "a primary has no rows in storage");
+        List<String> left = found.retiredWithRows();
+        note("%d of %d retired copies still have rows %s".formatted(left.size(), retired.size(), found.shards().stream().limit(8).toList()));
         expect(left.size() <= 1 + retired.size() / 10, "too many retired copies still have rows: " + left);
+        left.stream().limit(2).flatMap(id -> logs.lines(id.substring(id.length() - 6)).stream()).sorted().forEach(story::add);
     }
 
     public Form form() {
