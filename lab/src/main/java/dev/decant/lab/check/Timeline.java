@@ -152,24 +152,29 @@ final class Timeline {
     private void endRead(Step step) {
         Access access = step.access;
         Floor inBatch = earlierInBatch(access);
-        String version = access.outcome() == Outcome.DONE
-                ? access.version()
-                : explainAbsence(step.acknowledged
-                        .max(step.read)
-                        .max(step.settled)
-                        .max(inBatch)
-                        .version());
-        if (version.compareTo(step.acknowledged.version()) < 0) {
+        if (isBelow(access, step.acknowledged)) {
             report(Rule.STALE_READ, access, step.acknowledged);
-        } else if (version.compareTo(step.read.version()) < 0) {
+        } else if (isBelow(access, step.read)) {
             report(Rule.READ_WENT_BACK, access, step.read);
-        } else if (version.compareTo(step.settled.version()) < 0) {
+        } else if (isBelow(access, step.settled)) {
             report(Rule.LOST_WRITE, access, step.settled);
-        } else if (version.compareTo(inBatch.version()) < 0) {
+        } else if (isBelow(access, inBatch)) {
             report(Rule.BATCH_ORDER, access, inBatch);
         }
-        last = new Floor(version, access);
+        last = new Floor(
+                versionSeen(
+                        access,
+                        step.acknowledged.max(step.read).max(step.settled).max(inBatch)),
+                access);
         read[access.site()] = read[access.site()].max(last);
+    }
+
+    private boolean isBelow(Access access, Floor floor) {
+        return versionSeen(access, floor).compareTo(floor.version()) < 0;
+    }
+
+    private String versionSeen(Access access, Floor floor) {
+        return access.outcome() == Outcome.DONE ? access.version() : explainAbsence(floor.version());
     }
 
     /** The least version that a 404 can stand for, or "never written" if no delete is high enough. */

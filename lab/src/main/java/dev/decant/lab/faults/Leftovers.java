@@ -36,8 +36,11 @@ record Leftovers(Set<String> storages, List<Shard> shards) {
             String id = HexFormat.of().formatHex(partition.getByteBuffer(0).array());
             storages.add(id);
             if (retired.contains(id)) {
-                Row rows = cql.run("SELECT count(*), max(writetime(cell)) FROM %s WHERE storage = 0x%s AND shard = %d".formatted(table, id, partition.getInt(1))).get(0);
-                shards.add(new Shard(site, id, partition.getInt(1), rows.getLong(0), Instant.ofEpochMilli(rows.getLong(1) / 1000)));
+                Row rows = cql.run("SELECT count(*), max(writetime(cell)) FROM %s WHERE storage = 0x%s AND shard = %d"
+                                .formatted(table, id, partition.getInt(1)))
+                        .get(0);
+                shards.add(new Shard(
+                        site, id, partition.getInt(1), rows.getLong(0), Instant.ofEpochMilli(rows.getLong(1) / 1000)));
             }
         }
     }

@@ -1,7 +1,6 @@
 package dev.decant.lab.faults;
 
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Shape;
 import dev.decant.lab.check.Verdict;
 import dev.decant.lab.history.Entry.Sighting;
 import dev.decant.lab.history.Table;
@@ -21,7 +20,6 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -188,11 +186,21 @@ public final class Trial {
                 .forEach(table -> retired.addAll(load.moves(table).storages()));
         sightings.forEach(sighting -> retired.remove(sighting.primary()));
         Leftovers found = Leftovers.find(stage, retired);
-        expect(sightings.stream().allMatch(sighting -> found.storages().contains(sighting.primary())), "a primary has no rows in storage");
+        expect(
+                sightings.stream().allMatch(sighting -> found.storages().contains(sighting.primary())),
+                "a primary has no rows in storage");
         List<String> left = found.retiredWithRows();
-        note("%d of %d retired copies still have rows %s".formatted(left.size(), retired.size(), found.shards().stream().limit(8).toList()));
+        note("%d of %d retired copies still have rows %s"
+                .formatted(
+                        left.size(),
+                        retired.size(),
+                        found.shards().stream().limit(8).toList()));
         expect(left.size() <= 1 + retired.size() / 10, "too many retired copies still have rows: " + left);
-        left.stream().limit(2).flatMap(id -> logs.lines(id.substring(id.length() - 6)).stream()).sorted().forEach(story::add);
+        left.stream()
+                .limit(2)
+                .flatMap(id -> logs.lines(id.substring(id.length() - 6)).stream())
+                .sorted()
+                .forEach(story::add);
     }
 
     public Form form() {

@@ -43,6 +43,12 @@ class CheckerTest {
     }
 
     @Test
+    void a404BreaksOnlyTheRuleWhoseFloorNoDeleteReaches() {
+        assertThat(broken(delete(WEST, 0, "a"), put(EAST, 10, "b"), new Settled(20, 21), miss(WEST, 30)))
+                .containsExactly(Rule.LOST_WRITE);
+    }
+
+    @Test
     void aRepairCoversOnlyWhatCameBeforeItAndOnlyOnceItIsDone() {
         assertThat(broken(new Settled(0, 20), put(EAST, 10, "a"), miss(WEST, 30)))
                 .isEmpty();
