@@ -45,7 +45,8 @@ public final class Schema {
     private static final String COLD = "compression = {'class': 'ZstdCompressor', 'chunk_length_in_kb': 64}"
             + " AND compaction = {'class': 'UnifiedCompactionStrategy', 'scaling_parameters': 'T8'}";
 
-    private static final String LINES = "(sheet text, key ascii, value blob, PRIMARY KEY (sheet, key))";
+    private static final String LINES =
+            "(shelf text, sheet text, key ascii, value blob, PRIMARY KEY (shelf, sheet, key))";
     /** Small and always changing: flush often and merge eagerly, so that reads do not wade through erased lines. */
     private static final String LEDGER = "gc_grace_seconds = 900 AND memtable_flush_period_in_ms = 60000"
             + " AND compression = {'class': 'LZ4Compressor', 'chunk_length_in_kb': 4}"

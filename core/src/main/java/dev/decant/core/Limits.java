@@ -140,7 +140,7 @@ public interface Limits {
 
     /** Moves toward one ring that one mover lets out of the queue. This also caps the tables at COPIED. */
     default int movesAtOnce() {
-        return 32;
+        return 128;
     }
 
     /** The same for large tables, which queue apart. */
@@ -159,7 +159,17 @@ public interface Limits {
 
     /** Calls that one process has in flight for facts, so that a batch cannot flood the catalog's ring. */
     default int catalogCalls() {
-        return 16;
+        return 128;
+    }
+
+    /** How long a process with many tables under way gathers its calls to the catalog. */
+    default Duration wave() {
+        return Duration.ofMillis(60);
+    }
+
+    /** And how long it gathers tables for an announcement. */
+    default Duration announcementWave() {
+        return Duration.ofMillis(200);
     }
 
     default Duration newsPollBusy() {
@@ -181,7 +191,7 @@ public interface Limits {
 
     /** A waiting or failed table is looked at again after this long, then ever less often. */
     default Duration firstRetry() {
-        return Duration.ofMillis(250);
+        return Duration.ofMillis(500);
     }
 
     default Duration lastRetry() {
@@ -190,7 +200,7 @@ public interface Limits {
 
     /** A step that other sites have not confirmed after this long is sent to them again. */
     default Duration sendAgainAfter() {
-        return Duration.ofSeconds(3);
+        return Duration.ofSeconds(5);
     }
 
     /** How often a mover looks at a table that waits for an operator, for its turn, or for time to pass. */
@@ -224,7 +234,7 @@ public interface Limits {
 
     /** Moves of one batch that are ordered and not yet promoted. */
     default int batchWindow() {
-        return 256;
+        return 384;
     }
 
     /** The same for its large tables. */
@@ -233,7 +243,7 @@ public interface Limits {
     }
 
     default Duration batchRound() {
-        return Duration.ofMillis(500);
+        return Duration.ofSeconds(1);
     }
 
     /** How long after a move's retention a batch looks whether it has been purged. */

@@ -29,8 +29,6 @@ import java.util.concurrent.CompletableFuture;
  * a look at its progress costs the same for 50,000 moves as for 500. Small and large tables have a window each.
  */
 final class Driver {
-    private static final int LOOKS_AT_ONCE = 8;
-
     /** A promoted item, and when to see whether it has been purged. */
     private record Retained(Item item, long dueNanos) {}
 
@@ -101,7 +99,7 @@ final class Driver {
         List<Errands.Seen> seen = new ArrayList<>();
         return Async.forEach(
                         moving,
-                        LOOKS_AT_ONCE,
+                        limits.catalogCalls(),
                         item -> errands.attend(item, newWish)
                                 .thenAccept(seen::add)
                                 .exceptionally(this::tolerate))
@@ -126,7 +124,7 @@ final class Driver {
         List<Item> purged = new ArrayList<>();
         return Async.forEach(
                         due,
-                        LOOKS_AT_ONCE,
+                        limits.catalogCalls(),
                         item -> errands.isPurged(item)
                                 .thenAccept(is -> purged.addAll(is ? List.of(item) : List.of()))
                                 .exceptionally(this::tolerate))

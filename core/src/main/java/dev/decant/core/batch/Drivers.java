@@ -3,6 +3,7 @@ package dev.decant.core.batch;
 import dev.decant.core.Settings;
 import dev.decant.core.catalog.Books;
 import dev.decant.core.flow.Async;
+import dev.decant.core.flow.Crowd;
 import dev.decant.core.flow.Routine;
 import dev.decant.core.port.Ports;
 import dev.decant.core.tables.Desk;
@@ -25,13 +26,13 @@ public final class Drivers {
     private final Map<String, Driver> drivers = new HashMap<>();
 
     /** @param books of their own, as a mover does not hear the news that its own books tell */
-    public Drivers(Ports ports, Settings settings, Books books, Predicate<String> owns) {
+    public Drivers(Ports ports, Settings settings, Books books, Crowd crowd, Predicate<String> owns) {
         this.ports = ports;
         this.settings = settings;
         this.owns = owns;
         this.book = new BatchBook(ports, settings.limits());
         this.books = books;
-        this.moves = new Moves(ports, settings, books, new Desk(ports.loop(), settings, books, facts -> {}));
+        this.moves = new Moves(ports, settings, books, new Desk(ports.loop(), settings, books, crowd, facts -> {}));
     }
 
     public Routine routine() {

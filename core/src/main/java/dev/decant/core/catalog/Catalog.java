@@ -25,11 +25,11 @@ public final class Catalog {
         this.ports = ports;
         this.limits = limits;
         this.calls = new Gate(limits::catalogCalls);
-        this.farCalls = new Gate(() -> 4 * limits.catalogCalls());
+        this.farCalls = new Gate(limits::catalogCalls);
     }
 
     public static Sheet sheetOf(String table) {
-        return Sheet.everywhere("facts/" + table);
+        return Sheet.onShelf("facts", table);
     }
 
     /**

@@ -45,18 +45,12 @@ public final class Passes {
 
     /** Done when the whole span is, whoever did it. Fails once it is no longer wanted. */
     public CompletableFuture<Tally> run(Pass pass, BooleanSupplier wanted) {
-        return checkpoints
-                .slicesOf(pass)
-                .thenCompose(begun -> {
-                    begun.ifPresent(slices -> ports.witness().saw(Event.PASS_RESUMED, pass.subject(), pass.label()));
-                    return begun.map(slices -> runSlices(pass, slices, wanted)).orElseGet(() -> begin(pass, wanted));
-                })
-                .thenApply(tally -> {
-                    if (pass.kind() != Pass.Kind.SETTLE) {
-                        ports.witness().saw(Event.PASS_DONE, pass.subject(), pass.label() + ": " + tally);
-                    }
-                    return tally;
-                });
+        return begin(pass, wanted).thenApply(tally -> {
+            if (pass.kind() != Pass.Kind.SETTLE) {
+                ports.witness().saw(Event.PASS_DONE, pass.subject(), pass.label() + ": " + tally);
+            }
+            return tally;
+        });
     }
 
     /** Does this mover's slices of the passes that others offer. */
@@ -86,7 +80,15 @@ public final class Passes {
                         () -> advance(walker, at[0], pass.span(), true, wanted).thenAccept(next -> at[0] = next))
                 .thenCompose(sampled -> at[0].next() == pass.span().to()
                         ? CompletableFuture.completedFuture(at[0].tally())
-                        : cut(pass, at[0], wanted));
+                        : resumeOrCut(pass, at[0], wanted));
+    }
+
+    /** Asked only now, as most tables are small. A pass that is resumed has done its first stretch in vain. */
+    private CompletableFuture<Tally> resumeOrCut(Pass pass, Checkpoint sample, BooleanSupplier wanted) {
+        return checkpoints.slicesOf(pass).thenCompose(begun -> {
+            begun.ifPresent(slices -> ports.witness().saw(Event.PASS_RESUMED, pass.subject(), pass.label()));
+            return begun.map(slices -> runSlices(pass, slices, wanted)).orElseGet(() -> cut(pass, sample, wanted));
+        });
     }
 
     /** The sample becomes the start of the first slice, so no slice is smaller than it. */

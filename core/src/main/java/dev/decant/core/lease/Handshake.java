@@ -3,6 +3,7 @@ package dev.decant.core.lease;
 import dev.decant.core.Event;
 import dev.decant.core.Limits;
 import dev.decant.core.flow.Async;
+import dev.decant.core.flow.Crowd;
 import dev.decant.core.flow.Routine;
 import dev.decant.core.port.Ports;
 import java.time.Duration;
@@ -28,6 +29,7 @@ public final class Handshake {
     private final Ports ports;
     private final Limits limits;
     private final String run;
+    private final Crowd crowd;
     private final Roster roster;
     private final Bulletin bulletin;
     private final Routine announcing;
@@ -44,7 +46,8 @@ public final class Handshake {
     private long trimNext;
     private long trimNextSince;
 
-    public Handshake(Ports ports, Limits limits, String run) {
+    public Handshake(Ports ports, Limits limits, String run, Crowd crowd) {
+        this.crowd = crowd;
         this.ports = ports;
         this.limits = limits;
         this.run = run;
@@ -89,7 +92,8 @@ public final class Handshake {
                 announcing.hurry();
             }
             // Every server answers every announcement, so the more there are, the longer the next one gathers.
-            return Async.sleep(ports.loop(), Duration.ofMillis(20 + 2L * servers.size()));
+            return Async.sleep(
+                    ports.loop(), crowd.gather(limits.announcementWave()).plusMillis(20 + 2L * servers.size()));
         });
     }
 

@@ -42,7 +42,7 @@ public final class Lookout {
         this.news = news;
         this.agenda = new Routine(ports, limits::agendaPoll, this::readAgenda);
         this.routines = List.of(
-                new Routine(ports, () -> mover.isBusy() ? limits.newsPollBusy() : limits.newsPollIdle(), this::listen),
+                new Routine(ports, mover::newsPoll, this::listen),
                 agenda,
                 new Routine(ports, limits::roundRest, this::scanCatalog));
         crew.onChange(agenda::hurry);

@@ -3,6 +3,7 @@ package dev.decant.core.move;
 import dev.decant.core.Limits;
 import dev.decant.core.Settings;
 import dev.decant.core.copy.Crew;
+import dev.decant.core.flow.Crowd;
 import dev.decant.core.flow.Gate;
 import dev.decant.core.flow.Routine;
 import dev.decant.core.plan.Gauge;
@@ -24,6 +25,7 @@ public final class Mover {
     private final Ports ports;
     private final Limits limits;
     private final Crew crew;
+    private final Crowd crowd;
     private final Turns turns;
     private final Admission admission;
     private final Gate gate;
@@ -35,7 +37,8 @@ public final class Mover {
     private final Set<Job> awaitingSites = new LinkedHashSet<>();
     private boolean stopped;
 
-    public Mover(Ports ports, Settings settings, Crew crew, Turns turns) {
+    public Mover(Ports ports, Settings settings, Crew crew, Crowd crowd, Turns turns) {
+        this.crowd = crowd;
         this.ports = ports;
         this.limits = settings.limits();
         this.crew = crew;
@@ -82,14 +85,16 @@ public final class Mover {
         awaitingSites.stream().map(Job::table).toList().forEach(this::wake);
     }
 
-    /** Whether news is worth having at once. */
-    boolean isBusy() {
-        return !awaitingSites.isEmpty();
+    /** News is worth having at once while a table waits for other sites, unless it would wait for a wave anyway. */
+    Duration newsPoll() {
+        return awaitingSites.isEmpty()
+                ? limits.newsPollIdle()
+                : limits.newsPollBusy().plus(crowd.gather(limits.wave()));
     }
 
     private void schedule(Job job) {
         ports.loop()
-                .execute(() -> gate.pass(() -> take(job)).whenComplete((rest, failure) -> {
+                .execute(() -> crowd.during(gate.pass(() -> take(job))).whenComplete((rest, failure) -> {
                     if (failure != null) {
                         Routine.reportIfBug(ports, job.table(), failure);
                     }
@@ -106,9 +111,11 @@ public final class Mover {
 
     private void ended(Job job, Optional<Duration> rest, boolean loaded) {
         if (job.isBusy() && rest.isPresent()) {
-            awaitingSites.add(job);
-        } else {
-            awaitingSites.remove(job);
+            if (awaitingSites.add(job)) {
+                crowd.enter();
+            }
+        } else if (awaitingSites.remove(job)) {
+            crowd.leave();
         }
         if (rest.equals(Turns.AT_ONCE) || (loaded && job.takeWakeUp())) {
             schedule(job);

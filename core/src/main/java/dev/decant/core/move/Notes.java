@@ -54,6 +54,6 @@ public final class Notes {
     }
 
     private static Sheet sheetOf(String moveId) {
-        return Sheet.everywhere("notes/" + moveId).keptFor(KEEP);
+        return Sheet.onShelf("notes", moveId).keptFor(KEEP);
     }
 }

@@ -9,7 +9,9 @@ import dev.decant.core.copy.Crew;
 import dev.decant.core.copy.Governor;
 import dev.decant.core.copy.Pace;
 import dev.decant.core.copy.Passes;
+import dev.decant.core.flow.Crowd;
 import dev.decant.core.flow.Routine;
+import dev.decant.core.flow.Waves;
 import dev.decant.core.lease.Handshake;
 import dev.decant.core.lease.Runs;
 import dev.decant.core.move.Announcer;
@@ -47,18 +49,21 @@ public final class MoverRole {
         this.settings = settings;
         Limits limits = settings.limits();
         String run = Runs.newRun(ports, settings.name());
-        Books books = Books.open(ports, limits, run);
+        Crowd crowd = new Crowd();
+        Ports inWaves = Waves.over(ports, limits, crowd);
+        Books books = Books.open(inWaves, limits, run);
         crew = new Crew(ports, limits, run);
 
-        Handshake handshake = new Handshake(ports, limits, run);
+        Handshake handshake = new Handshake(ports, limits, run, crowd);
         Announcer announcer = new Announcer(handshake, ports.witness());
         RateCap cap = new RateCap(ports, limits);
         Governor governor = new Governor(ports, limits, crew, () -> shareOf(cap));
         passes = new Passes(ports, settings, crew, governor.pace());
-        Purge purge = new Purge(ports, settings, crew);
+        Purge purge = new Purge(inWaves, settings, crew);
         Steps steps = new Steps(ports, settings, books, announcer, passes, purge);
-        Overseer overseer = new Overseer(ports, books.catalog(), announcer, new Notes(ports, settings));
-        mover = new Mover(ports, settings, crew, new Turns(ports.loop(), settings, books, announcer, steps, overseer));
+        Overseer overseer = new Overseer(ports, books.catalog(), announcer, new Notes(inWaves, settings));
+        mover = new Mover(
+                ports, settings, crew, crowd, new Turns(ports.loop(), settings, books, announcer, steps, overseer));
 
         Catalog forRepairs = new Catalog(ports, limits);
         TableRepair routine = tableRepair(forRepairs, 1, limits.routineRepairBytesPerSecond());
@@ -73,7 +78,8 @@ public final class MoverRole {
         routines.add(governor.routine());
         routines.add(passes.helping());
         routines.add(purge.routine());
-        routines.add(new Drivers(ports, settings, Books.open(ports, limits, run + "/batches"), crew::owns).routine());
+        routines.add(new Drivers(inWaves, settings, Books.open(inWaves, limits, run + "/batches"), crowd, crew::owns)
+                .routine());
         routines.add(continuousRepair.routine());
         routines.add(new RequestedRepairs(ports, limits, forRepairs, crew, urgent).routine());
     }

@@ -7,6 +7,8 @@ import dev.decant.core.catalog.Books;
 import dev.decant.core.catalog.Catalog;
 import dev.decant.core.catalog.View;
 import dev.decant.core.documents.Documents;
+import dev.decant.core.flow.Crowd;
+import dev.decant.core.flow.Waves;
 import dev.decant.core.lease.Lease;
 import dev.decant.core.lease.Runs;
 import dev.decant.core.lease.ViewCache;
@@ -40,13 +42,14 @@ public final class ServerRole {
     public ServerRole(Ports ports, Settings settings) {
         Limits limits = settings.limits();
         String run = Runs.newRun(ports, settings.name());
-        Books books = Books.open(ports, limits, run);
+        Crowd crowd = new Crowd();
+        Books books = Books.open(Waves.over(ports, limits, crowd), limits, run);
         // A catalog of its own, so that a client's request never queues behind an operator's listing.
         cache = new ViewCache(new Catalog(ports, limits), limits, ports.witness());
         lease = new Lease(ports, settings, run, cache);
         usage = new Usage(ports, limits, settings.site() + "/" + settings.name());
         documents = new Documents(ports, limits, books.catalog(), lease, cache, usage);
-        Desk desk = new Desk(ports.loop(), settings, books, cache::noticed);
+        Desk desk = new Desk(ports.loop(), settings, books, crowd, cache::noticed);
         tables = new Tables(ports, settings, desk);
         moves = new Moves(ports, settings, books, desk);
         repairs = new Repairs(ports, limits, books.catalog());

@@ -8,6 +8,7 @@ import dev.decant.core.catalog.Facts;
 import dev.decant.core.catalog.Order;
 import dev.decant.core.catalog.Step;
 import dev.decant.core.flow.Async;
+import dev.decant.core.flow.Crowd;
 import dev.decant.core.port.Loop;
 import java.util.HashMap;
 import java.util.List;
@@ -23,11 +24,13 @@ public final class Desk {
     private final Loop loop;
     private final Settings settings;
     private final Books books;
+    private final Crowd crowd;
     private final Consumer<Facts> onLook;
     private final Map<String, CompletableFuture<Void>> last = new HashMap<>();
 
     /** @param onLook is shown all facts that the desk reads or writes */
-    public Desk(Loop loop, Settings settings, Books books, Consumer<Facts> onLook) {
+    public Desk(Loop loop, Settings settings, Books books, Crowd crowd, Consumer<Facts> onLook) {
+        this.crowd = crowd;
         this.loop = loop;
         this.settings = settings;
         this.books = books;
@@ -43,7 +46,7 @@ public final class Desk {
         CompletableFuture<T> result = last.getOrDefault(table, Async.done())
                 .thenCompose(free -> look(table))
                 .thenCompose(change);
-        CompletableFuture<Void> ended = Async.bestEffort(result);
+        CompletableFuture<Void> ended = crowd.during(Async.bestEffort(result));
         last.put(table, ended);
         ended.thenRun(() -> last.remove(table, ended));
         return result;

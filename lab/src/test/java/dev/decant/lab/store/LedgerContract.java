@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.decant.core.flow.Async;
 import dev.decant.core.port.Line;
 import dev.decant.core.port.Sheet;
 import dev.decant.core.port.Unavailable;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +21,7 @@ abstract class LedgerContract {
     private static final AtomicInteger SHEETS = new AtomicInteger();
 
     private final Subject subject;
-    private final Sheet sheet = Sheet.everywhere("contract/" + SHEETS.incrementAndGet());
+    private final Sheet sheet = Sheet.onShelf("contract", "s" + SHEETS.incrementAndGet());
 
     LedgerContract(Subject subject) {
         this.subject = subject;
@@ -32,6 +34,26 @@ abstract class LedgerContract {
         assertThat(keys("", 10)).containsExactly("", "B", "a/10", "a/2", "b");
         assertThat(read(sheet, 0, "a/10", 2)).containsExactly(line("a/10", 4, "z"), line("a/2", 2, ""));
         assertThat(keys("c", 10)).isEmpty();
+    }
+
+    @Test
+    void sheetsOfOneShelfThatAreReadTogetherKeepTheirOwnLinesAndLimits() {
+        List<Sheet> sheets = IntStream.range(0, 40)
+                .mapToObj(i -> Sheet.onShelf("contract", sheet.name() + "-" + i))
+                .toList();
+        // The first sheet alone has more lines than one statement takes.
+        IntFunction<List<Line>> linesOf = i -> IntStream.range(0, i == 0 ? 5000 : i % 7)
+                .mapToObj(n -> line("%04d".formatted(n), 1, "of " + i))
+                .toList();
+        List<Integer> all = IntStream.range(0, sheets.size()).boxed().toList();
+        subject.call(0, ports -> Async.map(all, i -> ports.ledger().write(sheets.get(i), linesOf.apply(i))));
+
+        List<List<Line>> read =
+                subject.call(0, ports -> Async.map(sheets, it -> ports.ledger().read(it, "", 4)));
+        assertThat(read)
+                .isEqualTo(all.stream()
+                        .map(i -> linesOf.apply(i).stream().limit(4).toList())
+                        .toList());
     }
 
     @Test

@@ -72,7 +72,7 @@ abstract class RestartCases {
         start(b);
         awaitReady(a);
         assertThat(countOn(a, "decant_hot.rows", rowsOfStorage())).isEqualTo(rows.size());
-        assertThat(countOn(a, Schema.catalogOf(a.site()) + ".lines", "sheet = '" + sheet.name() + "'"))
+        assertThat(countOn(a, Schema.catalogOf(a.site()) + ".lines", "shelf = '" + sheet.shelf() + "'"))
                 .isOne();
     }
 

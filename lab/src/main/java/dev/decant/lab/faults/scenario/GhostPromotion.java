@@ -7,6 +7,7 @@ import dev.decant.core.catalog.Catalog;
 import dev.decant.core.catalog.Fact;
 import dev.decant.core.catalog.Step;
 import dev.decant.core.port.Line;
+import dev.decant.core.port.Sheet;
 import dev.decant.lab.faults.Cql;
 import dev.decant.lab.faults.Disk;
 import dev.decant.lab.faults.Subject;
@@ -90,11 +91,12 @@ public final class GhostPromotion {
     private static void plant(Trial trial, Cql cql, Member node, Map<Move, Line> ghosts) {
         cql.define("CREATE KEYSPACE %s WITH replication = {'class': 'NetworkTopologyStrategy', '%s': 3}"
                 .formatted(SCRATCH, node.site()));
-        cql.define("CREATE TABLE " + SCRATCH + ".lines (sheet text, key ascii, value blob, PRIMARY KEY (sheet, key))"
+        cql.define("CREATE TABLE " + SCRATCH
+                + ".lines (shelf text, sheet text, key ascii, value blob, PRIMARY KEY (shelf, sheet, key))"
                 + " WITH memtable_flush_period_in_ms = 500");
         List<String> updates = new ArrayList<>();
-        ghosts.forEach((move, line) ->
-                updates.add("UPDATE %s.lines USING TIMESTAMP %d SET value = %s WHERE sheet = '%s' AND key = '%s';"
+        ghosts.forEach(
+                (move, line) -> updates.add("UPDATE %s.lines USING TIMESTAMP %d SET value = %s WHERE %s AND key = '%s';"
                         .formatted(
                                 SCRATCH, line.stamp(), ByteUtils.toHexString(line.value()), sheet(move), line.key())));
         trial.await("the promotions to be in a file", () -> {
@@ -119,15 +121,14 @@ public final class GhostPromotion {
     }
 
     private static List<Line> lines(Cql cql, Move move) {
-        return cql
-                .run("SELECT key, writetime(value), value FROM " + CATALOG + ".lines WHERE sheet = ?", sheet(move))
-                .stream()
+        return cql.run("SELECT key, writetime(value), value FROM " + CATALOG + ".lines WHERE " + sheet(move)).stream()
                 .map(row -> new Line(row.getString(0), row.getLong(1), ByteUtils.getArray(row.getByteBuffer(2))))
                 .toList();
     }
 
     private static String sheet(Move move) {
-        return Catalog.sheetOf(move.table()).name();
+        Sheet sheet = Catalog.sheetOf(move.table());
+        return "shelf = '%s' AND sheet = '%s'".formatted(sheet.shelf(), sheet.name());
     }
 
     private static Path tableFolder(Member node, String keyspace) {
