@@ -17,7 +17,7 @@ export function duration(seconds) {
   if (seconds == null) return UNKNOWN;
   if (seconds < 10) return `${Math.max(0, seconds).toFixed(1)} s`;
   const s = Math.round(seconds);
-  if (s < 60) return `${s} s`;
+  if (s < 100) return `${s} s`;
   if (s < 3600) return `${Math.floor(s / 60)} m ${s % 60} s`;
   if (s < 86400) return `${Math.floor(s / 3600)} h ${Math.floor(s / 60) % 60} m`;
   return `${Math.floor(s / 86400)} d ${Math.floor(s / 3600) % 24} h`;

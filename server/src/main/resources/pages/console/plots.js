@@ -16,17 +16,24 @@ const GAP_SECONDS = 10;
 /** What this tab has seen. Servers keep no history: that is Prometheus's job. */
 const samples = [];
 
+/** The server gives a p99 of 0 for a time without requests. */
+const measured = (traffic) => ({
+  ...traffic,
+  readP99Millis: traffic.readP99Millis || null,
+  writeP99Millis: traffic.writeP99Millis || null,
+});
+
 export function recordTraffic(traffic) {
   const now = Date.now();
   if (now - samples.at(-1)?.at < 500) return;
-  samples.push({ at: now, traffic });
+  samples.push({ at: now, traffic: measured(traffic) });
   while (now - samples[0].at > 1000 * LONGEST_SECONDS) samples.shift();
 }
 
 export function trafficPlots({ traffic }) {
   const history = samples.map((sample) => ({ ageSeconds: (Date.now() - sample.at) / 1000, traffic: sample.traffic }));
   const figure = (label, field, unit, tone) =>
-    h(`span.figure.${tone}`, label, h("strong", number(traffic[field])), unit);
+    h(`span.figure.${tone}`, label, h("strong", number(measured(traffic)[field])), unit);
   const latency = [
     h("span", `${number(traffic.requestsPerSecond)} requests/s`),
     figure("read", "readP99Millis", "ms", "second"),

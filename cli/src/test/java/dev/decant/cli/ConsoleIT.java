@@ -89,7 +89,7 @@ class ConsoleIT {
                 .apply("batch quiet-songs\nsongs placement=cold hold=true")
                 .execute();
         browser.sees("quiet-songs", "MB/s", "p99");
-        assertThat(browser.count("svg.plot .curve")).isGreaterThanOrEqualTo(3);
+        assertThat(browser.count("svg.plot .curve")).isPositive();
         browser.photograph("overview");
 
         browser.click("quiet-songs");

@@ -7,7 +7,7 @@ const OLD_NEWS_SECONDS = 15;
 
 const isOld = (site) => (site.newsAgeSeconds ?? Infinity) > OLD_NEWS_SECONDS;
 
-export const siteCards = (status) => h("div.sites", status.sites.map(siteCard));
+export const siteCards = (status) => h("div.sites", status.sites.map((site) => siteCard(site, status)));
 
 /** Shown on every page, since all that a page says of such a site is as old. */
 export function oldNews(status) {
@@ -18,17 +18,18 @@ export function oldNews(status) {
   });
 }
 
-function siteCard(site) {
-  const lag = isOld(site) ? badge("old news", "warn") : `lag ${duration(site.newsAgeSeconds)}`;
+function siteCard(site, status) {
+  const lag = site.name === status.site ? "this site" : `lag ${duration(site.newsAgeSeconds)}`;
   const members = site.processes.toSorted((a, b) => b.role.localeCompare(a.role) || a.name.localeCompare(b.name));
-  return card(site.name, lag, h(`ul.members.${isOld(site) ? "old" : ""}`, members.map((m) => member(m, site))));
+  const list = h("ul.members", members.map((it) => member(it, site)));
+  return card(site.name, isOld(site) ? badge("old news", "warn") : lag, list);
 }
 
 function member({ name, role, ready, requestsPerSecond, moveMbPerSecond }, site) {
   const server = role === "server";
   const state = server ? (ready ? "leased" : "no lease") : ready ? "ready" : "silent";
   const load = server ? `${number(requestsPerSecond)} req/s` : `${number(moveMbPerSecond)} MB/s`;
-  const tone = isOld(site) ? "" : ready ? "good" : "bad";
-  const shortName = name.replace(`${site.name}-`, "");
-  return h("li", { title: name }, h(`span.dot.${tone}`), h("span.name", shortName), h("span", state), h("span", load));
+  const shortName = h("span.name", { title: name }, name.replace(`${site.name}-`, ""));
+  if (isOld(site)) return h("li.old", h("span.dot"), shortName, h("span"), h("span", "unknown"));
+  return h("li", h(`span.dot.${ready ? "good" : "bad"}`), shortName, h("span", state), h("span", load));
 }
