@@ -93,6 +93,8 @@ class CommandLineIT {
                         .out())
                 .contains("hot/4", "cold/4");
 
+        decant("move start reviews --shards 4 --dry-run").exits(REFUSED);
+
         Run held = decant("move start reviews --placement cold --shards 8 --hold --wait --json")
                 .exits(OK);
         assertThat(held.json().path("state").asText()).isEqualTo("consistent");

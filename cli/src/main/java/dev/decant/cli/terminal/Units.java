@@ -38,9 +38,15 @@ public final class Units {
             return s + "s";
         }
         if (s < 3_600) {
-            return s / 60 + "m" + s % 60 + "s";
+            return s / 60 + "m" + unlessZero(s % 60, "s");
         }
-        return s < 86_400 ? s / 3_600 + "h" + s / 60 % 60 + "m" : s / 86_400 + "d" + s / 3_600 % 24 + "h";
+        return s < 86_400
+                ? s / 3_600 + "h" + unlessZero(s / 60 % 60, "m")
+                : s / 86_400 + "d" + unlessZero(s / 3_600 % 24, "h");
+    }
+
+    private static String unlessZero(long amount, String unit) {
+        return amount == 0 ? "" : amount + unit;
     }
 
     public static String decimal(Double value) {

@@ -1,6 +1,8 @@
 package dev.decant.cli.verb;
 
 import dev.decant.cli.terminal.Exit;
+import dev.decant.client.Batches.Preview;
+import dev.decant.client.DecantException.Refused;
 import dev.decant.client.Move;
 import dev.decant.client.Move.State;
 import dev.decant.client.MoveRequest;
@@ -64,10 +66,7 @@ public final class MoveVerbs {
             throw Exit.USAGE.because("give --placement, --shards or both");
         }
         if (change.isDryRun()) {
-            String plan = table
-                    + (placement == null ? "" : " placement=" + placement)
-                    + (shards == null ? "" : " shards=" + shards);
-            change.show(change.client().batches().preview(plan).execute(), BatchText::preview);
+            change.show(rehearse(change, table, placement, shards), BatchText::preview);
             return;
         }
         var request = new MoveRequest(placement, shards, retain, hold);
@@ -142,6 +141,30 @@ public final class MoveVerbs {
         Move move = which.find(change);
         if (change.proceedsTo("resume the move of " + move.table() + ", which is " + MoveText.state(move))) {
             report(change, watch, moves(change).resume(move.table(), move.id()).execute(), restingState(move));
+        }
+    }
+
+    /** The server checks it as a plan of one line. A plan may leave a table where it is, but a move may not. */
+    private static Preview rehearse(Session session, String table, String placement, Integer shards) {
+        String plan = "%s%s%s"
+                .formatted(
+                        table,
+                        placement == null ? "" : " placement=" + placement,
+                        shards == null ? "" : " shards=" + shards);
+        try {
+            // Under a name of its own, or it would be taken for an earlier batch of the same line.
+            Preview preview = session.client()
+                    .batches()
+                    .preview("batch " + UUID.randomUUID() + "\n" + plan)
+                    .execute();
+            if (preview.moves().stream().allMatch(move -> move.from().equals(move.to()))) {
+                throw Exit.REFUSED.because(table + " has that placement and shard count already");
+            }
+            return preview;
+        } catch (Refused refused) {
+            throw refused.problems().isEmpty()
+                    ? refused
+                    : Exit.REFUSED.because(refused.problems().get(0).message());
         }
     }
 

@@ -50,7 +50,14 @@ public final class StatusVerb implements Runnable {
         return columns.toString();
     }
 
+    private static boolean isOld(Site site) {
+        return site.newsAgeSeconds() == null || site.newsAgeSeconds() > OLD_NEWS_SECONDS;
+    }
+
     private static String ready(Site site, String role) {
+        if (isOld(site)) {
+            return "unknown";
+        }
         List<Member> members = site.processes().stream()
                 .filter(member -> member.role().equals(role))
                 .toList();
@@ -58,7 +65,7 @@ public final class StatusVerb implements Runnable {
     }
 
     private static String trouble(Site site) {
-        if (site.newsAgeSeconds() == null || site.newsAgeSeconds() > OLD_NEWS_SECONDS) {
+        if (isOld(site)) {
             return "no recent news: cut off, or down";
         }
         String names = site.processes().stream()

@@ -48,7 +48,7 @@ class Watch {
                         return work;
                     }
                     if (timeout != null && heard - began > timeout.toNanos()) {
-                        throw Exit.STILL_RUNNING.because("still " + reading.phase() + " after "
+                        throw Exit.STILL_RUNNING.because("still at '" + reading.phase() + "' after "
                                 + Units.seconds(timeout.toSeconds()) + ". It goes on without this command");
                     }
                 } catch (Unanswered silence) {

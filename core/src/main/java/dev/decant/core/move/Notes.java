@@ -11,6 +11,8 @@ import dev.decant.core.port.Ports;
 import dev.decant.core.port.Sheet;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** What each site's mover is waiting for, left where any server can tell an operator. A note fades unless renewed. */
@@ -49,8 +51,17 @@ public final class Notes {
                                 && note.step().isAtLeast(standing.step())
                                 && standing.confirmation(note.step(), note.site())
                                         .isEmpty())
-                        .map(note -> note.site() + ": " + note.text())
-                        .toList());
+                        .toList())
+                .thenApply(Notes::inWords);
+    }
+
+    /** Sites mostly wait for the same thing, so each text is said once, with the sites that say it. */
+    private static List<String> inWords(List<Note> notes) {
+        Map<String, String> sitesByText = new TreeMap<>();
+        notes.forEach(note -> sitesByText.merge(note.text(), note.site(), (some, more) -> some + ", " + more));
+        return sitesByText.entrySet().stream()
+                .map(said -> said.getKey() + " [" + said.getValue() + "]")
+                .toList();
     }
 
     private static Sheet sheetOf(String moveId) {
