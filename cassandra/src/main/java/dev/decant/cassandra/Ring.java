@@ -1,5 +1,6 @@
 package dev.decant.cassandra;
 
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
@@ -135,7 +136,21 @@ final class Ring {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
         return cause instanceof Unavailable already
                 ? already
-                : new Unavailable("ring " + name + " in " + site + ": " + cause.getMessage(), cause);
+                : new Unavailable("ring " + name + " in " + site + ": " + inWords(cause), cause);
+    }
+
+    /** Operators read this in a move's status, where the driver's own summary would fill a screen. */
+    private static String inWords(Throwable cause) {
+        if (!(cause instanceof AllNodesFailedException all)) {
+            return cause.getMessage();
+        }
+        return all.getAllErrors().entrySet().stream()
+                .findFirst()
+                .map(first -> "no node answered (%s: %s)"
+                        .formatted(
+                                first.getKey().getEndPoint(),
+                                first.getValue().get(0).getClass().getSimpleName()))
+                .orElse("no node is up");
     }
 
     CompletableFuture<Void> close() {
