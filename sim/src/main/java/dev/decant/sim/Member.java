@@ -1,5 +1,6 @@
 package dev.decant.sim;
 
+import dev.decant.core.batch.BadPlan;
 import dev.decant.core.Refusal;
 import dev.decant.core.flow.Async;
 import dev.decant.core.port.Unavailable;
@@ -47,7 +48,7 @@ public final class Member<R> {
                 return;
             }
             Throwable cause = Async.cause(failure);
-            if (!(cause instanceof Refusal || cause instanceof Unavailable || cause instanceof CorruptRow)) {
+            if (!(cause instanceof Refusal || cause instanceof BadPlan || cause instanceof Unavailable || cause instanceof CorruptRow)) {
                 world.check(() -> {
                     throw new AssertionError("a request to " + name + " met a bug: " + cause, cause);
                 });

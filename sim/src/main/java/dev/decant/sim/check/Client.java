@@ -29,11 +29,17 @@ public final class Client {
 
     private final Auditor auditor;
     private final World world;
+    private boolean mayFail = true;
     private long answered;
 
     public Client(Auditor auditor) {
         this.auditor = auditor;
         world = auditor.deployment().world();
+    }
+
+    /** Neither a move nor a cut between sites is a reason for a request to fail. */
+    public void expectNoFailure() {
+        mayFail = false;
     }
 
     /** How many requests have succeeded. */
@@ -155,7 +161,9 @@ public final class Client {
                                                     (world.timeline().now() - sentAt) / 1_000_000));
                     if (failure instanceof Refusal) {
                         auditor.history(table).notFound(start);
-                    } else if (failure == null) {
+                    } else if (failure != null && !mayFail) {
+                throw new Violation("availability", "%s of %s failed at %s: %s", request, table, server, failure.getMessage());
+            } else if (failure == null) {
                         answered++;
                         lifeServedBy(asked, table).ifPresent(life -> judge.accept(answer, life));
                         auditor.inspectSite(start.site());

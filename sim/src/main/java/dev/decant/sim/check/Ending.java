@@ -1,5 +1,6 @@
 package dev.decant.sim.check;
 
+import dev.decant.core.batch.Batch;
 import dev.decant.core.Refusal;
 import dev.decant.core.catalog.Step;
 import dev.decant.core.flow.Async;
@@ -57,7 +58,11 @@ public final class Ending {
     public Map<String, Optional<Storage>> run() {
         // First with what was lost still lost, and what is slow still on its way: Decant must not count on the store.
         eventually("P4", this::unfinished);
-        repair();
+        if (world.dice().chance(0.5)) {
+            repair();
+        } else {
+            eventually("P1", this::unrepaired);
+        }
 
         world.trace().note("", () -> "EVERY LATE AND HALF-WRITTEN FACT SURFACES");
         world.store().replication().hurry();
@@ -91,8 +96,17 @@ public final class Ending {
 
     /** Asks every site about every table, and lets held and paused moves go on, as their operators would. */
     private String unfinished() {
-        List<String> complaints = world.await(Async.map(auditor.tables(), this::unfinished));
+        List<String> complaints = new ArrayList<>(world.await(Async.map(onePerSite(), Ending::unfinishedBatch)));
+        complaints.addAll(world.await(Async.map(auditor.tables(), this::unfinished)));
         return complaints.stream().filter(it -> !it.isEmpty()).findFirst().orElse("");
+    }
+
+    private static CompletableFuture<String> unfinishedBatch(Member<ServerRole> server) {
+        return server.ask(role -> role.batches().list()).thenApply(batches -> {
+            List<Batch> open = batches.stream().filter(batch -> !batch.hasEnded()).toList();
+            open.forEach(batch -> server.ask(role -> role.batches().resume(batch.header().name())));
+            return open.isEmpty() ? "" : server + " has " + open.get(0);
+        });
     }
 
     private CompletableFuture<String> unfinished(String table) {
@@ -171,6 +185,15 @@ public final class Ending {
         repair.join();
     }
 
+    /** With nobody asking for a repair, the continuous one must bring the sites together. */
+    private String unrepaired() {
+        return primaries.keySet().stream()
+                .filter(table -> primaries.get(table).isPresent() && !areSitesEqual(table))
+                .map(table -> "the sites still differ on " + table)
+                .findFirst()
+                .orElse("");
+    }
+
     /** A write that failed may sit on one replica and show only now, so one more repair may be needed for it. */
     private void expectSitesEqual(String table) {
         if (!areSitesEqual(table)) {
@@ -181,10 +204,12 @@ public final class Ending {
         }
     }
 
+    /** A scan that is refused has met a deletion that came late, and then there is nothing to compare. */
     private boolean areSitesEqual(String table) {
-        return Set.copyOf(world.await(Async.map(onePerSite(), server -> client.scanAll(server, table))))
-                        .size()
-                == 1;
+        return world.await(Async.map(onePerSite(), server -> client.scanAll(server, table))
+                .handle((scans, failure) -> failure == null
+                        ? Set.copyOf(scans).size() == 1
+                        : Async.cause(failure) instanceof Refusal));
     }
 
     private List<Member<ServerRole>> onePerSite() {

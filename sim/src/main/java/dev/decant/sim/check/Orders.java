@@ -94,6 +94,13 @@ public final class Orders {
         }
     }
 
+    /** The answers to two requests with one idempotency key. A key means nothing to a later life of the name. */
+    public static void expectSameMove(Order first, Order again) {
+        if (first.rank().life() == again.rank().life() && !first.equals(again)) {
+            throw new Violation("idempotency", "one key gave move %s, and then %s", first.moveId(), again.moveId());
+        }
+    }
+
     private void expectDeletionsHeld(Order last, Optional<Storage> primary) {
         for (Order order : sent.values()) {
             boolean endsItsLife =

@@ -1,5 +1,7 @@
 package dev.decant.sim.run;
 
+import dev.decant.sim.store.Store;
+import dev.decant.core.catalog.Order;
 import dev.decant.core.Event;
 import dev.decant.core.catalog.Fact;
 import dev.decant.core.catalog.Step;
@@ -32,6 +34,7 @@ final class Ambush implements Saboteur {
     private final Duration window;
     private final double ghostSteps;
     private final double ghostOrders;
+    private final double stepPauses;
     private final double cancels;
     private final double strikes;
     private final double rowPauses;
@@ -48,6 +51,7 @@ final class Ambush implements Saboteur {
         window = Duration.ofMillis(dice.oneOf(10, 200, 3_000));
         ghostSteps = dice.oneOf(0.0, 0.0, 0.2, 0.5);
         ghostOrders = dice.oneOf(0.0, 0.0, 0.1, 0.4);
+        stepPauses = dice.oneOf(0.0, 0.0, 0.02, 0.2);
         cancels = dice.oneOf(0.0, 0.1, 0.5);
         strikes = dice.oneOf(0.0, 0.0, 0.05);
         rowPauses = dice.oneOf(0.0, 0.0, 0.003, 0.02);
@@ -64,7 +68,7 @@ final class Ambush implements Saboteur {
         if (call.target() instanceof Storage) {
             return fateOfRows(call);
         }
-        List<Fact.Reached> steps = ghostSteps + ghostOrders > 0 ? Auditor.stepsIn(call) : List.of();
+        List<Fact.Reached> steps = ghostSteps + ghostOrders + stepPauses > 0 ? Auditor.stepsIn(call) : List.of();
         if (steps.isEmpty()) {
             return Optional.empty();
         }
@@ -73,10 +77,25 @@ final class Ambush implements Saboteur {
             spring(Auditor.tableOf(call));
             return Optional.of(dice.oneOf(Fate.GHOST, Fate.GHOST, Fate.SCATTERED));
         }
+        if (first.order().kind() != Order.Kind.MOVE && dice.chance(stepPauses)) {
+            lieInWait(call);
+            return Optional.of(Fate.HELD);
+        }
         boolean isNewOrder = !first.step().isAtLeast(Step.MIRRORING);
         return isNewOrder && dice.chance(ghostOrders)
                 ? Optional.of(dice.oneOf(Fate.GHOST, Fate.SCATTERED))
                 : Optional.empty();
+    }
+
+    /** A cancel or a replacement is held between its decision and its write, while ghosts surface and others act. */
+    private void lieInWait(Call call) {
+        String table = Auditor.tableOf(call);
+        call.caller().pause(window.toNanos() * 2);
+        soon(0.5, () -> world.store().ring(Store.CATALOG).turnReads(call.caller().site()));
+        for (int visit = 0; visit < 4; visit++) {
+            soon(1, () -> traffic.visit(table));
+            soon(0.5, () -> operators.move(table));
+        }
     }
 
     private Optional<Fate> fateOfRows(Call call) {

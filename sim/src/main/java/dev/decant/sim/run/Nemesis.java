@@ -36,29 +36,20 @@ final class Nemesis {
     private long furthestAheadMicros;
     private boolean isOver;
 
-    Nemesis(Deployment deployment, Graveyard graveyard) {
+    Nemesis(Deployment deployment, Graveyard graveyard, boolean onlyBetweenSites) {
         this.graveyard = graveyard;
         this.deployment = deployment;
         world = deployment.world();
         dice = world.dice();
         store = world.store();
-        longest = ofSeconds(dice.oneOf(3, 15, 60));
-        meanGapNanos = ofMillis(dice.oneOf(700, 3_000, 12_000)).toNanos();
+        longest = ofSeconds(dice.oneOf(3, 3, 15, 60));
+        meanGapNanos = ofMillis(dice.oneOf(1_000, 4_000, 15_000)).toNanos();
         // A lease cannot outlive both a sleep and a wall clock that steps back by just as much. The design says so.
         Runnable clockFault = dice.<Runnable>oneOf(this::suspend, this::stepClock);
-        Stream.<Runnable>of(
-                        clockFault,
-                        this::pause,
-                        this::crash,
-                        this::stopGently,
-                        this::isolate,
-                        this::drift,
-                        this::cutSite,
-                        this::lag,
-                        this::failRing,
-                        this::turnReads,
-                        this::repairRing,
-                        this::replaceNode)
+        Stream<Runnable> gentle = Stream.of(this::cutSite, this::lag, this::turnReads, this::repairRing, this::drift);
+        Stream<Runnable> harsh = Stream.of(
+                clockFault, this::pause, this::crash, this::stopGently, this::isolate, this::failRing, this::replaceNode);
+        (onlyBetweenSites ? gentle : Stream.concat(gentle, harsh))
                 .filter(kind -> dice.chance(0.5))
                 .forEach(kinds::add);
     }

@@ -1,5 +1,7 @@
 package dev.decant.sim.run;
 
+import dev.decant.core.tables.MoveStatus;
+import dev.decant.sim.check.Orders;
 import dev.decant.core.Event;
 import dev.decant.core.catalog.Order;
 import dev.decant.core.role.ServerRole;
@@ -20,7 +22,7 @@ import java.util.function.Function;
 
 /** People in every site who give orders about the same few tables, with no word to one another. */
 final class Operators {
-    private static final String BY = "operator";
+    static final String BY = "operator";
 
     private final Deployment deployment;
     private final World world;
@@ -35,7 +37,10 @@ final class Operators {
     private final double pauses;
     private final double repairs;
     private final double rivals;
+    private final double batches;
+    private final Planners planners;
     private final List<Duration> retains;
+    private int keys;
     private boolean isOver;
 
     Operators(Deployment deployment, Client client, List<String> tables) {
@@ -44,13 +49,15 @@ final class Operators {
         this.tables = tables;
         world = deployment.world();
         dice = world.dice();
-        meanGapNanos = dice.oneOf(500, 1_000, 4_000) * 1_000_000L;
+        meanGapNanos = dice.oneOf(300, 600, 1_000, 3_000) * 1_000_000L;
         cancels = dice.oneOf(0.0, 0.03, 0.15);
         deletions = dice.oneOf(0.0, 0.0, 0.005, 0.03);
         holds = dice.oneOf(0.0, 0.0, 0.3);
         pauses = dice.oneOf(0.0, 0.0, 0.02);
-        repairs = dice.oneOf(0.0, 0.005, 0.03);
+        repairs = dice.oneOf(0.0, 0.0, 0.02, 0.1) / tables.size();
         rivals = dice.oneOf(0.0, 0.1, 0.5);
+        batches = dice.oneOf(0.0, 0.0, 0.1);
+        planners = new Planners(this, world, tables);
         retains = dice.oneOf(List.of(Duration.ZERO), List.of(Duration.ZERO, Duration.ofSeconds(3)));
         tables.forEach(table -> moveIds.put(table, new ArrayList<>()));
         deployment.listen((machine, event, subject, detail) -> {
@@ -83,10 +90,22 @@ final class Operators {
 
     void move(String table) {
         Order.Terms terms = new Order.Terms(dice.pick(retains), dice.chance(holds), dice.nextInt(2), "");
-        Optional<String> key = Optional.of("key-" + dice.nextInt(1000)).filter(it -> dice.chance(0.1));
+        Optional<String> key = dice.chance(0.1) ? Optional.of("key-" + keys++) : Optional.empty();
         MoveRequest request =
                 new MoveRequest(Optional.of(dice.pick(world.placements())), Optional.of(shards()), terms, key);
-        order("move " + table, role -> role.moves().start(table, request, BY));
+        Member<ServerRole> server = anyServer();
+        order("move " + table, server, role -> role.moves().start(table, request, BY).thenAccept(move -> {
+            if (key.isPresent()) {
+                world.timeline().after(dice.between(Duration.ofMillis(1), Duration.ofMinutes(1)), () -> repeat(server.site(), request, move));
+            }
+        }));
+    }
+
+    /** In the site that took a move, its idempotency key must give that move again, however long after. */
+    private void repeat(int site, MoveRequest request, MoveStatus first) {
+        order("repeat " + first.id(), dice.pick(deployment.serversOf(site)), role -> role.moves()
+                .start(first.table(), request, BY)
+                .thenAccept(again -> world.check(() -> Orders.expectSameMove(first.order(), again.order()))));
     }
 
     private void attend(String table) {
@@ -117,6 +136,8 @@ final class Operators {
             steer(table, "resume", 0, (role, id) -> role.moves().resume(table, id));
         } else if (dice.chance(holds)) {
             steer(table, "promote", 0, (role, id) -> role.moves().promote(table, id));
+        } else if (dice.chance(batches)) {
+            planners.act();
         } else if (dice.chance(repairs) && !isOver) {
             client.repair(dice.pick(deployment.servers()));
         } else if (moveIds.get(table).isEmpty() || dice.chance(0.02 + 8 * deletions)) {
@@ -144,13 +165,20 @@ final class Operators {
         }
     }
 
-    private void order(String what, Function<ServerRole, CompletableFuture<?>> call) {
-        Member<ServerRole> server = dice.pick(deployment.servers());
-        if (!isOver) {
+    void order(String what, Function<ServerRole, CompletableFuture<?>> call) {
+        order(what, anyServer(), call);
+    }
+
+    private void order(String what, Member<ServerRole> server, Function<ServerRole, CompletableFuture<?>> call) {
+        if (!isOver && Traffic.bothersWith(server, dice)) {
             server.ask(role -> call.apply(role).thenApply(answer -> "accepted"))
                     .exceptionally(Throwable::getMessage)
                     .thenAccept(answer -> world.trace().note(server, () -> "  " + what + " -> " + answer));
         }
+    }
+
+    private Member<ServerRole> anyServer() {
+        return dice.pick(deployment.servers());
     }
 
     private int shards() {

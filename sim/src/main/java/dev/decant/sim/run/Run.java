@@ -20,7 +20,11 @@ import java.util.stream.IntStream;
 public final class Run {
     private static final List<String> SITES = List.of("east", "west", "north", "south");
 
+    /** In these runs sites are cut off and lag, but nothing fails inside a site, and so no request may fail. */
+    private static final double FAIR_SHARE = 0.15;
+
     private final long seed;
+    private final boolean isFair;
     private final World world;
     private final Deployment deployment;
     private final Auditor auditor;
@@ -30,6 +34,7 @@ public final class Run {
     public Run(long seed) {
         this.seed = seed;
         Dice dice = new Dice(~seed);
+        isFair = dice.chance(FAIR_SHARE);
         boolean bulk = dice.chance(0.6);
         world = new World(
                 seed,
@@ -38,7 +43,7 @@ public final class Run {
         Duration lease = Duration.ofSeconds(dice.oneOf(3, 3, 10));
         deployment = new Deployment(
                 world,
-                new Deployment.Shape(dice.oneOf(2, 2, 3), dice.oneOf(1, 2), lease, SmallLimits.draw(dice, lease)));
+                new Deployment.Shape(dice.oneOf(2, 2, 3), dice.oneOf(1, 2), lease, SmallLimits.draw(dice, lease, isFair)));
         auditor = new Auditor(deployment);
         client = new Client(auditor);
         graveyard = new Graveyard(deployment);
@@ -62,7 +67,7 @@ public final class Run {
     }
 
     /** Null if there is none. A crash of the simulator itself fails the seed too, and says where. */
-    public static String failureOf(Runnable play) {
+    private static String failureOf(Runnable play) {
         try {
             play.run();
             return null;
@@ -80,14 +85,20 @@ public final class Run {
 
     private void storm() {
         Dice dice = world.dice();
-        List<String> tables = IntStream.range(0, dice.oneOf(1, 3, 6, 6))
+        List<String> tables = IntStream.range(0, dice.oneOf(1, 4, 8, 12))
                 .mapToObj(number -> "t" + number)
                 .toList();
         Traffic traffic = new Traffic(deployment, client, tables);
         Operators operators = new Operators(deployment, client, tables);
-        Nemesis nemesis = new Nemesis(deployment, graveyard);
-        world.store().setWeather(Weather.draw(dice));
-        world.store().setSaboteur(new Ambush(deployment, operators, nemesis, traffic));
+        Nemesis nemesis = new Nemesis(deployment, graveyard, isFair);
+        Ambush ambush = new Ambush(deployment, operators, nemesis, traffic);
+        if (isFair) {
+            world.store().setWeather(Weather.CHOPPY);
+            client.expectNoFailure();
+        } else {
+            world.store().setWeather(Weather.draw(dice));
+            world.store().setSaboteur(ambush);
+        }
         world.trace().note("", () -> world.sites() + " " + tables + " " + deployment.shape());
         world.trace().note("", () -> world.store().weather().toString());
 

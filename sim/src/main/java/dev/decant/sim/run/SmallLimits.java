@@ -32,7 +32,7 @@ record SmallLimits(
         Duration roundRest)
         implements Limits {
 
-    static SmallLimits draw(Dice dice, Duration lease) {
+    static SmallLimits draw(Dice dice, Duration lease, boolean isFair) {
         Limits real = Limits.STANDARD;
         boolean slices = dice.chance(0.3);
         boolean eagerPolls = dice.chance(0.05);
@@ -42,7 +42,7 @@ record SmallLimits(
                 lease.multipliedBy(3),
                 dice.oneOf(2, real.logBacklog()),
                 dice.oneOf(1, real.tablesPerAnnouncement()),
-                dice.oneOf(3, real.cachedTables(), real.cachedTables(), real.cachedTables()),
+                !isFair && dice.chance(0.1) ? 5 : real.cachedTables(),
                 dice.oneOf(0L, real.mirrorBytes(), real.mirrorBytes()),
                 dice.oneOf(7, real.sheetPageLines(), real.sheetPageLines(), real.sheetPageLines()),
                 slices ? dice.oneOf(1, 3) : real.pageRows(),
@@ -55,6 +55,21 @@ record SmallLimits(
                 eagerPolls ? real.newsPollIdle() : ofMillis(700),
                 ofSeconds(20),
                 ofSeconds(dice.oneOf(10, 30)));
+    }
+
+    @Override
+    public Duration batchRound() {
+        return heartbeat.multipliedBy(2);
+    }
+
+    @Override
+    public Duration placementPoll() {
+        return heartbeat.multipliedBy(2);
+    }
+
+    @Override
+    public int batchWindow() {
+        return 2;
     }
 
     @Override

@@ -32,7 +32,7 @@ final class Traffic {
         dice = deployment.world().dice();
         keys = KEYS.subList(0, dice.oneOf(1, 3, 6, 12));
         // Heavy writing soon covers up a write that was lost, and light traffic seldom meets a narrow window.
-        meanGapNanos = dice.oneOf(60, 200, 200, 800) * 1_000_000L / tables.size();
+        meanGapNanos = dice.oneOf(100, 400, 1_000, 2_000) * 1_000_000L / tables.size();
         writeShare = dice.oneOf(0.1, 0.3, 0.6);
     }
 
@@ -49,10 +49,15 @@ final class Traffic {
         isOver = true;
     }
 
+    /** A few requests that wait out a server's pause find all that a thousand would. */
+    static boolean bothersWith(Member<ServerRole> server, Dice dice) {
+        return server.machine().isRunning() || dice.chance(0.05);
+    }
+
     /** One request, or a batch, which is several at once to one server. */
     void visit(String table) {
         Member<ServerRole> server = dice.pick(deployment.servers());
-        for (int left = isOver ? 0 : dice.chance(0.05) ? 4 : 1; left > 0; left--) {
+        for (int left = isOver || !bothersWith(server, dice) ? 0 : dice.chance(0.05) ? 4 : 1; left > 0; left--) {
             request(server, table);
         }
     }
