@@ -26,6 +26,7 @@ final class BatchBook {
     private static final String PROGRESS = " progress";
     private static final String WISH = " wish";
     private static final int LINES_PER_BATCH = 3;
+    private static final long LAST_REPORT = 1L << 48;
     private static final byte[] NOTHING = {};
 
     private final Ports ports;
@@ -69,11 +70,17 @@ final class BatchBook {
         return write(name + WISH, wish.count(), NOTHING);
     }
 
-    /** Stamped above the last report, so that a driver with a slow clock is heard too. */
+    /** Stamped above the one before, so that a driver with a slow clock is heard too. */
     CompletableFuture<Void> report(String name, Progress progress) {
-        return Sheets.line(ports, BATCHES, name + PROGRESS)
-                .thenCompose(
-                        last -> write(name + PROGRESS, last.map(Line::stamp).orElse(0L) + 1, progress.toBytes()));
+        return Sheets.line(ports, BATCHES, name + PROGRESS).thenCompose(before -> {
+            long stamp = Math.min(before.map(Line::stamp).orElse(0L) + 1, LAST_REPORT - 1);
+            return write(name + PROGRESS, stamp, progress.toBytes());
+        });
+    }
+
+    /** Above every other, since a report that failed may land later, and nobody would then correct it. */
+    CompletableFuture<Void> reportLast(String name, Progress progress) {
+        return write(name + PROGRESS, LAST_REPORT, progress.toBytes());
     }
 
     CompletableFuture<List<Item>> items(Header header) {

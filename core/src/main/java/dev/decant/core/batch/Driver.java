@@ -144,10 +144,12 @@ final class Driver {
         Progress progress = reckoning.of(items.values(), lastSeen, batch.wish(), obeyed);
         boolean finished = retained.isEmpty()
                 && progress.moves().waiting() + progress.moves().moving() == 0;
-        return (progress.equals(batch.progress()) ? Async.done() : book.report(header.name(), progress))
-                .thenCompose(reported -> finished
-                        ? book.settle(header.name()).thenCompose(everywhere -> book.finish(header.name()))
-                        : Async.done());
+        if (finished) {
+            return book.reportLast(header.name(), progress)
+                    .thenCompose(reported -> book.settle(header.name()))
+                    .thenCompose(everywhere -> book.finish(header.name()));
+        }
+        return progress.equals(batch.progress()) ? Async.done() : book.report(header.name(), progress);
     }
 
     private CompletableFuture<Void> store(List<Item> changed) {
