@@ -60,8 +60,13 @@ public final class ViewCache {
     /** Having shown a client newer facts, the server must not go on serving by older ones. */
     public void noticed(Facts facts) {
         Entry entry = entries.get(facts.table());
-        if (entry != null && !facts.view().equals(entry.view.getNow(null))) {
-            markStale(facts.table());
+        if (entry != null) {
+            // A load under way is judged when it ends, or a client that polls a table's status could starve its requests.
+            entry.view.thenAccept(view -> {
+                if (!view.equals(facts.view())) {
+                    forget(facts.table(), entry);
+                }
+            });
         }
     }
 
