@@ -161,7 +161,7 @@ public final class Client {
                                                     (world.timeline().now() - sentAt) / 1_000_000));
                     if (failure instanceof Refusal) {
                         auditor.history(table).notFound(start);
-                    } else if (failure != null && !mayFail) {
+                    } else if (failure != null && !mayFail && !auditor.history(table).isDeletionSent()) {
                 throw new Violation("availability", "%s of %s failed at %s: %s", request, table, server, failure.getMessage());
             } else if (failure == null) {
                         answered++;
