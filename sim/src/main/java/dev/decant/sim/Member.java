@@ -1,5 +1,6 @@
 package dev.decant.sim;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.decant.core.batch.BadPlan;
 import dev.decant.core.Refusal;
 import dev.decant.core.flow.Async;
@@ -17,6 +18,7 @@ public final class Member<R> {
     private final Function<Machine, R> starter;
     private Machine machine;
     private R role;
+    private AtomicInteger unanswered;
 
     Member(World world, String name, String site, Function<Machine, R> starter) {
         this.world = world;
@@ -42,6 +44,9 @@ public final class Member<R> {
     public <T> CompletableFuture<T> ask(Function<R, CompletableFuture<T>> call) {
         R asked = role;
         CompletableFuture<T> answer = new CompletableFuture<>();
+        AtomicInteger open = unanswered;
+        open.incrementAndGet();
+        answer.whenComplete((result, failure) -> open.decrementAndGet());
         machine.accept(() -> Async.call(() -> call.apply(asked)).whenComplete((result, failure) -> {
             if (failure == null) {
                 answer.complete(result);
@@ -56,6 +61,11 @@ public final class Member<R> {
             answer.completeExceptionally(cause);
         }));
         return answer;
+    }
+
+    /** How many calls its latest run has yet to answer. */
+    public int unanswered() {
+        return unanswered.get();
     }
 
     /** Starts a new run, if the last one is over. */
@@ -74,6 +84,7 @@ public final class Member<R> {
     }
 
     private void boot() {
+        unanswered = new AtomicInteger();
         machine = world.boot(name, site);
         role = starter.apply(machine);
     }

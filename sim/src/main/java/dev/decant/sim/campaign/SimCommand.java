@@ -1,5 +1,6 @@
 package dev.decant.sim.campaign;
 
+import java.util.List;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -79,7 +80,7 @@ public final class SimCommand implements Callable<Integer> {
             return simulator.run(range.first(), reader).failure() == null ? 0 : 1;
         }
         Summary summary =
-                new Campaign(simulator, range, mostFailures).run(threads, soFar -> err().println(totals(soFar)));
+                new Campaign(simulator, range, mostFailures).run(threads, this::showProgress);
         if (json) {
             out().println(new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(summary));
         } else {
@@ -87,6 +88,11 @@ public final class SimCommand implements Callable<Integer> {
             out().println(totals(summary));
         }
         return judge(simulator, summary);
+    }
+
+    private void showProgress(Summary soFar) {
+        List<Long> failed = soFar.failures().stream().map(Summary.Failure::seed).toList();
+        err().println(totals(soFar) + (failed.isEmpty() ? "" : "; failed seeds " + failed));
     }
 
     private int judge(Simulator simulator, Summary summary) {

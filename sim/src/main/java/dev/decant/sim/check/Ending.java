@@ -51,11 +51,21 @@ public final class Ending {
         world.store().setWeather(world.store().weather().calmed());
         world.store().heal();
         deployment.members().forEach(Member::recover);
-        world.runFor(CALLS_END.plus(deployment.shape().limits().leaseWait()));
+        world.store().releaseParked();
+        world.runFor(CALLS_END);
+    }
+
+    private String unanswered() {
+        return deployment.servers().stream()
+                .filter(server -> server.unanswered() > 0 || !server.role().isReady())
+                .map(server -> server + " is not ready, or has not answered " + server.unanswered() + " requests")
+                .findFirst()
+                .orElse("");
     }
 
     /** Gives each table's last primary. */
     public Map<String, Optional<Storage>> run() {
+        eventually("P4", this::unanswered);
         // First with what was lost still lost, and what is slow still on its way: Decant must not count on the store.
         eventually("P4", this::unfinished);
         if (world.dice().chance(0.5)) {

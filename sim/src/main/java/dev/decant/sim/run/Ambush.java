@@ -23,6 +23,7 @@ import java.util.Optional;
  */
 final class Ambush implements Saboteur {
     private static final Duration SOONEST = Duration.ofNanos(200_000);
+    private static final Duration SLOWEST_CALL = Duration.ofSeconds(8);
 
     private final World world;
     private final Dice dice;
@@ -35,6 +36,8 @@ final class Ambush implements Saboteur {
     private final double ghostSteps;
     private final double ghostOrders;
     private final double stepPauses;
+    private final double slowCalls;
+    private final double skimps;
     private final double cancels;
     private final double strikes;
     private final double rowPauses;
@@ -52,6 +55,8 @@ final class Ambush implements Saboteur {
         ghostSteps = dice.oneOf(0.0, 0.0, 0.2, 0.5);
         ghostOrders = dice.oneOf(0.0, 0.0, 0.1, 0.4);
         stepPauses = dice.oneOf(0.0, 0.0, 0.02, 0.2);
+        slowCalls = dice.oneOf(0.0, 0.0, 0.002, 0.01);
+        skimps = dice.oneOf(0.0, 0.0, 0.0, 0.05, 0.3);
         cancels = dice.oneOf(0.0, 0.1, 0.5);
         strikes = dice.oneOf(0.0, 0.0, 0.05);
         rowPauses = dice.oneOf(0.0, 0.0, 0.003, 0.02);
@@ -65,6 +70,16 @@ final class Ambush implements Saboteur {
 
     @Override
     public Optional<Fate> fateOf(Call call) {
+        boolean isAboutATable = call.target() instanceof Storage || !Auditor.tableOf(call).isEmpty();
+        if (isAboutATable && dice.chance(slowCalls)) {
+            if (!world.store().hasParked()) {
+                world.timeline().after(dice.between(Duration.ofMillis(300), SLOWEST_CALL), world.store()::releaseParked);
+            }
+            return Optional.of(dice.oneOf(Fate.PARKED, Fate.ANSWER_PARKED));
+        }
+        if (dice.chance(skimps)) {
+            return Optional.of(Fate.SKIMPED);
+        }
         if (call.target() instanceof Storage) {
             return fateOfRows(call);
         }

@@ -103,6 +103,10 @@ public final class Store {
         replication.replayHints();
     }
 
+    public boolean hasParked() {
+        return !parked.isEmpty();
+    }
+
     public void releaseParked() {
         parked.forEach(call -> timeline.after(0, call));
         parked.clear();

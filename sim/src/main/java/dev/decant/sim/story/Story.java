@@ -132,7 +132,6 @@ public final class Story {
     }
 
     private void end() {
-        world.store().releaseParked();
         ending.heal();
         Optional<Storage> primary = ending.run().get(Stage.TABLE);
         say("every promise held; the table "
