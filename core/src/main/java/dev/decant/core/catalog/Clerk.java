@@ -33,7 +33,9 @@ public final class Clerk {
                         Event.ORDERED,
                         table + " " + order.moveId(),
                         order.kind()
-                                + order.target().map(target -> " to " + target).orElse("")));
+                                + order.target().map(target -> " to " + target).orElse("")))
+                // An order that lands below a prune under way is erased unseen, and must still be found by its id.
+                .thenCompose(ordered -> history.file(table, List.of(new Standing(order, first.step(), List.of(first)))));
     }
 
     public CompletableFuture<Void> record(String table, Fact fact) {
@@ -59,7 +61,9 @@ public final class Clerk {
             return Async.done();
         }
         return history.file(facts.table(), older)
-                .thenCompose(filed -> catalog.prune(facts.table(), fromLife, rank))
+                // A site that got the erasure and not the files would take a repeated request for a new one.
+                .thenCompose(filed -> history.settle(facts.table()))
+                .thenCompose(settled -> catalog.prune(facts.table(), fromLife, rank))
                 .thenRun(() -> witness.saw(Event.FACTS_PRUNED, facts.table(), older.size() + " orders"));
     }
 

@@ -12,9 +12,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Orders whose facts have been pruned, kept for people to look up. The protocol never reads them. */
+/** Orders as people look them up once their facts have been pruned. No promise about data rests on them. */
 public final class History {
     private static final Duration KEEP = Duration.ofDays(90);
+    private static final int PAGE_LINES = 256;
 
     private final Ledger ledger;
 
@@ -39,6 +40,11 @@ public final class History {
             }
         }
         return lines.isEmpty() ? Async.done() : ledger.write(sheetOf(table), lines);
+    }
+
+    /** Afterwards every site has what any had filed. */
+    CompletableFuture<?> settle(String table) {
+        return Sheets.all((from, limit) -> ledger.settle(sheetOf(table), from, limit), PAGE_LINES);
     }
 
     public CompletableFuture<Optional<Standing>> find(String table, String idOrKey) {
