@@ -1,13 +1,13 @@
 package dev.decant.sim;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.decant.core.batch.BadPlan;
 import dev.decant.core.Refusal;
+import dev.decant.core.batch.BadPlan;
 import dev.decant.core.flow.Async;
 import dev.decant.core.port.Unavailable;
 import dev.decant.core.row.CorruptRow;
 import dev.decant.sim.machine.Machine;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** A server or a mover of a deployment: one name, and the latest of its runs. */
@@ -53,7 +53,10 @@ public final class Member<R> {
                 return;
             }
             Throwable cause = Async.cause(failure);
-            if (!(cause instanceof Refusal || cause instanceof BadPlan || cause instanceof Unavailable || cause instanceof CorruptRow)) {
+            if (!(cause instanceof Refusal
+                    || cause instanceof BadPlan
+                    || cause instanceof Unavailable
+                    || cause instanceof CorruptRow)) {
                 world.check(() -> {
                     throw new AssertionError("a request to " + name + " met a bug: " + cause, cause);
                 });

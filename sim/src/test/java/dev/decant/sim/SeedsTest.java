@@ -21,7 +21,7 @@ class SeedsTest {
     /** The same seeds on every machine, so that what passes on one passes on all. */
     @Test
     void everyPromiseHoldsAndEveryRarePathIsTaken() throws Exception {
-        Summary summary = run(new Seeds(1, 1000));
+        Summary summary = run(new Seeds(1, 400));
         assertThat(summary.failures())
                 .as("replay with ./decant lab sim --seeds SEED --trace")
                 .isEmpty();

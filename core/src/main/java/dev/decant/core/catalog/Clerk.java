@@ -35,7 +35,8 @@ public final class Clerk {
                         order.kind()
                                 + order.target().map(target -> " to " + target).orElse("")))
                 // An order that lands below a prune under way is erased unseen, and must still be found by its id.
-                .thenCompose(ordered -> history.file(table, List.of(new Standing(order, first.step(), List.of(first)))));
+                .thenCompose(
+                        ordered -> history.file(table, List.of(new Standing(order, first.step(), List.of(first)))));
     }
 
     public CompletableFuture<Void> record(String table, Fact fact) {

@@ -61,7 +61,8 @@ public final class ViewCache {
     public void noticed(Facts facts) {
         Entry entry = entries.get(facts.table());
         if (entry != null) {
-            // A load under way is judged when it ends, or a client that polls a table's status could starve its requests.
+            // A load under way is judged when it ends, or a client that polls a table's status could starve its
+            // requests.
             entry.view.thenAccept(view -> {
                 if (!view.equals(facts.view())) {
                     forget(facts.table(), entry);

@@ -1,6 +1,5 @@
 package dev.decant.sim.campaign;
 
-import java.util.List;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -79,8 +79,7 @@ public final class SimCommand implements Callable<Integer> {
         if (reader != null) {
             return simulator.run(range.first(), reader).failure() == null ? 0 : 1;
         }
-        Summary summary =
-                new Campaign(simulator, range, mostFailures).run(threads, this::showProgress);
+        Summary summary = new Campaign(simulator, range, mostFailures).run(threads, this::showProgress);
         if (json) {
             out().println(new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(summary));
         } else {

@@ -161,9 +161,17 @@ public final class Client {
                                                     (world.timeline().now() - sentAt) / 1_000_000));
                     if (failure instanceof Refusal) {
                         auditor.history(table).notFound(start);
-                    } else if (failure != null && !mayFail && !auditor.history(table).isDeletionSent()) {
-                throw new Violation("availability", "%s of %s failed at %s: %s", request, table, server, failure.getMessage());
-            } else if (failure == null) {
+                    } else if (failure != null
+                            && !mayFail
+                            && !auditor.history(table).isDeletionSent()) {
+                        throw new Violation(
+                                "availability",
+                                "%s of %s failed at %s: %s",
+                                request,
+                                table,
+                                server,
+                                failure.getMessage());
+                    } else if (failure == null) {
                         answered++;
                         lifeServedBy(asked, table).ifPresent(life -> judge.accept(answer, life));
                         auditor.inspectSite(start.site());

@@ -1,7 +1,7 @@
 package dev.decant.sim.check;
 
-import dev.decant.core.batch.Batch;
 import dev.decant.core.Refusal;
+import dev.decant.core.batch.Batch;
 import dev.decant.core.catalog.Step;
 import dev.decant.core.flow.Async;
 import dev.decant.core.role.ServerRole;
@@ -113,8 +113,10 @@ public final class Ending {
 
     private static CompletableFuture<String> unfinishedBatch(Member<ServerRole> server) {
         return server.ask(role -> role.batches().list()).thenApply(batches -> {
-            List<Batch> open = batches.stream().filter(batch -> !batch.hasEnded()).toList();
-            open.forEach(batch -> server.ask(role -> role.batches().resume(batch.header().name())));
+            List<Batch> open =
+                    batches.stream().filter(batch -> !batch.hasEnded()).toList();
+            open.forEach(batch ->
+                    server.ask(role -> role.batches().resume(batch.header().name())));
             return open.isEmpty() ? "" : server + " has " + open.get(0);
         });
     }
@@ -217,9 +219,8 @@ public final class Ending {
     /** A scan that is refused has met a deletion that came late, and then there is nothing to compare. */
     private boolean areSitesEqual(String table) {
         return world.await(Async.map(onePerSite(), server -> client.scanAll(server, table))
-                .handle((scans, failure) -> failure == null
-                        ? Set.copyOf(scans).size() == 1
-                        : Async.cause(failure) instanceof Refusal));
+                .handle((scans, failure) ->
+                        failure == null ? Set.copyOf(scans).size() == 1 : Async.cause(failure) instanceof Refusal));
     }
 
     private List<Member<ServerRole>> onePerSite() {

@@ -1,9 +1,8 @@
 package dev.decant.sim.run;
 
-import dev.decant.sim.store.Store;
-import dev.decant.core.catalog.Order;
 import dev.decant.core.Event;
 import dev.decant.core.catalog.Fact;
+import dev.decant.core.catalog.Order;
 import dev.decant.core.catalog.Step;
 import dev.decant.core.row.Storage;
 import dev.decant.sim.Deployment;
@@ -13,6 +12,7 @@ import dev.decant.sim.machine.Dice;
 import dev.decant.sim.store.Call;
 import dev.decant.sim.store.Fate;
 import dev.decant.sim.store.Saboteur;
+import dev.decant.sim.store.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -70,10 +70,12 @@ final class Ambush implements Saboteur {
 
     @Override
     public Optional<Fate> fateOf(Call call) {
-        boolean isAboutATable = call.target() instanceof Storage || !Auditor.tableOf(call).isEmpty();
+        boolean isAboutATable =
+                call.target() instanceof Storage || !Auditor.tableOf(call).isEmpty();
         if (isAboutATable && dice.chance(slowCalls)) {
             if (!world.store().hasParked()) {
-                world.timeline().after(dice.between(Duration.ofMillis(300), SLOWEST_CALL), world.store()::releaseParked);
+                world.timeline()
+                        .after(dice.between(Duration.ofMillis(300), SLOWEST_CALL), world.store()::releaseParked);
             }
             return Optional.of(dice.oneOf(Fate.PARKED, Fate.ANSWER_PARKED));
         }
@@ -106,7 +108,9 @@ final class Ambush implements Saboteur {
     private void lieInWait(Call call) {
         String table = Auditor.tableOf(call);
         call.caller().pause(window.toNanos() * 2);
-        soon(0.5, () -> world.store().ring(Store.CATALOG).turnReads(call.caller().site()));
+        soon(
+                0.5,
+                () -> world.store().ring(Store.CATALOG).turnReads(call.caller().site()));
         for (int visit = 0; visit < 4; visit++) {
             soon(1, () -> traffic.visit(table));
             soon(0.5, () -> operators.move(table));

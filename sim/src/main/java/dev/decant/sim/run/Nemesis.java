@@ -48,7 +48,13 @@ final class Nemesis {
         Runnable clockFault = dice.<Runnable>oneOf(this::suspend, this::stepClock);
         Stream<Runnable> gentle = Stream.of(this::cutSite, this::lag, this::turnReads, this::repairRing, this::drift);
         Stream<Runnable> harsh = Stream.of(
-                clockFault, this::pause, this::crash, this::stopGently, this::isolate, this::failRing, this::replaceNode);
+                clockFault,
+                this::pause,
+                this::crash,
+                this::stopGently,
+                this::isolate,
+                this::failRing,
+                this::replaceNode);
         (onlyBetweenSites ? gentle : Stream.concat(gentle, harsh))
                 .filter(kind -> dice.chance(0.5))
                 .forEach(kinds::add);

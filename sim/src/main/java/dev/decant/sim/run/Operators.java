@@ -1,15 +1,15 @@
 package dev.decant.sim.run;
 
-import dev.decant.core.tables.MoveStatus;
-import dev.decant.sim.check.Orders;
 import dev.decant.core.Event;
 import dev.decant.core.catalog.Order;
 import dev.decant.core.role.ServerRole;
 import dev.decant.core.tables.MoveRequest;
+import dev.decant.core.tables.MoveStatus;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.Member;
 import dev.decant.sim.World;
 import dev.decant.sim.check.Client;
+import dev.decant.sim.check.Orders;
 import dev.decant.sim.machine.Dice;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,18 +94,27 @@ final class Operators {
         MoveRequest request =
                 new MoveRequest(Optional.of(dice.pick(world.placements())), Optional.of(shards()), terms, key);
         Member<ServerRole> server = anyServer();
-        order("move " + table, server, role -> role.moves().start(table, request, BY).thenAccept(move -> {
-            if (key.isPresent()) {
-                world.timeline().after(dice.between(Duration.ofMillis(1), Duration.ofMinutes(1)), () -> repeat(server.site(), request, move));
-            }
-        }));
+        order(
+                "move " + table,
+                server,
+                role -> role.moves().start(table, request, BY).thenAccept(move -> {
+                    if (key.isPresent()) {
+                        world.timeline()
+                                .after(
+                                        dice.between(Duration.ofMillis(1), Duration.ofMinutes(1)),
+                                        () -> repeat(server.site(), request, move));
+                    }
+                }));
     }
 
     /** In the site that took a move, its idempotency key must give that move again, however long after. */
     private void repeat(int site, MoveRequest request, MoveStatus first) {
-        order("repeat " + first.id(), dice.pick(deployment.serversOf(site)), role -> role.moves()
-                .start(first.table(), request, BY)
-                .thenAccept(again -> world.check(() -> Orders.expectSameMove(first.order(), again.order()))));
+        order(
+                "repeat " + first.id(),
+                dice.pick(deployment.serversOf(site)),
+                role -> role.moves()
+                        .start(first.table(), request, BY)
+                        .thenAccept(again -> world.check(() -> Orders.expectSameMove(first.order(), again.order()))));
     }
 
     private void attend(String table) {

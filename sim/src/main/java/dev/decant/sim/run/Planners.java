@@ -1,8 +1,6 @@
 package dev.decant.sim.run;
 
-import dev.decant.core.batch.BadPlan;
 import dev.decant.core.batch.Batches;
-import dev.decant.core.flow.Async;
 import dev.decant.core.plan.Plan;
 import dev.decant.sim.World;
 import dev.decant.sim.machine.Dice;

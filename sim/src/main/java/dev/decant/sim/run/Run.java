@@ -43,7 +43,8 @@ public final class Run {
         Duration lease = Duration.ofSeconds(dice.oneOf(3, 3, 10));
         deployment = new Deployment(
                 world,
-                new Deployment.Shape(dice.oneOf(2, 2, 3), dice.oneOf(1, 2), lease, SmallLimits.draw(dice, lease, isFair)));
+                new Deployment.Shape(
+                        dice.oneOf(2, 2, 3), dice.oneOf(1, 2), lease, SmallLimits.draw(dice, lease, isFair)));
         auditor = new Auditor(deployment);
         client = new Client(auditor);
         graveyard = new Graveyard(deployment);
