@@ -7,7 +7,7 @@ The options were judged, not measured.
 | --- | --- | --- |
 | a framework and a bundler | familiar | a second toolchain in every build |
 | a small framework, copied in | no build | minified code that nobody here reviews |
-| **plain modules, and a 60-line `dom.js`** (chosen) | what is served is the source; no text meets an HTML parser, and the policy is `default-src 'self'` | our own patching, without keys |
+| **plain modules, and a 50-line `dom.js`** (chosen) | what is served is the source; no text meets an HTML parser, and the policy is `default-src 'self'` | our own patching, without keys |
 
 | its data | for | against |
 | --- | --- | --- |

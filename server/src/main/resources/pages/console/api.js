@@ -18,18 +18,18 @@ export class Problem extends Error {
 /** A template tag that escapes each value: url`/v1/tables/${name}`. */
 export const url = (parts, ...values) => String.raw(parts, ...values.map(encodeURIComponent));
 
-export const get = (path) => call("GET", path);
+export const get = (path, patience) => call("GET", path, undefined, patience);
 export const post = (path, body) => call("POST", path, body && JSON.stringify(body));
 
 /** For what a token may lack the right to see, on a page that is useful without it. */
 export const getIfAllowed = (path) => get(path).catch((error) => (error.status === 403 ? null : Promise.reject(error)));
 
-async function call(method, path, body) {
+async function call(method, path, body, patienceMillis = TIMEOUT_MILLIS) {
   const response = await fetch(path, {
     method,
     body,
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`, "Content-Type": "application/json" },
-    signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+    signal: AbortSignal.timeout(patienceMillis),
   });
   if (response.ok) return response.json();
   const problem = await response.json().catch(() => ({}));

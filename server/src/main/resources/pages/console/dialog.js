@@ -7,7 +7,11 @@ import { button } from "./parts.js";
 export function ask({ title, text, fields, confirm, danger, act }) {
   const error = h("p.notice.bad", { role: "alert", hidden: "" });
   const submit = h(`button.${danger ? "danger" : "primary"}`, confirm);
-  const buttons = h("div.buttons", button("Close", () => dialog.close()), submit);
+  const buttons = h(
+    "div.buttons",
+    button("Close", () => dialog.close()),
+    submit,
+  );
   const dialog = h("dialog", h("form", { onsubmit }, h("h2", title), h("p", text), fields, error, buttons));
 
   async function onsubmit(event) {

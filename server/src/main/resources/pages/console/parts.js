@@ -26,11 +26,17 @@ export function button(label, onclick, kind = "") {
 
 /** A bar of parts, each [fraction, tone]. */
 export function bar(...parts) {
-  return h("div.bar", parts.map(([width, tone]) => h(`div.${tone}`, { width })));
+  return h(
+    "div.bar",
+    parts.map(([width, tone]) => h(`div.${tone}`, { width })),
+  );
 }
 
 export function facts(pairs) {
-  return h("dl.facts", Object.entries(pairs).map(([name, value]) => h("div", h("dt", name), h("dd", value))));
+  return h(
+    "dl.facts",
+    Object.entries(pairs).map(([name, value]) => h("div", h("dt", name), h("dd", value))),
+  );
 }
 
 /** A table whose columns map each title to a function of the row. */
@@ -38,7 +44,17 @@ export function grid(rows, columns, whenEmpty) {
   if (rows.length === 0) return h("p.empty", whenEmpty);
   const cells = (row) => Object.values(columns).map((cell) => h("td", [cell(row)]));
   const titles = Object.keys(columns).map((title) => h("th", title));
-  return h("div.scroll", h("table", h("thead", h("tr", titles)), h("tbody", rows.map((row) => h("tr", cells(row))))));
+  return h(
+    "div.scroll",
+    h(
+      "table",
+      h("thead", h("tr", titles)),
+      h(
+        "tbody",
+        rows.map((row) => h("tr", cells(row))),
+      ),
+    ),
+  );
 }
 
 export function waitingFor(reason) {

@@ -33,6 +33,7 @@ final class SharedCluster implements ParameterResolver {
                 .sharedRing(true)
                 .servers(1)
                 .movers(1)
+                .frugal(true)
                 .delay(Duration.ofMillis(20));
         try {
             return LocalCluster.up(Files.createTempDirectory(Path.of("target"), "cluster-"), shape);

@@ -110,7 +110,7 @@ public final class DecantClient {
             return this;
         }
 
-        /** How long to wait for one server before trying the next; 15 s by default. */
+        /** How long to wait for one server before trying the next; 15 s by default. Plans and placements get 20 times that. */
         public Builder timeout(Duration timeout) {
             this.timeout = timeout;
             return this;

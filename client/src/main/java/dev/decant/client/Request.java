@@ -55,6 +55,13 @@ record Request(String method, String target, byte[] content, String idempotencyK
         return !method.equals("GET");
     }
 
+    /** Whether the server may have to read the whole catalog, or thousands of tables, before it answers. */
+    boolean isSurvey() {
+        return target.startsWith("/v1/plans")
+                || target.startsWith("/v1/placements")
+                || (changesSomething() && target.equals("/v1/batches"));
+    }
+
     /** A duration as the API spells it, or null for null. */
     static String spell(Duration duration) {
         return duration == null ? null : duration.toMillis() + "ms";

@@ -17,6 +17,9 @@ final class Wire {
     /** A server names its site in this header, and refuses with 421 a request that names another. */
     private static final String SITE = "Decant-Site";
 
+    /** Giving up on a survey early would only start it again on the next server. */
+    private static final int SURVEY_PATIENCE = 20;
+
     private final HttpClient http;
     private final String authorization;
     private final AtomicReference<String> site;
@@ -33,7 +36,7 @@ final class Wire {
         var exchange = http.sendAsync(address(server, request), BodyHandlers.ofByteArray());
         // HttpRequest.timeout ends with the headers, so a server paused in mid-body would hold the call for good.
         return exchange.thenApply(this::keepToItsSite)
-                .orTimeout(timeout.toMillis(), MILLISECONDS)
+                .orTimeout(timeout.toMillis() * (request.isSurvey() ? SURVEY_PATIENCE : 1), MILLISECONDS)
                 .whenComplete((response, failure) -> exchange.cancel(true));
     }
 

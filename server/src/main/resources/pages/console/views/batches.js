@@ -59,7 +59,12 @@ function steering({ name, state, moves }) {
     state === "paused"
       ? steer("Resume", "resume", `Let ${unfinished} go on.`)
       : steer("Pause", "pause", `Stop ${unfinished} where they are.`),
-    steer("Cancel batch", "cancel", `Cancel ${unfinished}, and erase what they have copied. Promoted moves stay.`, true),
+    steer(
+      "Cancel batch",
+      "cancel",
+      `Cancel ${unfinished}, and erase what they have copied. Promoted moves stay.`,
+      true,
+    ),
   ];
 }
 

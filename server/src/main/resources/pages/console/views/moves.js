@@ -14,7 +14,11 @@ export const moveList = {
 
   render({ moves, cursor }, status, { query }) {
     const filters = [undefined, "queued", ...STEPS].map((state) =>
-      h("a", { href: state ? url`#/moves?state=${state}` : "#/moves", "aria-current": state === query.state }, state ?? "all"),
+      h(
+        "a",
+        { href: state ? url`#/moves?state=${state}` : "#/moves", "aria-current": state === query.state },
+        state ?? "all",
+      ),
     );
     const columns = {
       Table: ({ table, id }) => h("a", { href: url`#/tables/${table}?move=${id}` }, table),

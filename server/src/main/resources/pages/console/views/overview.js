@@ -29,14 +29,17 @@ export const overview = {
 function refreshSurvey() {
   if (Date.now() - survey.askedAt < SURVEY_MILLIS) return;
   survey.askedAt = Date.now();
-  get("/v1/placements").then(
+  get("/v1/placements", SURVEY_MILLIS).then(
     ({ placements }) => (survey.placements = placements),
     () => (survey.placements = []),
   );
 }
 
 function placementCard(status) {
-  const placements = status.placements.map((it) => ({ ...survey.placements.find(({ name }) => name === it.name), ...it }));
+  const placements = status.placements.map((it) => ({
+    ...survey.placements.find(({ name }) => name === it.name),
+    ...it,
+  }));
   const columns = {
     Placement: ({ name }) => h("strong", name),
     Ring: ({ ring }) => ring,

@@ -7,7 +7,11 @@ const OLD_NEWS_SECONDS = 15;
 
 const isOld = (site) => (site.newsAgeSeconds ?? Infinity) > OLD_NEWS_SECONDS;
 
-export const siteCards = (status) => h("div.sites", status.sites.map((site) => siteCard(site, status)));
+export const siteCards = (status) =>
+  h(
+    "div.sites",
+    status.sites.map((site) => siteCard(site, status)),
+  );
 
 /** Shown on every page, since all that a page says of such a site is as old. */
 export function oldNews(status) {
@@ -21,7 +25,10 @@ export function oldNews(status) {
 function siteCard(site, status) {
   const lag = site.name === status.site ? "this site" : `lag ${duration(site.newsAgeSeconds)}`;
   const members = site.processes.toSorted((a, b) => b.role.localeCompare(a.role) || a.name.localeCompare(b.name));
-  const list = h("ul.members", members.map((it) => member(it, site)));
+  const list = h(
+    "ul.members",
+    members.map((it) => member(it, site)),
+  );
   return card(site.name, isOld(site) ? badge("old news", "warn") : lag, list);
 }
 

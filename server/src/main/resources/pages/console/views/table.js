@@ -8,7 +8,8 @@ import { factHistory, timeline } from "./timeline.js";
 
 const SHARD_COUNTS = Array.from({ length: 17 }, (_, power) => 2 ** power);
 
-const isUnderWay = (move) => move?.state === "queued" || STEPS.slice(0, STEPS.indexOf("promoted")).includes(move?.state);
+const isUnderWay = (move) =>
+  move?.state === "queued" || STEPS.slice(0, STEPS.indexOf("promoted")).includes(move?.state);
 
 export const tablePage = {
   async load({ name, query }) {
@@ -73,13 +74,24 @@ function steering(move) {
 
 function startButton({ name, primary }, placements) {
   const select = (field, values) =>
-    h("select", { name: field }, values.map((value) => h("option", { selected: value === primary[field] }, value)));
+    h(
+      "select",
+      { name: field },
+      values.map((value) => h("option", { selected: value === primary[field] }, value)),
+    );
   return action("Start a move", {
     title: `Move ${name}`,
     text: `It is on ${shape(primary)}. Clients go on reading and writing throughout.`,
     kind: "primary",
     fields: [
-      h("label", "Placement", select("placement", placements.map((placement) => placement.name))),
+      h(
+        "label",
+        "Placement",
+        select(
+          "placement",
+          placements.map((placement) => placement.name),
+        ),
+      ),
       h("label", "Shards", select("shards", SHARD_COUNTS)),
       h("label", "Keep the old copy for", h("input", { name: "retain", value: "24h", required: "" })),
       h("label.check", h("input", { name: "hold", type: "checkbox" }), "Hold until promoted by hand"),

@@ -17,7 +17,12 @@ const MEANINGS = {
 
 export function timeline(move, sites) {
   const rails = sites.map(({ name }) => [h("strong", name), STEPS.map((step) => stop(move, name, step))]);
-  return h("div.timeline", h("span"), STEPS.map((step) => h("span.step", step)), rails);
+  return h(
+    "div.timeline",
+    h("span"),
+    STEPS.map((step) => h("span.step", step)),
+    rails,
+  );
 }
 
 function stop(move, site, step) {
@@ -27,7 +32,9 @@ function stop(move, site, step) {
   const reached = STEPS.indexOf(move.step) - STEPS.indexOf(step);
   // A step implies those before it. No site confirms "consistent": it means that all have confirmed "copied".
   if (reached > 0 || (reached === 0 && step === "consistent")) return h("div.stop.passed");
-  return reached === 0 && move.state !== "superseded" ? h("div.stop.awaited", move.paused ? "paused" : "under way") : h("div.stop");
+  return reached === 0 && move.state !== "superseded"
+    ? h("div.stop.awaited", move.paused ? "paused" : "under way")
+    : h("div.stop");
 }
 
 export function factHistory(move) {
