@@ -28,6 +28,7 @@ final class SharedCluster implements ParameterResolver {
 
     private static LocalCluster start() {
         var shape = new Shape()
+                .frugal(true)
                 .sites(2)
                 .nodes(1)
                 .sharedRing(true)

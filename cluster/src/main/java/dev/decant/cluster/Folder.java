@@ -10,11 +10,17 @@ import java.util.stream.Stream;
 
 /** Where a local cluster keeps what. A data folder holds data alone, since a checker may empty or replace it. */
 public record Folder(Path root) {
+    /** The switchboard is made first and deleted last: it marks the folder as a cluster's, even a half-made one. */
     private static final List<String> PARTS =
-            List.of("cluster.json", "switchboard", "secrets", "lib", "conf", "data", "run", "logs");
+            List.of("cluster.json", "secrets", "lib", "conf", "data", "run", "logs", "switchboard");
 
     public Folder {
-        root = root.toAbsolutePath().normalize();
+        // Processes are recognized by this path, so every spelling of it must come to the same.
+        try {
+            root = root.toFile().getCanonicalFile().toPath();
+        } catch (IOException e) {
+            throw new ClusterException("cannot use " + root, e);
+        }
     }
 
     Path clusterFile() {
@@ -61,6 +67,7 @@ public record Folder(Path root) {
             }
         }
         Files.createDirectories(root);
+        Files.createFile(switchboard());
     }
 
     void clear() {

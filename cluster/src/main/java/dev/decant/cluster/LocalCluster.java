@@ -21,6 +21,8 @@ import java.util.function.Consumer;
  * folder, so any number of threads and commands may handle it at once. What fails throws {@link ClusterException}.
  */
 public final class LocalCluster implements AutoCloseable {
+    private static final int CASSANDRAS_JAVA = 17;
+
     private final Folder folder;
     private final Startup startup;
     private final Switchboard switchboard;
@@ -39,6 +41,9 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns when everything is ready. The cluster ends with this JVM, unless {@link #leaveRunning} is called. */
     public static LocalCluster up(Path dir, Shape shape, Consumer<String> progress) {
         shape.check();
+        if (Runtime.version().feature() != CASSANDRAS_JAVA) {
+            throw new ClusterException("Cassandra 5.0 needs Java " + CASSANDRAS_JAVA + "; set JAVA_HOME to one");
+        }
         Folder folder = new Folder(dir);
         Blueprint blueprint = writeFiles(folder, shape);
         LocalCluster cluster = new LocalCluster(folder);
@@ -67,10 +72,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** A cluster that is down gives way to the new one; one that still runs does not. */
     private static void makeRoom(Folder folder) throws IOException {
-        if (Files.exists(folder.clusterFile())) {
-            if (attach(folder.root()).children().stream().anyMatch(Child::isRunning)) {
-                throw new ClusterException("a cluster is running in " + folder.root() + "; `cluster down` ends it");
-            }
+        if (Files.exists(folder.clusterFile())
+                && attach(folder.root()).children().stream().anyMatch(Child::isRunning)) {
+            throw new ClusterException("a cluster is running in " + folder.root() + "; `cluster down` ends it");
+        }
+        if (Files.exists(folder.switchboard())) {
             folder.clear();
         }
         folder.create();
@@ -88,6 +94,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Kills every process, paused ones too. The logs and data stay. */
     public void down() {
+        startup.abandon();
         if (Files.exists(folder.clusterFile())) {
             List<Child> children = children();
             children.forEach(Child::kill);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** Starts the processes of a cluster whose files are written, and tells when one is ready. */
@@ -20,6 +21,7 @@ final class Startup {
 
     private final Folder folder;
     private final Probe probe;
+    private boolean abandoned;
 
     Startup(Folder folder) {
         this.folder = folder;
@@ -48,14 +50,15 @@ final class Startup {
     }
 
     private void launchLink(Member lastNode) {
-        Child link = Child.launch(folder, Blueprint.LINK, List.of());
-        ClusterFile.update(folder.clusterFile(), file -> file.withLinkPid(link.pid()));
+        launchAndList(file ->
+                file.withLinkPid(Child.launch(folder, Blueprint.LINK, List.of()).pid()));
+        Child link = new Child(
+                folder, Blueprint.LINK, ClusterFile.read(folder.clusterFile()).linkPid());
         await(link.name(), () -> Probe.listens(lastNode.address(), Link.PORT), () -> checkAlive(link));
     }
 
-    /** Checks and records under the file's lock, so that two commands cannot both start one process. */
     void launch(String name, List<String> arguments) {
-        ClusterFile.update(folder.clusterFile(), file -> {
+        launchAndList(file -> {
             Child last = new Child(folder, name, file.process(name).pid());
             if (last.isRunning()) {
                 throw new ClusterException(name + " is still running, as pid " + last.pid());
@@ -63,6 +66,19 @@ final class Startup {
             awaitGone(last);
             return file.withPid(name, Child.launch(folder, name, arguments).pid());
         });
+    }
+
+    /** Launches under the file's lock, so that two commands cannot both start one process. */
+    private synchronized void launchAndList(UnaryOperator<ClusterFile> launch) {
+        if (abandoned) {
+            throw new ClusterException("the cluster is going down");
+        }
+        ClusterFile.update(folder.clusterFile(), launch);
+    }
+
+    /** From now on this launches nothing, so the file lists all there is to end, even after a Ctrl-C during a start. */
+    synchronized void abandon() {
+        abandoned = true;
     }
 
     void awaitReady(Member member) {

@@ -21,6 +21,7 @@ class ApiIT {
         cluster = LocalCluster.up(
                 dir,
                 new Shape()
+                        .frugal(true)
                         .sites(4)
                         .nodes(1)
                         .sharedRing(true)

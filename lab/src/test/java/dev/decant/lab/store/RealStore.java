@@ -49,6 +49,7 @@ final class RealStore implements Subject, AutoCloseable {
         cluster = LocalCluster.up(
                 dir,
                 new Shape()
+                        .frugal(true)
                         .sites(sites)
                         .nodes(nodes)
                         .sharedRing(true)
