@@ -20,7 +20,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** YCSB's own client, in a process of its own, against the first site. Every write still goes to all sites. */
-@Command(name = "ycsb", description = "Run YCSB's workloads A (50% updates) and B (5%), with records of 1 KB.")
+@Command(name = "ycsb", description = "Run YCSB's workloads A (50%% updates) and B (5%%), with records of 1 KB.")
 final class YcsbBench implements Callable<Integer> {
     private static final Pattern FIGURE = Pattern.compile("^\\[([A-Z-]+)], (.+), ([0-9.E]+)$", Pattern.MULTILINE);
 
