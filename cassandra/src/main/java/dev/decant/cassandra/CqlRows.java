@@ -33,7 +33,7 @@ final class CqlRows implements Rows {
     private static final String PURGE = "DELETE FROM %s.rows USING TIMESTAMP ? WHERE storage = ? AND shard IN ?";
     private static final int SHARDS_PER_PURGE = 128;
 
-    private record Table(Keyspace keyspace, SharedReads reads, SharedWrites writes, Scans scans) {}
+    private record Table(Keyspace keyspace, ReadRoom room, SharedReads reads, SharedWrites writes, Scans scans) {}
 
     private final Loop loop;
     private final Function<String, Placement> placements;
@@ -48,16 +48,19 @@ final class CqlRows implements Rows {
 
     @Override
     public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
-        return in(storage, table -> table.reads().read(storage, key));
+        return in(
+                storage,
+                table -> table.room().admit(storage, () -> table.reads().read(storage, key)));
     }
 
     @Override
     public CompletableFuture<Void> write(Storage storage, List<Row> rows) {
-        return in(
-                storage,
-                table -> table.keyspace()
-                        .prepare(INSERT)
-                        .thenCompose(insert -> table.writes().send(inserts(insert, storage, rows))));
+        return in(storage, table -> {
+            rows.forEach(row -> table.room().saw(storage, row.bytes()));
+            return table.keyspace()
+                    .prepare(INSERT)
+                    .thenCompose(insert -> table.writes().send(inserts(insert, storage, rows)));
+        });
     }
 
     private static List<SharedWrites.Write> inserts(PreparedStatement insert, Storage storage, List<Row> rows) {
@@ -114,7 +117,11 @@ final class CqlRows implements Rows {
     private Table open(Placement placement) {
         Keyspace keyspace = keyspaces.apply(placement);
         return new Table(
-                keyspace, new SharedReads(keyspace, loop), new SharedWrites(keyspace, loop), new Scans(keyspace));
+                keyspace,
+                new ReadRoom(loop),
+                new SharedReads(keyspace, loop),
+                new SharedWrites(keyspace, loop),
+                new Scans(keyspace));
     }
 
     /** Of a statement that selects {@link #COLUMNS}. A row that has lost its cell shows as a corrupt one. */

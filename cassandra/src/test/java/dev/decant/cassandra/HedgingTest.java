@@ -95,7 +95,7 @@ class HedgingTest {
         });
     }
 
-    private static final class ManualLoop implements Loop {
+    static final class ManualLoop implements Loop {
         private record Task(long at, long order, Runnable run) {}
 
         private final PriorityQueue<Task> tasks =

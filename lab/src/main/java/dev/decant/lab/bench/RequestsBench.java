@@ -5,13 +5,16 @@ import dev.decant.core.row.Storage;
 import dev.decant.lab.bench.ReferenceCopy.Piece;
 import dev.decant.lab.bench.ReferenceCopy.Style;
 import dev.decant.lab.history.Table;
+import dev.decant.lab.load.Client;
 import dev.decant.lab.load.Load;
 import dev.decant.lab.load.Mix;
 import dev.decant.lab.load.Traffic;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -27,6 +30,10 @@ import picocli.CommandLine.Option;
 final class RequestsBench implements Callable<Integer> {
     private static final int TABLES = 16;
     private static final double IDLE_RATE = 20;
+
+    /** Requests a second at each of 600 servers, at the peak that Decant is sized for. */
+    private static final double SERVERS_PEAK = 4_000;
+
     private static final Duration RUN_IN = Duration.ofSeconds(2);
     private static final Mix GETS = new Mix(0, 0, 0, 0, 0);
     private static final Mix PUTS = new Mix(1, 0, 0, 0, 0);
@@ -96,8 +103,11 @@ final class RequestsBench implements Callable<Integer> {
         }
         Window decant = decants.stream().reduce(Window::plus).orElseThrow().beyond(idle);
         Window bare = drivers.stream().reduce(Window::plus).orElseThrow().beyond(idle);
-        Window gets = window("gets", bed, load.start(GETS, rate)).beyond(idle);
-        Window puts = window("puts", bed, load.start(PUTS, rate / 3)).beyond(idle);
+        window("warm-up", bed, toOneServer(load, Mix.PLAIN, Math.min(rate, SERVERS_PEAK)));
+        Window gets = window("gets", bed, toOneServer(load, GETS, Math.min(rate, SERVERS_PEAK)))
+                .beyond(idle);
+        Window puts = window("puts", bed, toOneServer(load, PUTS, Math.min(rate, SERVERS_PEAK) / 3))
+                .beyond(idle);
         report.result("decant, us a request: %s", decant.cpuByKind(perRequest(decant)));
         report.result("driver, us a request: %s", bare.cpuByKind(perRequest(bare)));
 
@@ -112,6 +122,13 @@ final class RequestsBench implements Callable<Integer> {
                 new ServerCpu(Report.round(micros(gets, "server")), Report.round(micros(puts, "server"))),
                 failedRequests,
                 bed.judge().violations());
+    }
+
+    /** A server's CPU for a request falls steeply with its load, and the ring cannot keep all of them busy at once. */
+    private static Traffic toOneServer(Load load, Mix mix, double rate) {
+        Client first = load.clients().get(0);
+        Optional<URI> server = Optional.of(first.site().servers().get(0));
+        return load.start(mix, rate, (any, op) -> first.send(op, server));
     }
 
     /** Leaves out the start, when connections open. */

@@ -158,7 +158,7 @@ public final class Load implements AutoCloseable {
         return new Traffic(where, tables, mix, perSecond, Client::send);
     }
 
-    /** The same traffic for something other than Decant. None of it is recorded. */
+    /** The same traffic, sent another way. Only what goes through a {@link Client} is recorded. */
     public Traffic start(Mix mix, double perSecond, Traffic.Sender elsewhere) {
         return new Traffic(clients, tables, mix, perSecond, elsewhere);
     }

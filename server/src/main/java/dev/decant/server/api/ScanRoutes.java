@@ -16,7 +16,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Scans. A cursor is a span of hashes, and names no storage, so it is good on any server through any move. */
-public record ScanRoutes(Documents documents) implements RouteGroup {
+public final class ScanRoutes implements RouteGroup {
+    private final Documents documents;
+    private final ScanTurns turns = new ScanTurns();
+
+    public ScanRoutes(Documents documents) {
+        this.documents = documents;
+    }
+
     @Override
     public void addTo(Routes routes) {
         routes.get("/v1/tables/{table}/docs", Role.READER, this::scan).in(Lane.MANY_DOCUMENTS);
@@ -46,13 +53,13 @@ public record ScanRoutes(Documents documents) implements RouteGroup {
     private CompletableFuture<Page> read(Call call, Span span, int limit) {
         String deleted = call.query("deleted").orElse("false");
         if (deleted.equals("false")) {
-            return documents.scan(call.table(), span, limit);
+            return turns.take(call.table(), () -> documents.scan(call.table(), span, limit));
         }
         if (!deleted.equals("true")) {
             throw Problem.invalid("invalid-deleted", "deleted must be true or false");
         }
         call.require(Role.OPERATOR);
-        return documents.scanDeleted(call.table(), span, limit);
+        return turns.take(call.table(), () -> documents.scanDeleted(call.table(), span, limit));
     }
 
     private static Span segmentOf(Call call) {

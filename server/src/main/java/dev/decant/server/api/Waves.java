@@ -28,7 +28,7 @@ import java.util.function.Consumer;
  */
 final class Waves {
     private static final int OPS = 512;
-    private static final int FIRST_GETS = 64;
+    private static final int FIRST_GETS = 16;
     private static final int FEWEST_GETS = 4;
     private static final int WAVE_BYTES = 2 << 20;
     private static final int PART_BYTES = 256 << 10;

@@ -17,6 +17,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.slf4j.LoggerFactory;
 
 /** One JSON object a line, on standard error. Lines are dropped before they may hold up the loop or fill a disk. */
@@ -73,7 +74,7 @@ public final class JsonLogs implements AutoCloseable {
                     .put("logger", event.getLoggerName())
                     .put("message", event.getFormattedMessage());
             if (event.getKeyValuePairs() != null) {
-                event.getKeyValuePairs().forEach(pair -> line.put(pair.key, String.valueOf(pair.value)));
+                event.getKeyValuePairs().forEach(pair -> line.put(pair.key, Objects.toString(pair.value, null)));
             }
             if (event.getThrowableProxy() != null) {
                 line.put("exception", ThrowableProxyUtil.asString(event.getThrowableProxy()));

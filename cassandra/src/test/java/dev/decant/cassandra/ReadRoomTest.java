@@ -1,0 +1,69 @@
+package dev.decant.cassandra;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Storage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ReadRoomTest {
+    private static final Storage LARGE = new Storage("large", "hot", 1);
+    private static final Storage SMALL = new Storage("small", "hot", 1);
+
+    private final HedgingTest.ManualLoop loop = new HedgingTest.ManualLoop();
+    private final ReadRoom room = new ReadRoom(loop);
+    private final List<CompletableFuture<Optional<Row>>> sent = new ArrayList<>();
+
+    @Test
+    void onlyAFewLargeReadsAreUnderWayAndSmallOnesPassThem() {
+        room.saw(LARGE, 1 << 20);
+        room.saw(SMALL, 1 << 10);
+        read(LARGE, 600);
+        assertThat(sent).hasSize(8);
+
+        answer(0, 1 << 20);
+        assertThat(sent).hasSize(9);
+
+        read(SMALL, 100);
+        assertThat(sent).hasSize(109);
+    }
+
+    @Test
+    void theFirstAnswerFromAnUnknownStorageFreesTheRest() {
+        read(SMALL, 600);
+        assertThat(sent).hasSize(16);
+
+        answer(0, 100);
+        assertThat(sent).hasSize(600);
+    }
+
+    @Test
+    void aReadThatHasWaitedTooLongIsNotSent() {
+        List<CompletableFuture<Optional<Row>>> reads = read(LARGE, 17);
+        loop.runFor(Duration.ofSeconds(6));
+        answer(0, 100);
+
+        assertThat(sent).hasSize(16);
+        assertThat(reads.get(16)).isCompletedExceptionally();
+    }
+
+    private List<CompletableFuture<Optional<Row>>> read(Storage storage, int times) {
+        return IntStream.range(0, times)
+                .mapToObj(n -> room.admit(storage, () -> {
+                    sent.add(new CompletableFuture<>());
+                    return sent.get(sent.size() - 1);
+                }))
+                .toList();
+    }
+
+    private void answer(int read, int bytes) {
+        sent.get(read).complete(Optional.of(new Row(Key.of("k"), 1, new byte[Row.HEADER_BYTES + bytes])));
+    }
+}
