@@ -228,7 +228,14 @@ public final class Moves {
                 facts.orders().filter(it -> wanted.test(it.order())).findFirst();
         return current.isPresent()
                 ? CompletableFuture.completedFuture(current)
-                : books.history().find(facts.table(), filedUnder);
+                : books.history()
+                        .find(facts.table(), filedUnder)
+                        .thenApply(filed -> filed.filter(it -> isPast(facts, it)));
+    }
+
+    /** An order's file may get here before its facts do, and then it is not over, only unknown. */
+    private static boolean isPast(Facts facts, Standing filed) {
+        return facts.orders().anyMatch(it -> it.rank().isAbove(filed.rank()));
     }
 
     private static Refusal conflict(String code, String message) {
