@@ -6,6 +6,7 @@ import dev.decant.lab.faults.scenario.Disks;
 import dev.decant.lab.faults.scenario.GhostPromotion;
 import dev.decant.lab.faults.scenario.Networks;
 import dev.decant.lab.faults.scenario.Overload;
+import dev.decant.lab.faults.scenario.SilentNode;
 import dev.decant.lab.faults.scenario.Sleepers;
 import dev.decant.lab.faults.scenario.Soak;
 import java.util.List;
@@ -22,7 +23,7 @@ public enum Scenario {
     LOST_HINTS(Layout.REPLICAS, Crashes::lostHints),
     SITE_CRASH(Layout.REPLICAS, Crashes::wholeSite),
     WOKEN_MOVER(Layout.RINGS, Sleepers::wokenMover),
-    PAUSED_NODE(Layout.REPLICAS, Sleepers::pausedNode),
+    PAUSED_NODE(Layout.REPLICAS, SilentNode::run),
     ROLLING_RESTART(Layout.RINGS, Crashes::rollingRestart),
     EMPTY_DISK(Layout.REPLICAS, Disks::empty),
     OLD_DISK(Layout.REPLICAS, Disks::old),

@@ -44,6 +44,7 @@ public final class Operators implements AutoCloseable {
     private final List<Operator> operators;
     private final List<Thread> threads;
     private final Map<String, String> promoted = new ConcurrentHashMap<>();
+    private volatile boolean resting;
     private volatile boolean stopped;
 
     /** Takes the tables from index {@code from} to below {@code to}, and looks at each once a tick. */
@@ -81,6 +82,11 @@ public final class Operators implements AutoCloseable {
         Map<String, Integer> counts = new TreeMap<>();
         promoted.values().forEach(kind -> counts.merge(kind, 1, Integer::sum));
         return counts;
+    }
+
+    /** While they rest they see their moves through, but start none. */
+    public void rest(boolean resting) {
+        this.resting = resting;
     }
 
     /** Gives no more orders. The moves under way go on. */
@@ -144,6 +150,9 @@ public final class Operators implements AutoCloseable {
         }
 
         private void start(Move last) {
+            if (resting) {
+                return;
+            }
             if (random.nextBoolean()) {
                 changeSite();
             }

@@ -10,7 +10,6 @@ import dev.decant.lab.load.Client;
 import dev.decant.lab.load.Move;
 import dev.decant.lab.load.Op;
 import dev.decant.lab.load.Persist;
-import dev.decant.lab.load.Stats;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -116,47 +115,6 @@ public final class Sleepers {
             trial.note("movers slept from " + caught.state() + " through a cancel, its purge and a further move");
             trial.pass(3, 8);
             trial.expect(subjects.get(0).status(later).isOver(), "a woken mover disturbed a finished move");
-        }
-    }
-
-    /** One storage node, which also holds the catalog, is paused and later killed. Clients should barely notice. */
-    public static void pausedNode(Trial trial) {
-        String site = trial.lastSite();
-        List<Member> nodes = trial.stage().nodes(site, "hot");
-        trial.pass(0, 90);
-        trial.lap();
-        trial.pass(2, 30);
-        Stats normal = trial.lap().in(site);
-        trial.note("normally: " + normal);
-        Logs logs = new Logs(trial.cluster());
-
-        trial.cluster().pause(nodes.get(0).name());
-        expectBarelyNoticed(trial, site, "paused", normal);
-        trial.cluster().resume(nodes.get(0).name());
-        trial.pass(3, 20);
-        trial.expectServed("as the node woke", trial.lap(), 1);
-
-        trial.stage().kill(nodes.get(1));
-        expectBarelyNoticed(trial, site, "dead", normal);
-        trial.demand(logs.events("lease-lapsed").isEmpty(), "losing one catalog node cost a lease");
-        trial.endFaults();
-        trial.expectServed("as the node came back", trial.lap(), 1);
-    }
-
-    private static void expectBarelyNoticed(Trial trial, String site, String how, Stats normal) {
-        // Requests are counted as they end, so the rest also shows any that began in the first seconds and hung.
-        trial.pass(2, 2);
-        Stats first = trial.lap().in(site);
-        trial.pass(4, 30);
-        Stats all = first.plus(trial.lap().in(site));
-        trial.note("the first 2 s with a node " + how + ": " + first);
-        trial.expectServed("with a node " + how, all, 1);
-        for (Stats stats : List.of(first, all)) {
-            trial.demand(
-                    stats.reads().millisAt(99) <= 3 * normal.reads().millisAt(99)
-                            && stats.writes().millisAt(99)
-                                    <= 3 * normal.writes().millisAt(99),
-                    "with a node %s, p99 was over 3 times normal: %s against %s".formatted(how, stats, normal));
         }
     }
 }

@@ -1,0 +1,91 @@
+package dev.decant.lab.faults.scenario;
+
+import dev.decant.cluster.Member;
+import dev.decant.lab.faults.Form;
+import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.Trial;
+import dev.decant.lab.load.Client;
+import dev.decant.lab.load.Mix;
+import dev.decant.lab.load.Move;
+import dev.decant.lab.load.Stats;
+import dev.decant.lab.load.Traffic;
+import java.util.List;
+
+/** One storage node, which also holds the catalog, is paused and later killed. Clients should barely notice. */
+public final class SilentNode {
+
+    private static final int TOLERATED = 3;
+
+    private SilentNode() {}
+
+    public static void run(Trial trial) {
+        List<Member> nodes = trial.stage().nodes(trial.lastSite(), "hot");
+        trial.pass(0, 40);
+        trial.lap();
+        Logs logs = new Logs(trial.cluster());
+        if (trial.form() == Form.LONG) {
+            measure(trial, nodes.get(2));
+        }
+
+        trial.cluster().pause(nodes.get(0).name());
+        trial.pass(6, 30);
+        trial.expectServed("with a node paused", trial.lap(), 1);
+        trial.cluster().resume(nodes.get(0).name());
+        trial.pass(3, 20);
+        trial.expectServed("as the node woke", trial.lap(), 1);
+
+        trial.stage().kill(nodes.get(1));
+        trial.pass(6, 30);
+        trial.expectServed("with a node dead", trial.lap(), 1);
+        trial.demand(logs.events("lease-lapsed").isEmpty(), "losing one catalog node cost a lease");
+        trial.endFaults();
+        trial.expectServed("as the node came back", trial.lap(), 1);
+    }
+
+    /**
+     * Latency is measured while the operators rest. Their moves fill the machine, and three times that "normal" would
+     * hide any stall. The site gets more clients, so that two seconds hold enough requests for a p99.
+     */
+    private static void measure(Trial trial, Member node) {
+        trial.operators().rest(true);
+        trial.await(
+                "the moves to end", () -> trial.operators().latest().stream().allMatch(Move::isOver));
+        Client client = trial.load().clients().get(trial.sites().indexOf(node.site()));
+        try (Traffic probe = trial.load().start(List.of(client), Mix.PLAIN, 2 * trial.rate())) {
+            trial.pass(0, 15);
+            probe.lap();
+            trial.pass(0, 30);
+            Stats normal = probe.lap();
+            trial.note("normally: " + normal);
+
+            trial.cluster().pause(node.name());
+            expectBarelyNoticed(trial, probe, "paused", normal);
+            trial.cluster().resume(node.name());
+            trial.pass(0, 30);
+            trial.note("30 s after it woke: " + probe.lap());
+            trial.stage().kill(node);
+            expectBarelyNoticed(trial, probe, "dead", normal);
+        }
+        trial.endFaults();
+        trial.operators().rest(false);
+        trial.pass(0, 20);
+    }
+
+    private static void expectBarelyNoticed(Trial trial, Traffic probe, String how, Stats normal) {
+        // Requests are counted as they end, so one that hangs from the first seconds shows in the rest.
+        trial.pass(0, 2);
+        Stats first = probe.lap();
+        trial.pass(0, 28);
+        Stats all = first.plus(probe.lap());
+        trial.note("the first 2 s with a node " + how + ": " + first);
+        trial.expectServed("30 s with a node " + how, all, 1);
+        for (Stats stats : List.of(first, all)) {
+            trial.demand(
+                    stats.reads().millisAt(99) <= TOLERATED * normal.reads().millisAt(99)
+                            && stats.writes().millisAt(99)
+                                    <= TOLERATED * normal.writes().millisAt(99),
+                    "with a node %s, p99 was over %d times normal: %s against %s"
+                            .formatted(how, TOLERATED, stats, normal));
+        }
+    }
+}
