@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
 @Command(name = "batch", description = "Create many tables, and move some of them as one batch under traffic.")
 final class BatchBench implements Callable<Integer> {
     private static final double SKEW = 0.8;
-    private static final int STILL_DOCS = 1;
+    private static final int STILL_DOCS = 0;
     private static final int WARM_UP_TABLES = 100;
     private static final int GETS_PER_REQUEST = 200;
     private static final Pattern HANDSHAKE = Pattern.compile("handshake-.* tables in ([0-9]+) ms");

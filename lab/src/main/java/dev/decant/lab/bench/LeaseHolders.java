@@ -42,7 +42,7 @@ final class LeaseHolders implements AutoCloseable {
     LeaseHolders(LocalCluster cluster) {
         this.cluster = cluster;
         this.sites = cluster.sites().stream()
-                .map(site -> SiteStore.open(cluster, site))
+                .map(site -> SiteStore.open(cluster.storage(site)))
                 .toList();
     }
 

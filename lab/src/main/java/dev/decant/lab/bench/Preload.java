@@ -1,9 +1,22 @@
 package dev.decant.lab.bench;
 
+import static java.util.stream.Collectors.toMap;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import dev.decant.bulk.BulkClient;
+import dev.decant.cassandra.Placement;
+import dev.decant.cassandra.RingConfig;
+import dev.decant.cassandra.Schema;
+import dev.decant.cassandra.Sessions;
+import dev.decant.cassandra.StoreConfig;
+import dev.decant.cassandra.Wiring;
 import dev.decant.client.DecantClient;
 import dev.decant.cluster.LocalCluster;
+import dev.decant.core.Durations;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;
 import dev.decant.core.row.Version;
 import dev.decant.lab.history.Entry.Access;
@@ -14,107 +27,179 @@ import dev.decant.lab.load.Load;
 import dev.decant.lab.load.Reviews;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Fills new tables straight in the rings, a shard's rows together, which is ten times as fast as through the API. Each
- * row goes on record as an acknowledged write, so the checker holds every later read to it.
+ * Fills new tables. Through the API, or CQL, that takes minutes and leaves hints behind for minutes more. So each row is
+ * written once, to a keyspace with one replica, and every site loads it from there as SSTables. It then goes on record
+ * as an acknowledged write, so the checker holds every later read to it, and would notice a row that the load missed.
  */
 final class Preload {
+    private static final String STAGING = "preload";
     private static final int DOCS_PER_CHUNK = 2048;
-    private static final int WORKERS = 16;
+    private static final int WRITERS = 8;
+    private static final int LOADERS = 128;
+    private static final int BUSY_BYTES = 256 << 20;
+    private static final long STRETCH_BYTES = 16 << 20;
     private static final int ATTEMPTS = 10;
 
     private record Chunk(int table, int from, int to) {}
 
-    private final Load load;
-    private final DecantClient client;
+    private record Delivery(BulkClient site, int table, Span span) {}
 
-    private Preload(Load load, DecantClient client) {
+    private final LocalCluster cluster;
+    private final Load load;
+    private final StoreConfig staging;
+    private final Map<Integer, Storage> primaries;
+    private final Semaphore room = new Semaphore(BUSY_BYTES);
+
+    private Preload(LocalCluster cluster, Load load) {
+        this.cluster = cluster;
         this.load = load;
-        this.client = client;
+        StoreConfig first = cluster.storage(cluster.sites().get(0));
+        this.staging = first.withPlacements(
+                Map.of(STAGING, new Placement(first.catalogRing(), STAGING, Placement.Profile.HOT)));
+        DecantClient client = cluster.client(first.site());
+        this.primaries = IntStream.range(0, load.tables().size())
+                .filter(table -> load.tables().get(table).docs() > 0)
+                .boxed()
+                .parallel()
+                .collect(toMap(
+                        table -> table, table -> primaryOf(client, load.tables().get(table))));
     }
 
     static void run(LocalCluster cluster, Load load) {
-        Preload preload = new Preload(load, cluster.client(cluster.sites().get(0)));
-        List<SiteStore> sites = cluster.sites().stream()
-                .map(site -> SiteStore.open(cluster, site))
-                .toList();
-        ExecutorService workers = Executors.newFixedThreadPool(WORKERS);
-        try {
-            List<Chunk> chunks = preload.chunks();
-            IntStream.range(0, chunks.size())
-                    .mapToObj(n -> CompletableFuture.runAsync(
-                            () -> preload.write(chunks.get(n), n % sites.size(), sites.get(n % sites.size())), workers))
-                    .toList()
-                    .forEach(CompletableFuture::join);
-        } finally {
-            workers.shutdownNow();
-            sites.forEach(SiteStore::close);
+        Duration delay = Durations.parse(cluster.file().delay());
+        cluster.delay(Duration.ZERO);
+        Preload preload = new Preload(cluster, load);
+        preload.createStaging();
+        try (SiteStore first = SiteStore.open(preload.staging)) {
+            inParallel(preload.chunks(), WRITERS, chunk -> preload.write(chunk, first));
+        }
+        preload.deliver();
+        preload.execute("TRUNCATE " + STAGING + ".rows");
+        cluster.delay(delay);
+    }
+
+    private void createStaging() {
+        Schema.create(staging);
+        execute(
+                "ALTER KEYSPACE %s WITH replication = {'class': 'NetworkTopologyStrategy', '%s': 1} AND durable_writes = false"
+                        .formatted(STAGING, staging.site()));
+    }
+
+    private void execute(String cql) {
+        RingConfig ring = staging.rings().get(staging.catalogRing());
+        try (CqlSession session =
+                Sessions.builder(staging.site(), ring, Wiring.OWN).build()) {
+            session.execute(SimpleStatement.newInstance(cql).setTimeout(Duration.ofMinutes(1)));
         }
     }
 
-    /** Shuffled, so that each SSTable holds a little of many tables, as it would after real use. */
     private List<Chunk> chunks() {
         List<Chunk> chunks = new ArrayList<>();
-        for (int table = 0; table < load.tables().size(); table++) {
+        for (int table : primaries.keySet()) {
             int docs = load.tables().get(table).docs();
             for (int from = 0; from < docs; from += DOCS_PER_CHUNK) {
                 chunks.add(new Chunk(table, from, Math.min(docs, from + DOCS_PER_CHUNK)));
             }
         }
-        Collections.shuffle(chunks);
         return chunks;
     }
 
     /** A row's tag serves as the id of its write. */
-    private void write(Chunk chunk, int siteNumber, SiteStore site) {
+    private void write(Chunk chunk, SiteStore site) {
         Table table = load.tables().get(chunk.table());
-        Storage primary = primaryOf(client, table);
         long start = load.recorder().now();
-        List<Row> rows = IntStream.range(chunk.from(), chunk.to())
-                .mapToObj(key -> {
-                    long id = ThreadLocalRandom.current().nextLong(1, 1L << 60);
-                    Version version = new Version(site.loop().wallMicros(), id);
-                    return Row.document(Key.of(Reviews.key(key)), version, Reviews.document(table.name(), key, id));
-                })
-                .toList();
-        store(site, primary, rows, ATTEMPTS);
-        long end = load.recorder().now();
+        List<Row> rows = new ArrayList<>();
         for (int key = chunk.from(); key < chunk.to(); key++) {
-            Version version = rows.get(key - chunk.from()).version();
-            long id = version.tag();
+            long id = ThreadLocalRandom.current().nextLong(1, 1L << 60);
+            Version version = new Version(site.loop().wallMicros(), id);
+            rows.add(Row.document(Key.of(Reviews.key(key)), version, Reviews.document(table.name(), key, id)));
+            // No client runs yet, so it does no harm that the record is ahead of the rings.
             load.recorder()
                     .add(new Access(
-                            Verb.PUT,
-                            siteNumber,
-                            chunk.table(),
-                            key,
-                            id,
-                            start,
-                            end,
-                            Outcome.DONE,
-                            id,
-                            version.toString()));
+                            Verb.PUT, 0, chunk.table(), key, id, start, start, Outcome.DONE, id, version.toString()));
+        }
+        persistently(() -> site.await(() -> site.store().rows().write(staged(chunk.table()), rows)));
+    }
+
+    private void deliver() {
+        List<BulkClient> sites = cluster.sites().stream()
+                .map(cluster::storage)
+                .map(site -> new BulkClient(
+                        Runnable::run, name -> Testbed.bulkRing(name.equals(STAGING) ? staging : site, name), () -> {}))
+                .toList();
+        List<Delivery> deliveries = new ArrayList<>();
+        primaries.forEach((table, primary) -> {
+            for (int shard = 0; shard < primary.shards(); shard++) {
+                for (BulkClient site : sites) {
+                    deliveries.add(new Delivery(site, table, primary.spanOf(shard)));
+                }
+            }
+        });
+        try {
+            inParallel(deliveries, LOADERS, this::deliver);
+        } finally {
+            sites.forEach(BulkClient::close);
         }
     }
 
-    private static void store(SiteStore site, Storage storage, List<Row> rows, int attempts) {
+    /** Many small tables go at once, but only a few large shards. */
+    private void deliver(Delivery delivery) {
+        Storage to = primaries.get(delivery.table());
+        int bytes = (int) (load.tables().get(delivery.table()).docs() * Workload.BYTES_PER_DOC / to.shards());
+        room.acquireUninterruptibly(bytes);
         try {
-            site.await(() -> site.store().rows().write(storage, rows));
-        } catch (CompletionException e) {
-            if (attempts == 1) {
-                throw e;
+            for (Span left = delivery.span(); !left.isEmpty(); ) {
+                Span rest = left;
+                left = left.startingAt(persistently(() -> delivery.site()
+                                .load(staged(delivery.table()), to, rest, STRETCH_BYTES)
+                                .join())
+                        .end());
             }
-            Testbed.sleep(Duration.ofSeconds(1));
-            store(site, storage, rows, attempts - 1);
+        } finally {
+            room.release(bytes);
+        }
+    }
+
+    private Storage staged(int table) {
+        return new Storage(
+                primaries.get(table).id(), STAGING, primaries.get(table).shards());
+    }
+
+    private static <T> void inParallel(List<T> items, int threads, Consumer<T> work) {
+        ExecutorService pool = Executors.newFixedThreadPool(threads);
+        try {
+            items.stream()
+                    .map(item -> CompletableFuture.runAsync(() -> work.accept(item), pool))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        } finally {
+            pool.shutdownNow();
+        }
+    }
+
+    private static <T> T persistently(Supplier<T> call) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return call.get();
+            } catch (CompletionException e) {
+                if (attempt == ATTEMPTS) {
+                    throw e;
+                }
+                Testbed.sleep(Duration.ofSeconds(1));
+            }
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.decant.lab.bench;
 
 import dev.decant.cassandra.Store;
+import dev.decant.cassandra.StoreConfig;
 import dev.decant.cassandra.Wiring;
-import dev.decant.cluster.LocalCluster;
 import dev.decant.server.port.NettyLoop;
 import java.time.Clock;
 import java.util.concurrent.CompletableFuture;
@@ -11,10 +11,9 @@ import java.util.function.Supplier;
 /** One site's storage nodes, reached from this process as an API server reaches them. */
 record SiteStore(String site, NettyLoop loop, Store store) implements AutoCloseable {
 
-    static SiteStore open(LocalCluster cluster, String site) {
+    static SiteStore open(StoreConfig site) {
         NettyLoop loop = new NettyLoop(Clock.systemUTC());
-        return new SiteStore(
-                site, loop, Store.open(cluster.storage(site), loop, new Wiring(loop.netty(), channel -> {})));
+        return new SiteStore(site.site(), loop, Store.open(site, loop, new Wiring(loop.netty(), channel -> {})));
     }
 
     /** Makes the call on the loop, and waits for it. */

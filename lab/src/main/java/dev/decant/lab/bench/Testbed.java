@@ -115,7 +115,7 @@ final class Testbed implements AutoCloseable {
                 .whenCompleteAsync((done, failure) -> nodes.close());
     }
 
-    private static Optional<BulkRing> bulkRing(StoreConfig site, String name) {
+    static Optional<BulkRing> bulkRing(StoreConfig site, String name) {
         Placement placement = site.placements().get(name);
         RingConfig ring = site.rings().get(placement.ring());
         Access access = new Access(ring.bulk().secret(), Optional.empty());

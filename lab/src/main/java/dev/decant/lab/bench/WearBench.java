@@ -82,7 +82,7 @@ final class WearBench implements Callable<Integer> {
     /** In turns, so that both meet the same noise. The first half only warms up. */
     private Loads time(Testbed bed) {
         try (SiteStore site =
-                SiteStore.open(bed.cluster(), bed.cluster().sites().get(0))) {
+                SiteStore.open(bed.cluster().storage(bed.cluster().sites().get(0)))) {
             Ports ports =
                     new Ports(site.loop(), site.store().ledger(), null, null, null, (event, subject, detail) -> {});
             Catalog catalog = new Catalog(ports, Limits.STANDARD);
