@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** What {@link Bulk} promises, of any store. */
 abstract class BulkContract {
-    private static final long STEP_BYTES = 4096;
+    private static final long STEP_BYTES = 16 << 10;
 
     private final Subject subject;
     private final Storage from = storage("hot", 4);
