@@ -136,21 +136,7 @@ final class Ring {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
         return cause instanceof Unavailable already
                 ? already
-                : new Unavailable("ring " + name + " in " + site + ": " + inWords(cause), cause);
-    }
-
-    /** Operators read this in a move's status, where the driver's own summary would fill a screen. */
-    private static String inWords(Throwable cause) {
-        if (!(cause instanceof AllNodesFailedException all)) {
-            return cause.getMessage();
-        }
-        return all.getAllErrors().entrySet().stream()
-                .findFirst()
-                .map(first -> "no node answered (%s: %s)"
-                        .formatted(
-                                first.getKey().getEndPoint(),
-                                first.getValue().get(0).getClass().getSimpleName()))
-                .orElse("no node is up");
+                : new Unavailable("ring " + name + " in " + site + ": " + Sessions.reason(cause), cause);
     }
 
     CompletableFuture<Void> close() {

@@ -20,6 +20,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.time.Duration;
+import com.datastax.oss.driver.api.core.NodeUnavailableException;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -121,6 +122,17 @@ public final class Sessions {
         }
     }
 
+    /** For an operator: the driver wraps the one message that matters in a report on all the nodes that it tried. */
+    static String reason(Throwable failure) {
+        if (failure instanceof AllNodesFailedException all && !all.getAllErrors().isEmpty()) {
+            var first = all.getAllErrors().entrySet().iterator().next();
+            Throwable cause = first.getValue().get(0);
+            return first.getKey().getEndPoint() + ": "
+                    + (cause instanceof NodeUnavailableException ? "no connection" : cause.getMessage());
+        }
+        return failure.getMessage();
+    }
+
     /** For tools that may block. */
     static CqlSession connect(StoreConfig config, String ring) {
         RingConfig reach = config.rings().get(ring);
@@ -128,12 +140,7 @@ public final class Sessions {
         try {
             session = builder(config.site(), reach, Wiring.OWN).build();
         } catch (AllNodesFailedException e) {
-            String reason = e.getAllErrors().values().stream()
-                    .flatMap(List::stream)
-                    .map(Throwable::getMessage)
-                    .findFirst()
-                    .orElse(e.getMessage());
-            throw new Unavailable("cannot connect to ring %s at %s: %s".formatted(ring, reach, reason), e);
+            throw new Unavailable("cannot connect to ring %s at %s: %s".formatted(ring, reach, reason(e)), e);
         }
         Set<String> datacenters = new TreeSet<>();
         session.getMetadata().getNodes().values().forEach(node -> datacenters.add(node.getDatacenter()));

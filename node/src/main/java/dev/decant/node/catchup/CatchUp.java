@@ -4,6 +4,10 @@ import dev.decant.node.Peers;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.ArrayList;
+import java.util.UUID;
+import org.apache.cassandra.locator.TokenMetadata;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -21,8 +25,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Gets back every write that this node may have acknowledged and forgotten.
  *
- * <p>Such a write is on one more replica of this site, and nobody knows which, so the node pulls from <em>all</em> its
- * neighbours. That is enough unless the other replica forgot it too. So a damaged node beside a neighbour that is itself
+ * <p>Such a write is on one more replica of this site, and nobody knows which, so the node pulls from <em>all</em> the
+ * neighbours that share its data. That is enough unless the other replica forgot it too. So a damaged node beside a neighbour that is itself
  * behind, like a node with no neighbour, pulls from the other sites as well. Nodes that merely lost their power never
  * wait for another site.
  */
@@ -63,33 +67,56 @@ public final class CatchUp {
     }
 
     private boolean attempt() throws InterruptedException {
-        if (!areAlive(neighbours)) {
+        // Noted before the keyspaces are listed: the list is whole only if every source turns out to have this version.
+        UUID schema = Schema.instance.getVersion();
+        if (!areKnown(neighbours)) {
+            return false;
+        }
+        List<InetAddressAndPort> sources = new ArrayList<>(sourcesAmong(neighbours));
+        if (!areUp(sources)) {
             return false;
         }
         // Asked before the pull: a neighbour that catches up during it may not yet have had everything to give.
-        boolean siteSuffices = !neighbours.isEmpty()
-                && (disk == Disk.UNPROVEN || all(neighbours, "answer reads", Peers::answersReads));
-        if (siteSuffices) {
-            return shareSchema(neighbours) && pullFrom(neighbours);
+        boolean siteSuffices = !sources.isEmpty()
+                && (disk == Disk.UNPROVEN || all(sources, "answer reads", Peers::answersReads));
+        if (!siteSuffices) {
+            if (!areKnown(distant)) {
+                return false;
+            }
+            sources.addAll(sourcesAmong(distant));
         }
-        return areAlive(distant)
-                && shareSchema(distant)
-                && shareSchema(neighbours)
-                && pullFrom(neighbours)
-                && pullFrom(distant);
+        if (!areUp(sources) || !all(sources, "have the same schema", peer -> Peers.hasSchema(peer, schema))) {
+            return false;
+        }
+        for (Pull pull : pullsFrom(sources)) {
+            if (!succeeds(pull)) {
+                return false;
+            }
+        }
+        return true;
     }
 
-    private static boolean areAlive(List<InetAddressAndPort> peers) {
-        return all(
-                peers,
-                "be up",
-                peer -> CompletableFuture.completedFuture(
-                        Gossiper.instance.getLiveTokenOwners().contains(peer)));
+    private static List<Pull> pullsFrom(List<InetAddressAndPort> peers) {
+        return Schema.instance.getUserKeyspaces().stream()
+                .flatMap(keyspace -> Pull.of(keyspace, peers).stream())
+                .toList();
     }
 
-    /** An emptied node gets the schema by gossip. Until then it has no keyspace, and would find nothing to pull. */
-    private static boolean shareSchema(List<InetAddressAndPort> peers) {
-        return all(peers, "have the same schema", peer -> Peers.hasSchema(peer, Schema.instance.getVersion()));
+    /** In a large ring, only the few that share data with this node. Without a schema, any might. */
+    private static List<InetAddressAndPort> sourcesAmong(List<InetAddressAndPort> peers) {
+        return Schema.instance.getUserKeyspaces().isEmpty()
+                ? peers
+                : pullsFrom(peers).stream().map(Pull::peer).distinct().toList();
+    }
+
+    /** Until the node knows every token, it cannot tell who shares its data. */
+    private static boolean areKnown(List<InetAddressAndPort> peers) {
+        TokenMetadata ring = StorageService.instance.getTokenMetadata();
+        return all(peers, "show their tokens", peer -> completedFuture(ring.isMember(peer)));
+    }
+
+    private static boolean areUp(List<InetAddressAndPort> peers) {
+        return all(peers, "be up", peer -> completedFuture(Gossiper.instance.isAlive(peer)));
     }
 
     private static boolean all(
@@ -99,20 +126,9 @@ public final class CatchUp {
                 .filter(peer -> !answers.get(peers.indexOf(peer)).join())
                 .toList();
         if (!lacking.isEmpty()) {
-            NOW_AND_THEN.info("Catching up: would like {} to " + what, lacking);
+            NOW_AND_THEN.info("Catching up: waiting for {} to " + what, lacking);
         }
         return lacking.isEmpty();
-    }
-
-    private boolean pullFrom(List<InetAddressAndPort> peers) throws InterruptedException {
-        for (InetAddressAndPort peer : peers) {
-            for (String keyspace : Schema.instance.getUserKeyspaces()) {
-                if (!succeeds(new Pull(peer, keyspace))) {
-                    return false;
-                }
-            }
-        }
-        return true;
     }
 
     private boolean succeeds(Pull pull) throws InterruptedException {

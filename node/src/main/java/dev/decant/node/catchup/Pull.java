@@ -5,6 +5,9 @@ import static java.util.stream.Collectors.joining;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.apache.cassandra.dht.Range;
+import org.apache.cassandra.dht.Token;
+import org.apache.cassandra.locator.EndpointsByRange;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -20,16 +23,28 @@ import org.apache.cassandra.utils.progress.ProgressEventType;
 import org.apache.cassandra.utils.progress.ProgressListener;
 
 /** Brings here all that one peer has of one keyspace and this node should: Cassandra's own full repair, one way. */
-record Pull(InetAddressAndPort peer, String keyspace) {
+record Pull(InetAddressAndPort peer, String keyspace, List<Range<Token>> ranges) {
     private static final Duration LEAST_PATIENCE = Duration.ofMinutes(1);
     private static final double SLOWEST_BYTES_PER_SECOND = 10 << 20;
 
+    /** One for each of the peers that shares some of the keyspace with this node. */
+    static List<Pull> of(String keyspace, List<InetAddressAndPort> peers) {
+        EndpointsByRange replicas = StorageService.instance.getRangeToAddressMap(keyspace);
+        InetAddressAndPort self = FBUtilities.getBroadcastAddressAndPort();
+        List<Range<Token>> own = replicas.keySet().stream()
+                .filter(range -> replicas.get(range).contains(self))
+                .toList();
+        return peers.stream()
+                .map(peer -> new Pull(
+                        peer,
+                        keyspace,
+                        own.stream().filter(range -> replicas.get(range).contains(peer)).toList()))
+                .filter(pull -> !pull.ranges.isEmpty())
+                .toList();
+    }
+
     /** A repair that loses a message can wait for ever, so each has a deadline, the longer the more have missed theirs. */
     void run(int missedDeadlines) throws InterruptedException, ExecutionException, TimeoutException {
-        String ranges = sharedRanges();
-        if (ranges.isEmpty()) {
-            return;
-        }
         CompletableFuture<Void> done = new CompletableFuture<>();
         ProgressListener listener = (tag, event) -> {
             if (event.getType() == ProgressEventType.SUCCESS) {
@@ -38,23 +53,22 @@ record Pull(InetAddressAndPort peer, String keyspace) {
                 done.completeExceptionally(new IllegalStateException(event.getMessage()));
             }
         };
-        StorageService.instance.repair(keyspace, options(ranges), List.of(listener));
+        StorageService.instance.repair(keyspace, options(), List.of(listener));
         double bytes = LoadBroadcaster.instance.getLoadInfo().getOrDefault(peer, 0.0);
         long seconds = LEAST_PATIENCE.toSeconds() + (long) (bytes / SLOWEST_BYTES_PER_SECOND);
         done.get(seconds << missedDeadlines, TimeUnit.SECONDS);
     }
 
-    private String sharedRanges() {
-        InetAddressAndPort self = FBUtilities.getBroadcastAddressAndPort();
-        return StorageService.instance.getRangeToAddressMap(keyspace).entrySet().stream()
-                .filter(range -> range.getValue().endpoints().containsAll(List.of(self, peer)))
-                .map(range -> range.getKey().left + ":" + range.getKey().right)
-                .collect(joining(","));
+    /** Leaves the ranges out, which are many. */
+    @Override
+    public String toString() {
+        return "the pull of " + keyspace + " from " + peer;
     }
 
-    private RepairOption options(String ranges) {
+    private RepairOption options() {
         String hosts =
                 FBUtilities.getBroadcastAddressAndPort().getHostAddressAndPort() + "," + peer.getHostAddressAndPort();
+        String tokens = ranges.stream().map(range -> range.left + ":" + range.right).collect(joining(","));
         return RepairOption.parse(
                 Map.of(
                         RepairOption.PULL_REPAIR_KEY,
@@ -67,8 +81,7 @@ record Pull(InetAddressAndPort peer, String keyspace) {
                         RepairParallelism.PARALLEL.getName(),
                         RepairOption.HOSTS_KEY,
                         hosts,
-                        RepairOption.RANGES_KEY,
-                        ranges),
+                        RepairOption.RANGES_KEY, tokens),
                 DatabaseDescriptor.getPartitioner());
     }
 }
