@@ -31,7 +31,7 @@ final class CqlRows implements Rows {
             "INSERT INTO %s.rows (storage, shard, hash, key, cell) VALUES (?, ?, ?, ?, ?) USING TIMESTAMP ?";
 
     private static final String PURGE = "DELETE FROM %s.rows USING TIMESTAMP ? WHERE storage = ? AND shard IN ?";
-    private static final int SHARDS_PER_PURGE = 128;
+    private static final int SHARDS_PER_PURGE = 32;
 
     private record Table(Keyspace keyspace, ReadRoom room, SharedReads reads, SharedWrites writes, Scans scans) {}
 
