@@ -133,6 +133,16 @@ final class RealStore implements Subject, AutoCloseable {
         }
     }
 
+    @Override
+    public void whileFarApart(Runnable steps) {
+        cluster.delay(Duration.ofMillis(500));
+        try {
+            steps.run();
+        } finally {
+            cluster.delay(new Shape().delay());
+        }
+    }
+
     void awaitSettling() {
         for (int site = 0; site < cluster.sites().size(); site++) {
             callUntilAnswered(site, each -> each.ledger().settle(Sheet.everywhere("probe"), "", 1));

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -50,6 +51,8 @@ abstract class RestartCases {
     @AfterEach
     void awaitTheSite() {
         cluster.heal();
+        // A case that failed halfway must not take the next ones with it.
+        start(Stream.of(a, b, c).filter(node -> !cluster.isRunning(node.name())).toArray(Member[]::new));
         awaitReady(a, b, c);
         store.awaitSettling();
     }

@@ -9,6 +9,11 @@ interface Subject {
     /** Makes the call on the loop of a process in that site, and waits for it. */
     <T> T call(int site, Function<Ports, CompletableFuture<T>> call);
 
+    /** Runs the steps with the sites so far apart that an answer from this site comes long before one from the other. */
+    default void whileFarApart(Runnable steps) {
+        steps.run();
+    }
+
     /** Runs the steps while the sites do not hear each other, and returns when they do again. */
     void whileCut(Runnable steps);
 }
