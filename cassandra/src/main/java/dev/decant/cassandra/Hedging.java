@@ -20,10 +20,16 @@ import java.util.function.Function;
  * <p>A call goes to the node that owes the fewest answers, so a paused node stops getting calls at once. What it has
  * swallowed is sent again only because it answers <em>nothing</em>: a busy node still answers something, so overload
  * does not double the load. A call that is merely slow is sent again only within a small allowance.
+ *
+ * <p>A node that answers again has a backlog to work off, and is spared for twice as long as it was away.
  */
 final class Hedging<N, R> {
     private static final Duration GLANCE = Duration.ofMillis(5);
     private static final long SHUN_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MAX_SPARED_NANOS = Duration.ofSeconds(30).toNanos();
+    /** A spared node still helps out, once each of the others owes this many answers more. */
+    private static final int SPARED_HANDICAP = 32;
+
     private static final int MAX_ATTEMPTS = 3;
     private static final int SLOW_PATIENCES = 20;
     private static final int CALLS_PER_SLOW_HEDGE = 50;
@@ -76,7 +82,7 @@ final class Hedging<N, R> {
         long patience = attempt.call.pace.patienceNanos;
         long waited = now - attempt.sentAt;
         if (waited > patience && now - attempt.peer.answeredAt > patience) {
-            attempt.peer.shunnedUntil = now + SHUN_NANOS;
+            attempt.peer.shun(now);
             return true;
         }
         if (waited > SLOW_PATIENCES * patience && allowance >= CALLS_PER_SLOW_HEDGE) {
@@ -93,20 +99,40 @@ final class Hedging<N, R> {
         int owed;
         long answeredAt = loop.nanos();
         long shunnedUntil = answeredAt;
+        long sparedUntil = answeredAt;
+        boolean away;
+        long awaySince;
+
+        void shun(long now) {
+            shunnedUntil = now + SHUN_NANOS;
+            awaySince = away ? awaySince : now;
+            away = true;
+        }
+
+        void answered(long now) {
+            long spared = away ? Math.min(2 * (now - awaySince), MAX_SPARED_NANOS) : 0;
+            sparedUntil = now + Math.max(spared, sparedUntil - now);
+            answeredAt = now;
+            shunnedUntil = now;
+            away = false;
+        }
 
         long cost(long now) {
-            return (now - shunnedUntil < 0 ? 1L << 40 : 0) + ((long) owed << 10) + preference;
+            long load = owed + (now - sparedUntil < 0 ? SPARED_HANDICAP : 0);
+            return (now - shunnedUntil < 0 ? 1L << 40 : 0) + (load << 10) + preference;
         }
     }
 
     private final class Attempt {
         final Call call;
+        final N node;
         final Peer peer;
         final long sentAt = loop.nanos();
 
-        Attempt(Call call, Peer peer) {
+        Attempt(Call call, N node) {
             this.call = call;
-            this.peer = peer;
+            this.node = node;
+            this.peer = peers.get(node);
         }
 
         void ended(R answer, Throwable failure) {
@@ -114,13 +140,14 @@ final class Hedging<N, R> {
             peer.owed--;
             call.open--;
             if (failure == null) {
-                peer.answeredAt = loop.nanos();
-                peer.shunnedUntil = peer.answeredAt;
+                peer.answered(loop.nanos());
                 call.result.complete(answer);
                 return;
             }
-            peer.shunnedUntil = loop.nanos() + SHUN_NANOS;
-            if (!call.tryAnother() && call.open == 0) {
+            peer.shun(loop.nanos());
+            // A node that waited in vain for a distant replica now knows to pass it over. No other node does yet.
+            boolean wiser = call.pace == Pace.FAR && loop.nanos() - sentAt > call.pace.patienceNanos;
+            if (!(wiser ? call.tryOn(node) : call.tryAnother()) && call.open == 0) {
                 call.result.completeExceptionally(failure);
             }
         }
@@ -142,13 +169,16 @@ final class Hedging<N, R> {
         }
 
         boolean tryAnother() {
-            long now = loop.nanos();
-            boolean spent = tried.size() == MAX_ATTEMPTS || now - startedAt > pace.timeout.toNanos() / 2;
-            N node = result.isDone() || spent ? null : cheapestUntried(now);
-            if (node == null) {
+            N node = cheapestUntried(loop.nanos());
+            return node != null && tryOn(node);
+        }
+
+        boolean tryOn(N node) {
+            boolean spent = tried.size() == MAX_ATTEMPTS || loop.nanos() - startedAt > pace.timeout.toNanos() / 2;
+            if (spent || result.isDone()) {
                 return false;
             }
-            Attempt attempt = new Attempt(this, peers.get(node));
+            Attempt attempt = new Attempt(this, node);
             tried.add(node);
             attempt.peer.owed++;
             open++;

@@ -9,7 +9,7 @@ enum Pace {
     /** A page or a large batch, within the site. */
     HEAVY(Duration.ofMillis(250), Duration.ofSeconds(10)),
     /** Waits for every site. */
-    FAR(Duration.ofSeconds(2), Duration.ofSeconds(10));
+    FAR(Duration.ofSeconds(3), Duration.ofSeconds(10));
 
     /** How long a node may be silent before another is asked too. */
     final long patienceNanos;

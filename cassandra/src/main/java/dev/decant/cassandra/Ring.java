@@ -1,6 +1,5 @@
 package dev.decant.cassandra;
 
-import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
@@ -40,12 +39,12 @@ final class Ring {
     private Metadata known;
     private List<Node> nodes = List.of();
 
-    Ring(String name, StoreConfig config, Loop loop, Wiring wiring, Runnable onNodeReturn) {
+    Ring(String name, StoreConfig config, Loop loop, Wiring wiring, Runnable onNodeRestart) {
         this.name = name;
         this.site = config.site();
         this.loop = loop;
         this.builder = () -> Sessions.builder(site, config.rings().get(name), wiring)
-                .withNodeStateListener(new Returns(site, () -> loop.execute(onNodeReturn)));
+                .withNodeStateListener(new Restarts(site, () -> loop.execute(onNodeRestart)));
         this.hedging = new Hedging<>(loop);
         connect();
     }

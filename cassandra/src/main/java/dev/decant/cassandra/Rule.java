@@ -53,8 +53,8 @@ record Rule(Severity severity, String setting, Predicate<String> isBad, String a
             warns("hinted_handoff_enabled", is("false"), "Missed writes wait for a repair. Set true"),
             warns(
                     "hinted_handoff_throttle",
-                    below(10 * MIB),
-                    "A site catches up slowly after a cut. Set 20MiB for each node of the ring"),
+                    below(2 * MIB),
+                    "A site catches up slowly after a cut. Set 2MiB for each core of a node"),
             warns(
                     "concurrent_writes",
                     below(128),

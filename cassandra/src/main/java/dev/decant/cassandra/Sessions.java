@@ -5,6 +5,7 @@ import static com.datastax.oss.driver.api.core.config.DefaultDriverOption.*;
 import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
+import com.datastax.oss.driver.api.core.NodeUnavailableException;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import com.datastax.oss.driver.api.core.context.DriverContext;
 import com.datastax.oss.driver.api.core.session.ProgrammaticArguments;
@@ -20,8 +21,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.time.Duration;
-import com.datastax.oss.driver.api.core.NodeUnavailableException;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import javax.net.ssl.SSLContext;
@@ -124,7 +123,8 @@ public final class Sessions {
 
     /** For an operator: the driver wraps the one message that matters in a report on all the nodes that it tried. */
     static String reason(Throwable failure) {
-        if (failure instanceof AllNodesFailedException all && !all.getAllErrors().isEmpty()) {
+        if (failure instanceof AllNodesFailedException all
+                && !all.getAllErrors().isEmpty()) {
             var first = all.getAllErrors().entrySet().iterator().next();
             Throwable cause = first.getValue().get(0);
             return first.getKey().getEndPoint() + ": "

@@ -20,7 +20,7 @@ public final class Store {
     private final Ledger ledger;
     private final Rows rows;
     private volatile StoreConfig config;
-    private volatile Runnable onNodeReturn = () -> {};
+    private volatile Runnable onNodeRestart = () -> {};
 
     private Store(StoreConfig config, Loop loop, Wiring wiring) {
         this.loop = loop;
@@ -71,7 +71,7 @@ public final class Store {
     /** Takes on more rings and placements, from the next call. Those that it has must stay as they are. */
     public void extend(StoreConfig larger) {
         larger.rings().forEach((name, ring) -> {
-            rings.computeIfAbsent(name, first -> new Ring(name, larger, loop, wiring, () -> onNodeReturn.run()));
+            rings.computeIfAbsent(name, first -> new Ring(name, larger, loop, wiring, () -> onNodeRestart.run()));
             if (ring.bulk() != null) {
                 bulkAccess.computeIfAbsent(
                         name,
@@ -83,9 +83,9 @@ public final class Store {
         config = larger;
     }
 
-    /** The listener runs on the loop whenever a node of this site that was down takes connections again. */
-    public void onNodeReturn(Runnable listener) {
-        onNodeReturn = listener;
+    /** The listener runs on the loop when a node of this site is back from a restart. */
+    public void onNodeRestart(Runnable listener) {
+        onNodeRestart = listener;
     }
 
     /** The result completes on a thread of the driver. Keep {@link Wiring#io} running until then. */

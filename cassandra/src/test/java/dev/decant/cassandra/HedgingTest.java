@@ -38,14 +38,18 @@ class HedgingTest {
     }
 
     @Test
-    void aNodeThatAnswersAgainIsUsedAgain() {
+    void aNodeThatAnswersAgainIsSparedForAWhileAndThenUsed() {
         askEachMillisecond(1);
         String favourite = sent.get(0);
         takes.put(favourite, Duration.ofMillis(500));
         askEachMillisecond(100);
         takes.clear();
         loop.runFor(Duration.ofSeconds(1));
+        sent.clear();
+        askEachMillisecond(1);
+        assertThat(sent).doesNotContain(favourite);
 
+        loop.runFor(Duration.ofSeconds(1));
         askEachMillisecond(1);
         assertThat(sent).endsWith(favourite);
     }

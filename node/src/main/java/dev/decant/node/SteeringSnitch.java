@@ -17,11 +17,17 @@ import org.apache.cassandra.net.Verb;
 /**
  * Sends reads past a replica that has stopped answering them, whether it is paused, dead or catching up. It knows within
  * milliseconds, where gossip takes about 20 seconds and the dynamic snitch learns nothing before a read has timed out.
+ *
+ * <p>A replica that answers again is stale and has a backlog to work off, so it is spared for twice as long as it was away.
  */
 public final class SteeringSnitch extends GossipingPropertyFileSnitch {
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long SPARED_AS_IF_SILENT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long PROBE_MILLIS = 250;
 
+    private static final long MAX_SPARED_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private final Map<InetAddressAndPort, Long> sparedUntil = new ConcurrentHashMap<>();
     /** When each replica was sent the first read since its last answer. */
     private final Map<InetAddressAndPort, Long> owingSince = new ConcurrentHashMap<>();
 
@@ -36,7 +42,7 @@ public final class SteeringSnitch extends GossipingPropertyFileSnitch {
         });
         MessagingService.instance().inboundSink.add(message -> {
             if (message.verb() == Verb.READ_RSP) {
-                owingSince.remove(message.from());
+                answered(message.from());
             }
             return true;
         });
@@ -44,9 +50,19 @@ public final class SteeringSnitch extends GossipingPropertyFileSnitch {
                 this::probeTheSilent, PROBE_MILLIS, PROBE_MILLIS, TimeUnit.MILLISECONDS);
     }
 
+    private void answered(InetAddressAndPort replica) {
+        Long since = owingSince.remove(replica);
+        long now = System.nanoTime();
+        if (since != null && now - since > TimeUnit.MILLISECONDS.toNanos(PROBE_MILLIS)) {
+            long until = now + Math.min(2 * (now - since), MAX_SPARED_NANOS);
+            sparedUntil.merge(replica, until, (one, other) -> one - other > 0 ? one : other);
+        }
+    }
+
     /** A silent replica gets no more of the clients' reads, so it needs others to prove itself with. */
     private void probeTheSilent() {
         long now = System.nanoTime();
+        sparedUntil.values().removeIf(until -> now - until > 0);
         owingSince.forEach((replica, since) -> {
             if (now - since > TimeUnit.MILLISECONDS.toNanos(PROBE_MILLIS) && Gossiper.instance.isAlive(replica)) {
                 Peers.answersReads(replica);
@@ -59,9 +75,10 @@ public final class SteeringSnitch extends GossipingPropertyFileSnitch {
         // A snapshot, since a sort fails if the order changes under it.
         Map<InetAddressAndPort, Long> silence = new HashMap<>();
         long now = System.nanoTime();
+        sparedUntil.keySet().forEach(replica -> silence.put(replica, SPARED_AS_IF_SILENT_NANOS));
         owingSince.forEach((replica, since) -> {
             if (now - since > PATIENCE_NANOS) {
-                silence.put(replica, now - since);
+                silence.merge(replica, now - since, Long::sum);
             }
         });
         C nearestFirst = super.sortedByProximity(self, replicas);

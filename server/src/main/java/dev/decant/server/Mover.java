@@ -25,7 +25,7 @@ final class Mover implements Duty {
         Ports ports = parts.ports();
         Limits limits = parts.settings().limits();
         role = new MoverRole(ports, parts.settings());
-        parts.store().onNodeReturn(role::suspectLoss);
+        parts.store().onNodeRestart(role::suspectLoss);
         reports = parts.reports();
         repairs = new Repairs(ports, limits, new Catalog(ports, limits));
         gauges = new SiteGauges(ports.loop(), parts.settings().site(), parts.meters());

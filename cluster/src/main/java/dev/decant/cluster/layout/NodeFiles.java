@@ -16,8 +16,8 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
     /** The argument that marks a ring's very first start. */
     public static final String FOUNDING = "--founding";
 
-    /** Cassandra divides its limit by the size of the ring. */
-    private static final int HINT_KIB_PER_SECOND_PER_PEER = 20 * 1024;
+    /** What all its peers together may replay to a node. A core that takes much more has no time left for clients. */
+    private static final int HINT_KIB_PER_SECOND_PER_CORE = 2 * 1024;
 
     private static final int MAX_COMMIT_LOG_MIB = 8192;
 
@@ -70,9 +70,7 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
                 .with("token", ring.token(node))
                 .with("data", data)
                 .with("commitLogMiB", Math.min(MAX_COMMIT_LOG_MIB, jvm.heapMiB()))
-                .with(
-                        "hintKiBPerSecond",
-                        HINT_KIB_PER_SECOND_PER_PEER * ring.nodes().size())
+                .with("hintKiBPerSecond", HINT_KIB_PER_SECOND_PER_CORE * jvm.cores())
                 .text();
     }
 

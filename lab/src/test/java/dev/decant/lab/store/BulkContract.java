@@ -83,9 +83,9 @@ abstract class BulkContract {
         List<Row> loaded = Samples.scan(subject, 0, to);
 
         subject.whileFarApart(() -> {
-        Samples.all(Span.ALL, span -> subject.call(0, ports -> ports.rows().settle(to, span, 1000)));
-        subject.whileCut(() -> assertThat(Samples.scan(subject, 1, to)).containsAll(loaded));
-});
+            Samples.all(Span.ALL, span -> subject.call(0, ports -> ports.rows().settle(to, span, 1000)));
+            subject.whileCut(() -> assertThat(Samples.scan(subject, 1, to)).containsAll(loaded));
+        });
     }
 
     private void write(Storage storage, List<Row> written) {

@@ -1,13 +1,13 @@
 package dev.decant.node.catchup;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.decant.node.Peers;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
-import org.apache.cassandra.locator.TokenMetadata;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +16,7 @@ import java.util.function.Function;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.gms.Gossiper;
 import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.locator.TokenMetadata;
 import org.apache.cassandra.schema.Schema;
 import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.utils.NoSpamLogger;
@@ -77,8 +78,8 @@ public final class CatchUp {
             return false;
         }
         // Asked before the pull: a neighbour that catches up during it may not yet have had everything to give.
-        boolean siteSuffices = !sources.isEmpty()
-                && (disk == Disk.UNPROVEN || all(sources, "answer reads", Peers::answersReads));
+        boolean siteSuffices =
+                !sources.isEmpty() && (disk == Disk.UNPROVEN || all(sources, "answer reads", Peers::answersReads));
         if (!siteSuffices) {
             if (!areKnown(distant)) {
                 return false;

@@ -5,14 +5,14 @@ import static java.util.stream.Collectors.joining;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.apache.cassandra.dht.Range;
-import org.apache.cassandra.dht.Token;
-import org.apache.cassandra.locator.EndpointsByRange;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.dht.Range;
+import org.apache.cassandra.dht.Token;
+import org.apache.cassandra.locator.EndpointsByRange;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.repair.RepairParallelism;
 import org.apache.cassandra.repair.messages.RepairOption;
@@ -38,7 +38,9 @@ record Pull(InetAddressAndPort peer, String keyspace, List<Range<Token>> ranges)
                 .map(peer -> new Pull(
                         peer,
                         keyspace,
-                        own.stream().filter(range -> replicas.get(range).contains(peer)).toList()))
+                        own.stream()
+                                .filter(range -> replicas.get(range).contains(peer))
+                                .toList()))
                 .filter(pull -> !pull.ranges.isEmpty())
                 .toList();
     }
@@ -68,7 +70,8 @@ record Pull(InetAddressAndPort peer, String keyspace, List<Range<Token>> ranges)
     private RepairOption options() {
         String hosts =
                 FBUtilities.getBroadcastAddressAndPort().getHostAddressAndPort() + "," + peer.getHostAddressAndPort();
-        String tokens = ranges.stream().map(range -> range.left + ":" + range.right).collect(joining(","));
+        String tokens =
+                ranges.stream().map(range -> range.left + ":" + range.right).collect(joining(","));
         return RepairOption.parse(
                 Map.of(
                         RepairOption.PULL_REPAIR_KEY,
@@ -81,7 +84,8 @@ record Pull(InetAddressAndPort peer, String keyspace, List<Range<Token>> ranges)
                         RepairParallelism.PARALLEL.getName(),
                         RepairOption.HOSTS_KEY,
                         hosts,
-                        RepairOption.RANGES_KEY, tokens),
+                        RepairOption.RANGES_KEY,
+                        tokens),
                 DatabaseDescriptor.getPartitioner());
     }
 }
