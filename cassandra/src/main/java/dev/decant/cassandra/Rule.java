@@ -52,10 +52,6 @@ record Rule(Severity severity, String setting, Predicate<String> isBad, String a
                     "Nodes drop each other's messages when their clocks differ by seconds. Set false"),
             warns("hinted_handoff_enabled", is("false"), "Missed writes wait for a repair. Set true"),
             warns(
-                    "hinted_handoff_throttle",
-                    below(2 * MIB),
-                    "A site catches up slowly after a cut. Set 2MiB for each core of a node"),
-            warns(
                     "concurrent_writes",
                     below(128),
                     "Each write holds a thread until the commit log is synced, so few can be under way. Set 256"));

@@ -19,6 +19,12 @@ import org.apache.cassandra.utils.FBUtilities;
 final class Daemon extends CassandraDaemon {
     private static final long POLL_MILLIS = 50;
 
+    /**
+     * What all its peers together may replay to a node: about a tenth of its time. A hint costs as much as the write
+     * that it stands for, and faster replay starves the clients of a busy node. Nothing waits for hints; repair is faster.
+     */
+    private static final int HINT_KIB_PER_SECOND_PER_CORE = 512;
+
     private final Disk disk;
     private final ReadGate gate = new ReadGate();
     private DiskFailurePolicy configuredPolicy;
@@ -42,6 +48,8 @@ final class Daemon extends CassandraDaemon {
     @Override
     public void runStartupChecks() {
         gate.shut();
+        DatabaseDescriptor.setHintedHandoffThrottleInKiB(
+                HINT_KIB_PER_SECOND_PER_CORE * FBUtilities.getAvailableProcessors());
         configuredPolicy = DatabaseDescriptor.getDiskFailurePolicy();
         if (disk != Disk.INTACT) {
             // Pass over the files that cannot be read: whatever they held is about to be pulled.

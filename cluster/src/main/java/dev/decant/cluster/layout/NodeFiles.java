@@ -16,9 +16,6 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
     /** The argument that marks a ring's very first start. */
     public static final String FOUNDING = "--founding";
 
-    /** What all its peers together may replay to a node. A core that takes much more has no time left for clients. */
-    private static final int HINT_KIB_PER_SECOND_PER_CORE = 2 * 1024;
-
     private static final int MAX_COMMIT_LOG_MIB = 8192;
 
     /** @param heapMeter the jamm jar, which Cassandra needs as an agent */
@@ -70,7 +67,6 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
                 .with("token", ring.token(node))
                 .with("data", data)
                 .with("commitLogMiB", Math.min(MAX_COMMIT_LOG_MIB, jvm.heapMiB()))
-                .with("hintKiBPerSecond", HINT_KIB_PER_SECOND_PER_CORE * jvm.cores())
                 .text();
     }
 

@@ -57,8 +57,7 @@ read_request_timeout: 4s
 write_request_timeout: 4s
 range_request_timeout: 4s
 
-# The default replays hints at 1 MiB/s, divided by the size of the ring.
-hinted_handoff_throttle: ${hintKiBPerSecond}KiB
+# The node sets hinted_handoff_throttle itself, by its number of cores.
 max_hints_delivery_threads: 4
 hints_flush_period: 1s
 # A message's age must not be judged by comparing the clocks of two machines.
