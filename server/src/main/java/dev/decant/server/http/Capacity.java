@@ -18,7 +18,7 @@ final class Capacity {
     private static final int MOST_DOCUMENT_CALLS = 2048;
     private static final Duration SHORT_WAIT = Duration.ofSeconds(1);
     private static final Duration LONG_WAIT = Duration.ofSeconds(10);
-    private static final Duration SLOW = Duration.ofMillis(500);
+    private static final Duration SLOW = Duration.ofMillis(1500);
     private static final int CALLS_A_VERDICT = 64;
 
     private final Loop loop;
