@@ -16,4 +16,5 @@
 **Wrong guesses.**
 
 - That Jackson takes any JSON once its limits on depth, numbers and names are lifted. It refuses half of a surrogate pair in a field name. We left that, and say so.
+- That a stopping server should send `Connection: close` from the first moment. Clients then reconnect for every request, and one that is in the accept queue when the port closes is reset. Found by reading, not by a test; the port now closes first.
 - That a refusal can be sent at once and the socket closed. Many clients send the whole body before they listen, so the body is read and thrown away first.

@@ -31,7 +31,8 @@ public final class Listener {
     private static final Duration CLIENT_PATIENCE = Duration.ofMinutes(1);
     private static final Duration SWEEP_EVERY = Duration.ofSeconds(5);
     private static final Duration LAST_REQUESTS_TAKE = Duration.ofSeconds(20);
-    private static final Duration QUIET_BEFORE_CLOSING = Duration.ofMillis(200);
+    private static final Duration QUIET_BEFORE_CLOSING = Duration.ofSeconds(1);
+    private static final Duration LOOK_EVERY = Duration.ofMillis(200);
 
     private final Loop loop;
     private final Routes routes;
@@ -111,22 +112,22 @@ public final class Listener {
     }
 
     /**
-     * Ends without failing a request. For the length of the notice all is served, and each answer closes its
-     * connection, while balancers see that this server is not ready. Then new connections are refused, which a client
-     * knows to have changed nothing, and the last requests finish.
+     * Ends without failing a request. For the length of the notice all is served, while balancers see that this server
+     * is not ready. Then new connections are refused, which a client knows to have changed nothing, and each answer
+     * closes its connection. In the other order clients would reconnect, and be reset as the port closed on them.
      */
     public CompletableFuture<Void> drain(Duration notice) {
-        draining = true;
         CompletableFuture<Void> drained = new CompletableFuture<>();
         loop.after(notice, () -> {
             port.close();
+            draining = true;
             closeWhenQuiet(now() + LAST_REQUESTS_TAKE.toNanos(), drained);
         });
         return drained;
     }
 
     private void closeWhenQuiet(long deadline, CompletableFuture<Void> drained) {
-        loop.after(QUIET_BEFORE_CLOSING, () -> {
+        loop.after(LOOK_EVERY, () -> {
             boolean late = now() - deadline > 0;
             long quietSince = now() - QUIET_BEFORE_CLOSING.toNanos();
             for (Connection connection : List.copyOf(connections)) {
