@@ -48,7 +48,7 @@ function placementCard(status) {
     Disk: disk,
     "Repaired up to": ({ agreedUpTo }) => ago(agreedUpTo),
   };
-  return card("Placements", null, grid(placements, columns, "No placements."));
+  return card("Placements", "tables and data are counted now and then", grid(placements, columns, "No placements."));
 }
 
 function disk({ usedBytes, freeBytes }) {
