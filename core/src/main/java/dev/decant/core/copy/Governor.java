@@ -18,6 +18,9 @@ public final class Governor {
     /** A lap is heard of up to this many heartbeats after it began. */
     private static final int LAG = 4;
 
+    /** A repair's page spends its time on the way to other sites, so it takes many to keep the stores busy. */
+    private static final int REPAIR_LANES = 16;
+
     private final Loop loop;
     private final Limits limits;
     private final Crew crew;
@@ -25,6 +28,8 @@ public final class Governor {
     private final Roster roster;
     private final Throttle throttle;
     private final Pace pace;
+    private final RepairThrottle repairThrottle;
+    private final Pace repairPace;
     private final Routine routine;
     private long lastQuiet;
     private int idleBeats;
@@ -39,12 +44,19 @@ public final class Governor {
         this.roster = new Roster(ports, limits);
         this.throttle = new Throttle(limits);
         this.pace = new Pace(loop, limits.lanes(), () -> isListening() ? 0 : Math.min(cap.getAsLong(), share()));
+        this.repairThrottle = new RepairThrottle(limits);
+        this.repairPace = new Pace(loop, REPAIR_LANES, repairThrottle::bytesPerSecond);
         this.routine = new Routine(ports, limits::heartbeat, this::round);
         this.lastQuiet = loop.nanos();
     }
 
     public Pace pace() {
         return pace;
+    }
+
+    /** For repairs that someone waits for. */
+    public Pace repairPace() {
+        return repairPace;
     }
 
     public Routine routine() {
@@ -58,6 +70,7 @@ public final class Governor {
     private CompletableFuture<Void> round() {
         return roster.read().thenAccept(servers -> {
             Lap lap = latestLaps(servers);
+            paceRepairs(lap);
             Pace.Use use = pace.look();
             boolean copying = use.worked() || (use.heldBack() && !isListening() && cap.getAsLong() > 0);
             crew.setCopying(copying);
@@ -70,6 +83,15 @@ public final class Governor {
                 throttle.busy(lap, use.heldBack() && share() < cap.getAsLong());
             }
         });
+    }
+
+    private void paceRepairs(Lap lap) {
+        Pace.Use use = repairPace.look();
+        if (use.worked() || use.heldBack()) {
+            repairThrottle.busy(lap);
+        } else {
+            repairThrottle.idle(lap);
+        }
     }
 
     private Lap latestLaps(List<Roster.Server> servers) {

@@ -33,9 +33,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** One run of a mover. It drives moves and repairs, and may die at any moment. */
 public final class MoverRole {
-    /** A repair's page spends its time on the way to other sites, so it takes many to keep the stores busy. */
-    private static final int URGENT_REPAIR_LANES = 16;
-
     private final Ports ports;
     private final Settings settings;
     private final Crew crew;
@@ -66,8 +63,8 @@ public final class MoverRole {
                 ports, settings, crew, crowd, new Turns(ports.loop(), settings, books, announcer, steps, overseer));
 
         Catalog forRepairs = new Catalog(ports, limits);
-        TableRepair routine = tableRepair(forRepairs, 1, limits.routineRepairBytesPerSecond());
-        TableRepair urgent = tableRepair(forRepairs, URGENT_REPAIR_LANES, limits.urgentRepairBytesPerSecond());
+        TableRepair routine = tableRepair(forRepairs, new Pace(ports.loop(), 1, limits::routineRepairBytesPerSecond));
+        TableRepair urgent = tableRepair(forRepairs, governor.repairPace());
         continuousRepair = new ContinuousRepair(ports, settings, forRepairs, crew, routine, urgent);
 
         routines.add(crew.routine());
@@ -108,8 +105,7 @@ public final class MoverRole {
         return cap.lastRead().map(site -> Math.max(1, site / crew.size())).orElse(Pace.UNLIMITED);
     }
 
-    private TableRepair tableRepair(Catalog catalog, int lanes, long bytesPerSecond) {
-        Pace pace = new Pace(ports.loop(), lanes, () -> bytesPerSecond);
+    private TableRepair tableRepair(Catalog catalog, Pace pace) {
         return new TableRepair(catalog, new Passes(ports, settings, crew, pace), ports.witness());
     }
 }

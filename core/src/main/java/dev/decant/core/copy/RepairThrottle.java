@@ -1,0 +1,54 @@
+package dev.decant.core.copy;
+
+import dev.decant.core.Limits;
+import dev.decant.core.lease.Latencies;
+import dev.decant.core.lease.Stopwatch.Lap;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * The rate of one mover's urgent repair. Clients may notice it, but it must not swamp nodes that were busy already.
+ * Every mover of every site begins at once, and each page is read in all sites, so it starts slowly and halves at once.
+ */
+final class RepairThrottle {
+    private static final int USUAL_LAPS = 40;
+    private static final double TOLERABLE_SLOWDOWN = 2;
+    private static final double GAIN = 1.25;
+
+    private final long least;
+    private final long most;
+    private final Deque<Lap> usualLaps = new ArrayDeque<>();
+    private double bytesPerSecond;
+
+    RepairThrottle(Limits limits) {
+        this.most = limits.urgentRepairBytesPerSecond();
+        this.least = Math.min(most, 2 * limits.routineRepairBytesPerSecond());
+        this.bytesPerSecond = least;
+    }
+
+    long bytesPerSecond() {
+        return (long) bytesPerSecond;
+    }
+
+    /** What clients saw while nothing was being repaired. */
+    void idle(Lap lap) {
+        usualLaps.add(lap);
+        if (usualLaps.size() > USUAL_LAPS) {
+            usualLaps.remove();
+        }
+        bytesPerSecond = Throttle.hasClients(lap) ? Math.max(least, bytesPerSecond / GAIN) : most;
+    }
+
+    void busy(Lap lap) {
+        Lap usual = Lap.empty();
+        usualLaps.forEach(usual::add);
+        boolean hurts = Throttle.hasClients(lap)
+                && (isSlow(lap.reads(), usual.reads()) || isSlow(lap.writes(), usual.writes()));
+        bytesPerSecond = Math.min(most, Math.max(least, bytesPerSecond * (hurts ? 0.5 : GAIN)));
+    }
+
+    /** By the median, which half a second is enough to measure. */
+    private static boolean isSlow(Latencies now, Latencies usual) {
+        return now.count() > 0 && usual.count() > 0 && now.exceededBy(0.5) > TOLERABLE_SLOWDOWN * usual.exceededBy(0.5);
+    }
+}

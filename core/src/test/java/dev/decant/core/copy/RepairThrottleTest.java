@@ -1,0 +1,55 @@
+package dev.decant.core.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.core.Limits;
+import dev.decant.core.lease.Stopwatch.Lap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RepairThrottleTest {
+    private static final long MOST = Limits.STANDARD.urgentRepairBytesPerSecond();
+
+    private final RepairThrottle throttle = new RepairThrottle(Limits.STANDARD);
+
+    @BeforeEach
+    void hearTheUsual() {
+        throttle.idle(lapOf(2));
+    }
+
+    @Test
+    void itStartsSlowlyAndTakesAllThatClientsDoNotMiss() {
+        assertThat(throttle.bytesPerSecond()).isLessThan(MOST / 16);
+        for (int n = 0; n < 20; n++) {
+            throttle.busy(lapOf(3));
+        }
+        assertThat(throttle.bytesPerSecond()).isEqualTo(MOST);
+    }
+
+    @Test
+    void itHoldsBelowTheRateThatSwampsTheNodesAndNeverStops() {
+        long swamping = MOST / 8;
+        for (int n = 0; n < 100; n++) {
+            throttle.busy(lapOf(throttle.bytesPerSecond() > swamping ? 200 : 2));
+            assertThat(throttle.bytesPerSecond()).isLessThan(swamping * 3 / 2);
+        }
+        for (int n = 0; n < 100; n++) {
+            throttle.busy(lapOf(200));
+        }
+        assertThat(throttle.bytesPerSecond()).isGreaterThan(Limits.STANDARD.routineRepairBytesPerSecond());
+    }
+
+    @Test
+    void withoutClientsItIsAtFullSpeedFromTheStart() {
+        throttle.idle(Lap.empty());
+        assertThat(throttle.bytesPerSecond()).isEqualTo(MOST);
+    }
+
+    private static Lap lapOf(long millis) {
+        Lap lap = Lap.empty();
+        for (int n = 0; n < 100; n++) {
+            lap.writes().record(millis * 1_000_000);
+        }
+        return lap;
+    }
+}
