@@ -32,3 +32,7 @@ Heaps share a fifth of memory; a node locks its whole initial heap as it starts,
 
 Pinned to 2 cores that other work also used, the default cluster (with the 256 MiB heaps that 24 GiB gives) was ready in 230 s and held 10.3 GB, and a table could be
 created and moved on it, but its polling alone kept both cores nearly busy. On such a machine use `--nodes 1`.
+
+**The demo since.** Frugal, and with 50,000 documents at 600 requests a second where it had 100,000 at 1,000, it took 84 s on 32 cores that were over half busy with
+other work (28 s of it to start), and 124 s in its small form on 2. In both, reads' p99 during the move was far above that before it (129 ms against 8.5, and 179
+against 45). These are cold processes on a crowded machine: the demo shows that the answers are right, and `lab bench move` is the measure of latency.
