@@ -62,7 +62,6 @@ final class YcsbBench implements Callable<Integer> {
                 "-t",
                 "readproportion=" + (1 - updates),
                 "updateproportion=" + updates,
-                "operationcount=" + Integer.MAX_VALUE,
                 "maxexecutiontime=" + seconds);
         Result result = new Result(
                 Report.round(figures.get("OVERALL Throughput(ops/sec)")),
@@ -86,6 +85,7 @@ final class YcsbBench implements Callable<Integer> {
                 "requestdistribution=zipfian",
                 "writeallfields=true",
                 "dataintegrity=true",
+                "operationcount=1000000000",
                 "recordcount=" + records,
                 "threadcount=" + threads));
         properties.addAll(List.of(more));
