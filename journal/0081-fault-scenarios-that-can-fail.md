@@ -30,7 +30,7 @@ use only the quick compiler. Even so, moves of tiny tables fill 8 cores: about 0
 | seen | cause |
 | --- | --- |
 | a cluster never became ready | Ours. With `ring_delay_ms` 0, Cassandra drops a peer that has been silent for 0 ms and has no tokens yet; two founding nodes dropped each other, and their only seeds |
-| one stale read in `woken-mover` | The checker's. A 404 came 7 ms after a put in a site 40 ms away. That is "not settled yet", but it was blamed on an earlier delete, so the audit stopped waiting. The same reads are flagged as before, under the right rule; a second person checked that |
+| one stale read in `woken-mover` | The checker's. A 404 came 7 ms after a put in a site 40 ms away. That is "not settled yet", but it was blamed on an earlier delete, so the audit stopped waiting. The same reads are flagged as before, under the right rule; an independent review confirmed that |
 | `woken-mover` timed out | The scenario's: it asked for the shape that the table had |
 | 1 or 2 retired copies had rows, in 7 runs | In the one that we traced, a repair pass went on writing for 10 s after the purge. The second purge is meant for that |
 

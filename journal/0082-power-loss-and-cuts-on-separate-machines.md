@@ -16,7 +16,8 @@ The sites served again about 40 s and 60 s after the power came back. Their node
 **A 10-minute cut**, at 2,000 requests a second, 30% of them writes, which kept the machines about 90% busy. The site that was cut off failed 0 of 304,631 requests.
 The other three failed 0, 0.1% and 1.9% of theirs in the first 8 minutes, mostly as 429s; one of them had a dead node for 5 of these. There was no violation in 446,000 writes.
 
-We had expected the cut to be the hard part. It was the healing: in the 50 s until the load ended, 17% and then up to 68% of the requests in each 10 s failed, and p99 was 12 s.
+We had expected the cut to be the hard part. It was the healing: in the 50 s until the load ended, that site failed 12,815 of 24,993 requests, and its p99 was 12 s.
+The others failed too, but we had just restarted two of their nodes, and a sixth of all requests were failing before the heal.
 Hints and the urgent repair both arrive at once, on machines with no room. We did not separate the two.
 
 **A paused node**, for 25 s, with no moves. No request failed in either run. p99 in that site, in ms:
