@@ -24,13 +24,10 @@ public final class Logs {
 
     /** The lines that tell of this event of the protocol, such as {@code lease-lapsed}. */
     public List<String> events(String event) {
-        return lines("\"" + event + "\"");
-    }
 
-    List<String> lines(String containing) {
         return offsets.keySet().stream()
                 .flatMap(log -> new String(news(log), StandardCharsets.UTF_8).lines())
-                .filter(line -> line.contains(containing))
+                .filter(line -> line.contains("\"" + event + "\""))
                 .toList();
     }
 

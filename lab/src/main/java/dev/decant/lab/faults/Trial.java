@@ -2,11 +2,9 @@ package dev.decant.lab.faults;
 
 import dev.decant.cluster.LocalCluster;
 import dev.decant.lab.check.Verdict;
-import dev.decant.lab.history.Entry.Sighting;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Load;
 import dev.decant.lab.load.Mix;
-import dev.decant.lab.load.Move;
 import dev.decant.lab.load.Operators;
 import dev.decant.lab.load.Persist;
 import dev.decant.lab.load.Stats;
@@ -19,10 +17,7 @@ import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -37,9 +32,6 @@ public final class Trial {
 
     /** The busiest tables are the scenario's own. */
     private static final int SUBJECTS = 2;
-
-    private static final Duration MOVES_FINISH = Duration.ofMinutes(2);
-    private static final Duration REPLICATION_SETTLES = Duration.ofMinutes(3);
 
     private final Scenario scenario;
     private final Programme programme;
@@ -88,6 +80,7 @@ public final class Trial {
         try (load) {
             attempt(this::play);
             attempt(this::recover);
+            stopClients();
             verdict = load.check();
         }
         failures.addAll(0, verdict.examples());
@@ -140,26 +133,20 @@ public final class Trial {
 
     private void recover() {
         endFaults();
-        if (operators == null) {
-            return;
+        if (operators != null) {
+            new Reckoning(this).run();
         }
-        operators.close();
-        note("promoted " + operators.promotedByKind());
-        long began = System.nanoTime();
-        try {
-            expect(load.finishMoves(limit(MOVES_FINISH)), "moves did not finish in time: " + unfinished());
-        } finally {
+    }
+
+    private void stopClients() {
+        if (operators != null) {
+            operators.close();
             traffic.close();
         }
-        note("moves finished in %.1f s; meanwhile %s".formatted((System.nanoTime() - began) / 1e9, lap()));
-        load.settle(limit(REPLICATION_SETTLES));
-        note("audited with nobody asking for a repair");
-        load.repair();
-        // A repair may bring out an order that was never answered.
-        load.finishMoves(failures.isEmpty() ? limit(MOVES_FINISH) : Duration.ZERO);
-        load.sightTables();
-        load.audit();
-        expectPurged(load.sightTables());
+    }
+
+    boolean hasFailed() {
+        return !failures.isEmpty();
     }
 
     /** Returns when every process is ready again. */
@@ -167,40 +154,6 @@ public final class Trial {
         List<String> died = stage.diedAlone();
         expect(died.isEmpty(), "died without being killed: " + died);
         stage.restore();
-    }
-
-    private List<Move> unfinished() {
-        return IntStream.range(0, load.tables().size())
-                .mapToObj(
-                        table -> load.moves(table).latest(load.clients().get(0).site()))
-                .flatMap(Optional::stream)
-                .filter(move -> !move.isOver())
-                .limit(4)
-                .toList();
-    }
-
-    /** Looks into the storage nodes themselves. Writes that came late may leave rows until a second purge. */
-    private void expectPurged(List<Sighting> sightings) {
-        Set<String> retired = new HashSet<>();
-        IntStream.range(0, load.tables().size())
-                .forEach(table -> retired.addAll(load.moves(table).storages()));
-        sightings.forEach(sighting -> retired.remove(sighting.primary()));
-        Leftovers found = Leftovers.find(stage, retired);
-        expect(
-                sightings.stream().allMatch(sighting -> found.storages().contains(sighting.primary())),
-                "a primary has no rows in storage");
-        List<String> left = found.retiredWithRows();
-        note("%d of %d retired copies still have rows %s"
-                .formatted(
-                        left.size(),
-                        retired.size(),
-                        found.shards().stream().limit(8).toList()));
-        expect(left.size() <= 1 + retired.size() / 10, "too many retired copies still have rows: " + left);
-        left.stream()
-                .limit(2)
-                .flatMap(id -> logs.lines(id.substring(id.length() - 6)).stream())
-                .sorted()
-                .forEach(story::add);
     }
 
     public Form form() {
@@ -267,9 +220,10 @@ public final class Trial {
 
     /** Ends the scenario as failed if the condition does not come true. */
     public void await(String what, BooleanSupplier condition) {
-        Duration patience = limit(MOVES_FINISH);
+        Duration patience = limit(Reckoning.MOVES_FINISH);
         if (!Persist.await(patience, condition)) {
-            throw new IllegalStateException("waited " + patience.toSeconds() + " s for " + what + "; " + unfinished());
+            throw new IllegalStateException(
+                    "waited " + patience.toSeconds() + " s for " + what + "; " + new Reckoning(this).unfinished());
         }
     }
 
@@ -310,7 +264,7 @@ public final class Trial {
     }
 
     /** A promised time. The short form may run on any machine, so there it only keeps a hang from lasting for ever. */
-    private Duration limit(Duration promised) {
+    Duration limit(Duration promised) {
         return promised.multipliedBy(form().of(Form.SMALL_MACHINE ? 4 : 2, 1));
     }
 }

@@ -14,6 +14,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.PemTrustOptions;
 import java.net.URI;
 import java.util.List;
 import java.util.Objects;
@@ -62,21 +63,24 @@ public final class Site implements AutoCloseable {
     private final Vertx vertx =
             Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true));
     private final Context loop = vertx.getOrCreateContext();
-    private final HttpClient http = vertx.httpClientBuilder()
-            .with(new HttpClientOptions()
-                    .setConnectTimeout(2_000)
-                    .setKeepAliveTimeout(20)
-                    .setMaxChunkSize(1 << 16))
-            .with(new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_SERVER).setMaxWaitQueueSize(WAITING_PER_SERVER))
-            // A broken connection is reported by the request that was on it.
-            .withConnectHandler(connection -> connection.exceptionHandler(reset -> {}))
-            .build();
+    private final HttpClient http;
 
     Site(Target target, String name) {
         this.index = target.sites().indexOf(name);
         this.name = name;
         this.servers = target.servers().get(name).stream().map(Server::new).toList();
         this.authorization = HttpHeaders.createOptimized("Bearer " + target.token());
+        HttpClientOptions options = new HttpClientOptions()
+                .setConnectTimeout(2_000)
+                .setKeepAliveTimeout(20)
+                .setMaxChunkSize(1 << 16);
+        target.ca().ifPresent(ca -> options.setTrustOptions(new PemTrustOptions().addCertPath(ca)));
+        this.http = vertx.httpClientBuilder()
+                .with(options)
+                .with(new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_SERVER).setMaxWaitQueueSize(WAITING_PER_SERVER))
+                // A broken connection is reported by the request that was on it.
+                .withConnectHandler(connection -> connection.exceptionHandler(reset -> {}))
+                .build();
     }
 
     public int index() {

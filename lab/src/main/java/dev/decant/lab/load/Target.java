@@ -9,9 +9,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
-/** The API servers of each site, and a token that they accept. */
-public record Target(String token, Map<String, List<URI>> servers) {
+/** The API servers of each site, a token that they accept, and the path of the certificate to trust if they use TLS. */
+public record Target(String token, Map<String, List<URI>> servers, Optional<String> ca) {
 
     /** From a local cluster's {@code cluster.json}, or any file with its {@code token} and {@code processes}. */
     public static Target read(Path clusterJson) {
@@ -24,7 +25,10 @@ public record Target(String token, Map<String, List<URI>> servers) {
                             .add(URI.create(process.path("url").asText()));
                 }
             }
-            return new Target(cluster.path("token").asText(), servers);
+            return new Target(
+                    cluster.path("token").asText(),
+                    servers,
+                    Optional.ofNullable(cluster.path("ca").textValue()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

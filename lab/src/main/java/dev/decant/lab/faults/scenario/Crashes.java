@@ -44,6 +44,20 @@ public final class Crashes {
      * Clients then nearly stop, so that new writes do not hide the missing ones.
      */
     public static void lostHints(Trial trial) {
+        if (trial.form() == Form.LONG) {
+            // First for a repair that is asked for: the moment it is done, nothing may be missing.
+            loseHints(trial);
+            trial.operators().rest(true);
+            trial.endFaults();
+            trial.load().repair();
+            trial.load().audit();
+            trial.operators().rest(false);
+            trial.traffic().rate(trial.rate());
+        }
+        loseHints(trial);
+    }
+
+    private static void loseHints(Trial trial) {
         trial.cluster().cut(trial.lastSite());
         trial.pass(33, 60);
         trial.traffic().rate(2);
