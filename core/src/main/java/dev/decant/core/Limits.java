@@ -52,6 +52,11 @@ public interface Limits {
         return 3;
     }
 
+    /** How long a mirror write waits for others to go with. */
+    default Duration mirrorDelay() {
+        return Duration.ofMillis(500);
+    }
+
     /** Mirror writes on their way to one placement. More are dropped. */
     default long mirrorBytes() {
         return 4 << 20;

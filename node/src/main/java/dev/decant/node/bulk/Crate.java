@@ -98,7 +98,7 @@ final class Crate implements AutoCloseable {
                 store, version, shipment.parts().stream().mapToLong(Part::bytes).sum());
     }
 
-    /** Writes and syncs the file, unless there is no row. Each supplier gives a partition's rows in order, then null. */
+    /** Writes the file, unless there is no row. Each supplier gives a partition's rows in order, then null. */
     boolean fill(SortedMap<DecoratedKey, Supplier<Row>> partitions) {
         try (SSTableMultiWriter writer = writer(partitions.size());
                 FileChannel data = FileChannel.open(path(Components.DATA))) {
@@ -174,9 +174,6 @@ final class Crate implements AutoCloseable {
                 }
             }
         }
-        for (Component component : components) {
-            sync(path(component));
-        }
     }
 
     /**
@@ -187,6 +184,7 @@ final class Crate implements AutoCloseable {
         File home = descriptor.directory.parent().parent();
         Descriptor live = store.newSSTableDescriptor(home, descriptor.version);
         for (Component component : components) {
+            sync(path(component));
             if (!component.equals(Components.DATA)) {
                 Files.createLink(live.fileFor(component).toPath(), path(component));
             }
