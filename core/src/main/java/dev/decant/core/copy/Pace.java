@@ -22,6 +22,8 @@ public final class Pace {
     /** The rate may rise, or a stretch turn out cheaper than it paid, while another waits. */
     private static final Duration LONGEST_REST = Duration.ofMillis(50);
 
+    private static final int MOST_SECONDS_AT_ONCE = 4;
+
     /** What stretches that paid too much may pass on to later ones. */
     private static final double MOST_CREDIT = 8 << 20;
 
@@ -57,6 +59,12 @@ public final class Pace {
 
     int lanes() {
         return lanes;
+    }
+
+    /** A stretch larger than this would be a burst followed by a long wait. */
+    long mostBytesAtOnce() {
+        long rate = bytesPerSecond.getAsLong();
+        return rate == 0 ? UNLIMITED : (long) ((double) rate * MOST_SECONDS_AT_ONCE);
     }
 
     boolean isThrottling() {

@@ -156,18 +156,22 @@ public final class Passes {
     private CompletableFuture<Checkpoint> advance(
             Walker walker, Checkpoint at, Span span, boolean first, BooleanSupplier wanted) {
         Span rest = span.startingAt(at.next());
-        long reach = walker.reach(first);
+        long reach = Math.min(walker.reach(first), Math.max(limits.firstStretchBytes(), pace.mostBytesAtOnce()));
         Tally soFar = at.tally();
         long expected = soFar.covered() == 0
                 ? reach
                 : (long) Math.min(reach, soFar.bytes() * rest.fraction() / soFar.covered());
-        return pace.run(
-                        first,
-                        expected,
-                        () -> wanted.getAsBoolean()
-                                ? walker.next(rest, reach)
-                                : CompletableFuture.<Stretch>failedFuture(
-                                        new Unavailable("the pass is no longer wanted")))
+        CompletableFuture<Stretch> stretch = new CompletableFuture<>();
+        pace.run(first, expected, () -> endIfUnwanted(stretch, wanted) ? stretch : walker.next(rest, reach))
+                .whenComplete((done, failure) -> {
+                    if (failure == null) {
+                        stretch.complete(done);
+                    } else {
+                        stretch.completeExceptionally(failure);
+                    }
+                });
+        watch(stretch, wanted);
+        return stretch
                 .thenApply(done -> {
                     if (done.end() <= rest.from() || done.end() > rest.to()) {
                         throw new IllegalStateException("a stretch of " + rest + " ended at " + done.end());
@@ -180,6 +184,22 @@ public final class Passes {
                                     done.bytes(),
                                     rest.endingAt(done.end()).fraction()));
                 });
+    }
+
+    /** A cancel must not wait for a throttled stretch to get its turn. */
+    private void watch(CompletableFuture<Stretch> stretch, BooleanSupplier wanted) {
+        ports.loop().after(limits.heartbeat(), () -> {
+            if (!stretch.isDone() && !endIfUnwanted(stretch, wanted)) {
+                watch(stretch, wanted);
+            }
+        });
+    }
+
+    private static boolean endIfUnwanted(CompletableFuture<Stretch> stretch, BooleanSupplier wanted) {
+        if (!wanted.getAsBoolean()) {
+            stretch.completeExceptionally(new Unavailable("the pass is no longer wanted"));
+        }
+        return stretch.isDone();
     }
 
     private List<Integer> own(Pass pass, int slices) {
