@@ -29,6 +29,9 @@ final class Throttle {
     /** How far the rate that reads would bear may run ahead of the one that writes do, or the other way round. */
     private static final double MOST_LEAD = 2;
 
+    /** A lap was disturbed if its median read took this many times as long as in the better laps. */
+    private static final double DISTURBED = 1.2;
+
     private final Limits limits;
     private final Deque<Lap> quietLaps = new ArrayDeque<>();
 
@@ -59,8 +62,7 @@ final class Throttle {
 
     /** What they saw during a copy. A rate that held nothing back has not been put to the test, and does not rise. */
     void busy(Lap lap, boolean heldBack) {
-        Lap quiet = Lap.empty();
-        quietLaps.forEach(quiet::add);
+        Lap quiet = undisturbed();
         double reads = factor(lap.reads(), quiet.reads());
         double writes = factor(lap.writes(), quiet.writes());
         if (heldBack) {
@@ -68,6 +70,22 @@ final class Throttle {
         } else if (bytesPerSecond() > limits.firstBytesPerSecond()) {
             scale(Math.min(1, reads), Math.min(1, writes));
         }
+    }
+
+    /**
+     * A lap without a copy may still be a bad one, as when many moves take their other steps, and to learn from it would
+     * make anything look tolerable. Such laps show in their median, which a rare pause does not move.
+     */
+    private Lap undisturbed() {
+        double[] medians = quietLaps.stream().mapToDouble(Throttle::median).filter(it -> it > 0).sorted().toArray();
+        double worst = medians.length == 0 ? 0 : DISTURBED * medians[medians.length / 4];
+        Lap quiet = Lap.empty();
+        quietLaps.stream().filter(lap -> median(lap) <= worst).forEach(quiet::add);
+        return quiet;
+    }
+
+    private static double median(Lap lap) {
+        return isQuiet(lap.reads()) ? 0 : lap.reads().exceededBy(0.5);
     }
 
     static boolean hasClients(Lap lap) {

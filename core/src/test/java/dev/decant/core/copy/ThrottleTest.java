@@ -63,6 +63,17 @@ class ThrottleTest {
         assertThat(throttle.bytesPerSecond()).isEqualTo(LIMITS.firstBytesPerSecond());
     }
 
+    @Test
+    void aDisturbanceJustBeforeACopyIsNotTakenForNormal() {
+        hearQuiet();
+        for (int n = 0; n < 15; n++) {
+            throttle.quiet(lap(5, 5));
+        }
+        throttle.busy(lap(2, 2), true);
+
+        assertThat(throttle.bytesPerSecond()).isLessThan(LIMITS.firstBytesPerSecond());
+    }
+
     private Lap hearQuiet() {
         Lap all = Lap.empty();
         for (int n = 0; n < 40; n++) {

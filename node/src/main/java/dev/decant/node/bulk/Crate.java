@@ -57,7 +57,10 @@ final class Crate implements AutoCloseable {
     /** A read looks at the Bloom filter of every loaded file, so these are sized to be wrong far less than usual. */
     private static final int FILTER_SLACK = 4;
 
-    /** What goes to the disk, or to another node, at a time. */
+    /**
+     * What goes to another node, and is synced, at a time. A file that was synced all at once would have clients' commit
+     * log wait behind it, and Cassandra's own {@code trickle_fsync} skips compressed files.
+     */
     private static final int PIECE_BYTES = 256 << 10;
 
     /** Nothing in a crate needs a transaction log. */
@@ -106,7 +109,7 @@ final class Crate implements AutoCloseable {
             partitions.forEach((key, rows) -> writer.append(new Partition(store.metadata(), key, () -> {
                 if (writer.getOnDiskBytesWritten() - trickled[0] > PIECE_BYTES) {
                     trickled[0] = writer.getOnDiskBytesWritten();
-                    Linux.trickle(data);
+                    Disks.unchecked(() -> data.force(false));
                 }
                 return rows.get();
             })));
@@ -170,7 +173,7 @@ final class Crate implements AutoCloseable {
                     for (ByteBuffer rest = piece.contents(); rest.hasRemaining(); ) {
                         file.write(rest);
                     }
-                    Linux.trickle(file);
+                    file.force(false);
                 }
             }
         }

@@ -3,7 +3,6 @@ package dev.decant.node.bulk;
 import com.sun.jna.NativeLibrary;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -15,7 +14,6 @@ final class Linux {
     private static final int PRIO_PROCESS = 0;
     private static final int NICEST = 19;
     private static final int SCHED_IDLE = 5;
-    private static final int WAIT_WRITE_AND_WAIT = 7;
 
     /** Clock ticks of the cores that this process may use. The spare ones were idle, or went to nice threads. */
     record Ticks(long spare, long all) {}
@@ -26,14 +24,6 @@ final class Linux {
     static void yieldToAll() {
         call("setpriority", PRIO_PROCESS, CALLING_THREAD, NICEST);
         call("sched_setscheduler", CALLING_THREAD, SCHED_IDLE, new int[] {0});
-    }
-
-    /**
-     * Sends what has been written so far to the disk. Done often, it keeps a large file from going all at once, with
-     * clients' commit log behind it in the queue. Cassandra's own {@code trickle_fsync} skips compressed files.
-     */
-    static void trickle(FileChannel file) {
-        call("sync_file_range", org.apache.cassandra.utils.NativeLibrary.getfd(file), 0L, 0L, WAIT_WRITE_AND_WAIT);
     }
 
     static Ticks ticks() {
