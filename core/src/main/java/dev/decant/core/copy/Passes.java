@@ -171,19 +171,16 @@ public final class Passes {
                     }
                 });
         watch(stretch, wanted);
-        return stretch
-                .thenApply(done -> {
-                    if (done.end() <= rest.from() || done.end() > rest.to()) {
-                        throw new IllegalStateException("a stretch of " + rest + " ended at " + done.end());
-                    }
-                    copiedBytes += walker.copies() ? done.bytes() : 0;
-                    return at.advance(
-                            done.end(),
-                            new Tally(
-                                    done.rows(),
-                                    done.bytes(),
-                                    rest.endingAt(done.end()).fraction()));
-                });
+        return stretch.thenApply(done -> {
+            if (done.end() <= rest.from() || done.end() > rest.to()) {
+                throw new IllegalStateException("a stretch of " + rest + " ended at " + done.end());
+            }
+            copiedBytes += walker.copies() ? done.bytes() : 0;
+            return at.advance(
+                    done.end(),
+                    new Tally(
+                            done.rows(), done.bytes(), rest.endingAt(done.end()).fraction()));
+        });
     }
 
     /** A cancel must not wait for a throttled stretch to get its turn. */

@@ -77,7 +77,11 @@ final class Throttle {
      * make anything look tolerable. Such laps show in their median, which a rare pause does not move.
      */
     private Lap undisturbed() {
-        double[] medians = quietLaps.stream().mapToDouble(Throttle::median).filter(it -> it > 0).sorted().toArray();
+        double[] medians = quietLaps.stream()
+                .mapToDouble(Throttle::median)
+                .filter(it -> it > 0)
+                .sorted()
+                .toArray();
         double worst = medians.length == 0 ? 0 : DISTURBED * medians[medians.length / 4];
         Lap quiet = Lap.empty();
         quietLaps.stream().filter(lap -> median(lap) <= worst).forEach(quiet::add);

@@ -63,9 +63,11 @@ public final class Steps {
         if (turn.life().top().reached(step)) {
             return books.catalog().record(turn.table(), List.of(reached));
         }
-        return books.clerk()
-                .record(turn.table(), reached)
-                .thenRun(() -> ports.witness().saw(Event.STEP_REACHED, turn.subject(), step.toString()));
+        // Only a move's start is news. The other sites come to any later step by the same confirmations as this one.
+        CompletableFuture<Void> written = step == Step.CREATED
+                ? books.clerk().record(turn.table(), reached)
+                : books.catalog().record(turn.table(), List.of(reached));
+        return written.thenRun(() -> ports.witness().saw(Event.STEP_REACHED, turn.subject(), step.toString()));
     }
 
     /** From COPIED on, clients need the target. It must not join while its ring is down in any site. */
