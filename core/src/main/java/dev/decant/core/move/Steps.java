@@ -139,12 +139,7 @@ public final class Steps {
             return run(turn, Step.MIRRORING, Pass.Kind.SWEEP, from, Span.ALL);
         }
         if (ports.bulk().serves(from.placement()) && ports.bulk().serves(to.placement())) {
-            // The sweep both fills and checks a table that fits one page.
-            return ports.rows()
-                    .scan(from, Span.ALL, settings.limits().pageRows())
-                    .thenCompose(page -> page.end() == Span.ALL.to()
-                            ? NO_WORK
-                            : run(turn, Step.MIRRORING, Pass.Kind.LOAD, from, Span.ALL));
+            return run(turn, Step.MIRRORING, Pass.Kind.LOAD, from, Span.ALL);
         }
         // These writes reach every site, so each site copies only its share.
         Span share = Span.slice(
