@@ -15,7 +15,7 @@ other sites that already hold it. Our nodes run our own `main`, so they can do b
 | | load | compare |
 | --- | --- | --- |
 | three replicas, 500 MB, the nodes' first | 45.6 | 26.1 |
-| the same, five later runs | 17.9-24.9 | 8.5-14.5 |
+| the same, later runs | 17.9-24.9 | 8.5-14.5 |
 | one replica: 500 tables of 400 KB, 16 shards each | 24.4 | 22.0 |
 | 20 of 10 MB | 19.8 | 8.5 |
 | 3 of 100 MB | 18.2 | 5.7 |
@@ -24,14 +24,14 @@ other sites that already hold it. Our nodes run our own `main`, so they can do b
 | 5 GB in one shard | 15.1 | 5.4 |
 | 5 GB from one shard to 256 | 15.6 | 6.2 |
 
-So the cost is flat from 10 MB to 5 GB; 10 GB was not tried. Three replicas cost hardly more to load than one. Two thirds of a
+So the cost is flat from 10 MB to 5 GB; 10 GB was not tried. Three replicas cost hardly more to load than one. In a profile of loads, comparisons and a compaction, two thirds of a
 target node's samples were inside Zstd.
 
 **Large partitions are no dearer.** A point read cost 274-397 µs in a table of 16 MB shards, 296-338 µs in one shard of 1 GB and
 268-298 µs in one of 5 GB; writing through CQL, flush and compaction included, cost 87, 62 and 63 µs a row. All in the page cache. A shard is
 worth splitting for its request rate and for an even ring, not for its size.
 
-**No copy for a small table** (`SKIP`, measured with the skip forced for these tables). Twenty moves of 1,000 documents, 200 ms apart, four sites of three, under traffic:
+**No copy for a small table** (`465c2ea`, measured with the skip forced for these tables). Twenty moves of 1,000 documents, 200 ms apart, four sites of three, under traffic:
 
 | | median | p95 | CPU beyond the traffic's | between sites |
 | --- | --- | --- | --- | --- |
@@ -40,4 +40,4 @@ worth splitting for its request rate and for an even ring, not for its size.
 
 The loser's run was the noisiest of the three and had no gathered mirrors, so only the last column is sure. It is enough: every site finds every row missing and writes it to all four.
 
-**Wrong guess.** That rows would be what a small move costs. They are under a twentieth of those 4 CPU-seconds; the rest is the catalog and the JIT.
+**Wrong guess.** That rows would be what a small move costs. By the table above they are about a twentieth of those 4 CPU-seconds. I take the rest to be the catalog and the JIT, but did not profile it.

@@ -24,7 +24,7 @@ Pauses were a quarter of a percent of the time at worst, so the reader was never
 | --- | --- |
 | (no load: three windows while the JIT still gained, and a last) | 15.2, 15.4, 13.8, 9.5 |
 | synced at its end | 19.9, 18.9 |
-| pushed every 256 KiB with `sync_file_range` (`TRICKLE`) | 15.7, 14.8 |
+| pushed every 256 KiB with `sync_file_range` (`dc3becb`) | 15.7, 14.8 |
 | **synced every 256 KiB** | 15.5, 13.2 |
 
 I had expected the plain sync to lose, for its journal commits. It did not, and it needs no native call.
