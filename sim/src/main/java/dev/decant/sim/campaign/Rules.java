@@ -18,7 +18,7 @@ import org.objectweb.asm.Type;
  * of the protocol and of itself, and rewrites {@link Safeguard#holds} in the copy.
  */
 public final class Rules {
-    private static final String SIMULATOR = "dev.decant.sim.Lab";
+    private static final String SIMULATOR = "dev.decant.sim.Simulation";
 
     private Rules() {}
 

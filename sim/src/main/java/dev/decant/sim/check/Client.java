@@ -1,5 +1,6 @@
 package dev.decant.sim.check;
 
+import dev.decant.sim.machine.Trace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.core.Refusal;
@@ -58,27 +59,15 @@ public final class Client {
     }
 
     public CompletableFuture<Optional<Row>> get(Member<ServerRole> server, String table, Key key) {
-        History history = auditor.history(table);
-        History.Start start = history.start(server.site());
-        return send(
-                server,
-                table,
-                start,
-                "get " + key.text(),
-                role -> role.documents().get(table, key),
-                (row, life) -> history.read(start, life, key, row));
+        Request get = new Request(server, table, auditor.history(table).start(server.site()), "get " + key.text());
+        return get.send(role -> role.documents().get(table, key), (row, life) -> get.history.read(get.start, life, key, row));
     }
 
     public CompletableFuture<Page> scan(Member<ServerRole> server, String table, Span span, int limit) {
-        History history = auditor.history(table);
-        History.Start start = history.start(server.site());
-        return send(
-                server,
-                table,
-                start,
-                "scan",
+        Request scan = new Request(server, table, auditor.history(table).start(server.site()), "scan");
+        return scan.send(
                 role -> role.documents().scan(table, span, limit),
-                (page, life) -> history.scanned(start, life, span, page));
+                (page, life) -> scan.history.scanned(scan.start, life, span, page));
     }
 
     public CompletableFuture<List<Row>> scanAll(Member<ServerRole> server, String table) {
@@ -124,67 +113,70 @@ public final class Client {
             String table,
             History.Write write,
             Function<ServerRole, CompletableFuture<Version>> call) {
-        History history = auditor.history(table);
-        return send(
-                        server,
-                        table,
-                        write.start(),
-                        write,
-                        call,
-                        (version, life) -> history.acknowledged(write, life, version))
+        Request request = new Request(server, table, write.start(), write);
+        return request.send(call, (version, life) -> request.history.acknowledged(write, life, version))
                 .whenComplete((version, failure) -> {
                     if (failure != null && Async.cause(failure) instanceof Refusal) {
-                        history.refused(write);
+                        request.history.refused(write);
                     }
                 });
     }
 
-    private <T> CompletableFuture<T> send(
-            Member<ServerRole> server,
-            String table,
-            History.Start start,
-            Object request,
-            Function<ServerRole, CompletableFuture<T>> call,
-            ObjIntConsumer<T> judge) {
-        ServerRole asked = server.role();
-        long sentAt = world.timeline().now();
-        return server.ask(call)
-                .whenComplete((answer, failure) -> world.check(() -> {
-                    world.trace()
-                            .note(
-                                    server,
-                                    () -> "    %s: %s -> %s, after %d ms"
-                                            .formatted(
-                                                    table,
-                                                    request,
-                                                    failure == null ? answer : failure.getMessage(),
-                                                    (world.timeline().now() - sentAt) / 1_000_000));
-                    if (failure instanceof Refusal) {
-                        auditor.history(table).notFound(start);
-                    } else if (failure != null
-                            && !mayFail
-                            && !auditor.history(table).isDeletionSent()) {
-                        throw new Violation(
-                                "availability",
-                                "%s of %s failed at %s: %s",
-                                request,
-                                table,
-                                server,
-                                failure.getMessage());
-                    } else if (failure == null) {
-                        answered++;
-                        lifeServedBy(asked, table).ifPresent(life -> judge.accept(answer, life));
-                        auditor.inspectSite(start.site());
-                    }
-                }));
-    }
+    private final class Request {
+        final Member<ServerRole> server;
+        final ServerRole role;
+        final String table;
+        final History history;
+        final History.Start start;
+        final Object what;
+        final long sentAt = world.timeline().now();
 
-    /** An answer does not say which life of the name it is from, but the view that gave it is still in the cache. */
-    private Optional<Integer> lifeServedBy(ServerRole role, String table) {
-        int[] life = {auditor.history(table).isDeletionSent() ? 0 : 1};
-        if (life[0] == 0) {
-            role.forEachCachedView((name, view) -> life[0] = name.equals(table) ? view.life() : life[0]);
+        Request(Member<ServerRole> server, String table, History.Start start, Object what) {
+            this.server = server;
+            this.table = table;
+            this.start = start;
+            this.what = what;
+            role = server.role();
+            history = auditor.history(table);
         }
-        return Optional.of(life[0]).filter(known -> known > 0);
+
+        <T> CompletableFuture<T> send(Function<ServerRole, CompletableFuture<T>> call, ObjIntConsumer<T> judge) {
+            return server.ask(call).whenComplete((answer, failure) -> world.check(() -> {
+                world.trace().note(server, () -> describe(failure == null ? answer : failure.getMessage()));
+                if (failure != null) {
+                    failed(failure);
+                    return;
+                }
+                answered++;
+                life().ifPresent(life -> judge.accept(answer, life));
+                auditor.inspectSite(start.site());
+            }));
+        }
+
+        void failed(Throwable failure) {
+            if (failure instanceof Refusal) {
+                history.notFound(start);
+            } else if (!mayFail && !history.isDeletionSent()) {
+                throw new Violation("availability", "at %s, %s", server, describe(failure.getMessage()).strip());
+            }
+        }
+
+        /** An answer does not say which life of the name it is from, but the view that gave it is still in the cache. */
+        Optional<Integer> life() {
+            if (!history.isDeletionSent()) {
+                return Optional.of(1);
+            }
+            List<Integer> lives = new ArrayList<>();
+            role.forEachCachedView((name, view) -> {
+                if (name.equals(table)) {
+                    lives.add(view.life());
+                }
+            });
+            return lives.stream().findFirst();
+        }
+
+        String describe(Object answer) {
+            return "    %s: %s -> %s, after %s".formatted(table, what, answer, Trace.span(world.timeline().now() - sentAt));
+        }
     }
 }

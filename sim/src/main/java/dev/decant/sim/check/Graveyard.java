@@ -20,6 +20,7 @@ public final class Graveyard {
 
     private final World world;
     private final Map<Grave, List<Row>> owed = new HashMap<>();
+    private final Map<String, Storage> byName = new HashMap<>();
     private boolean clocksAgree = true;
 
     public Graveyard(Deployment deployment) {
@@ -39,10 +40,9 @@ public final class Graveyard {
     }
 
     private void noteStragglers(Grave grave) {
-        for (Storage storage : world.store().storages()) {
-            if (clocksAgree && storage.id().regionMatches(26, grave.storage, grave.storage.length() - 6, 6)) {
-                owed.get(grave).addAll(rows(grave.site, storage));
-            }
+        world.store().storages().stream().skip(byName.size()).forEach(storage -> byName.put(storage.toString(), storage));
+        if (clocksAgree) {
+            owed.get(grave).addAll(rows(grave.site, byName.get(grave.storage)));
         }
     }
 

@@ -50,17 +50,19 @@ final class Ambush implements Saboteur {
         world = deployment.world();
         dice = world.dice();
         lease = deployment.shape().lease();
-        step = dice.oneOf(Step.CREATED, Step.COPIED, Step.PROMOTED, Step.PROMOTED, Step.EXPIRED, Step.DROPPED);
-        window = Duration.ofMillis(dice.oneOf(10, 200, 3_000));
-        ghostSteps = dice.oneOf(0.0, 0.0, 0.2, 0.5);
+        // The deepest races need a ghost, a cancel and a pause at once, so some runs have plenty of all three.
+        boolean haunted = dice.chance(0.1);
+        step = haunted ? Step.PROMOTED : dice.oneOf(Step.CREATED, Step.COPIED, Step.PROMOTED, Step.PROMOTED, Step.EXPIRED, Step.DROPPED);
+        window = Duration.ofMillis(haunted ? 300 : dice.oneOf(10, 200, 3_000));
+        ghostSteps = haunted ? 0.7 : dice.oneOf(0.0, 0.0, 0.2, 0.5);
         ghostOrders = dice.oneOf(0.0, 0.0, 0.1, 0.4);
-        stepPauses = dice.oneOf(0.0, 0.0, 0.02, 0.2);
+        stepPauses = haunted ? 0.3 : dice.oneOf(0.0, 0.0, 0.02, 0.2);
         slowCalls = dice.oneOf(0.0, 0.0, 0.002, 0.01);
         skimps = dice.oneOf(0.0, 0.0, 0.0, 0.05, 0.3);
-        cancels = dice.oneOf(0.0, 0.1, 0.5);
+        cancels = haunted ? 0.8 : dice.oneOf(0.0, 0.1, 0.5);
         strikes = dice.oneOf(0.0, 0.0, 0.05);
         rowPauses = dice.oneOf(0.0, 0.0, 0.003, 0.02);
-        rowFailures = dice.oneOf(0.0, 0.0, 0.15);
+        rowFailures = haunted ? 0.3 : dice.oneOf(0.0, 0.0, 0.15);
         deployment.listen((machine, event, subject, detail) -> {
             if (event == Event.STEP_REACHED && detail.equals(step.toString())) {
                 spring(subject.substring(0, subject.indexOf(' ')));

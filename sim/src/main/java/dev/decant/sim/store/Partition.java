@@ -179,7 +179,8 @@ final class Partition<K extends Comparable<K>, V> {
     private Cell<K, V> newest(Cell<K, V>[] held, int replicas) {
         Cell<K, V> newest = null;
         for (int rest = replicas; rest != 0; rest &= rest - 1) {
-            newest = newer(newest, live(held[Integer.numberOfTrailingZeros(rest)]));
+            Cell<K, V> own = held[Integer.numberOfTrailingZeros(rest)];
+            newest = own == newest ? newest : newer(newest, live(own));
         }
         return newest;
     }

@@ -112,7 +112,7 @@ public final class Store {
         parked.clear();
     }
 
-    /** Every storage that a call has ever named. */
+    /** Every storage that a call has ever named, in that order. */
     public Set<Storage> storages() {
         return storages.keySet();
     }

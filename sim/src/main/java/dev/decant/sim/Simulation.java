@@ -8,7 +8,7 @@ import dev.decant.sim.story.Story;
 import java.util.List;
 
 /** The way into the simulator, for a campaign that may have loaded it with an altered protocol. */
-public final class Lab implements Simulator {
+public final class Simulation implements Simulator {
     @Override
     public Outcome run(long seed, Reader reader) {
         return new Run(seed).play(reader);
