@@ -54,7 +54,7 @@ public final class Steps {
                 .thenCompose(written -> shakeHands(turn, step, known))
                 // After the write, never before: a cancel and an expiry each write and then read, so one sees the
                 // other. And after the handshake, so that the sweep starts from a primary as new as any server's.
-                .thenCompose(flushed -> lookAgain(known))
+                .thenCompose(flushed -> lookAgain(turn, step, known))
                 .thenCompose(facts -> finish(turn, step, facts));
     }
 
@@ -90,7 +90,13 @@ public final class Steps {
         return Safeguard.HANDSHAKE.holds() ? flushed : Async.done();
     }
 
-    private CompletableFuture<Facts> lookAgain(Facts known) {
+    private CompletableFuture<Facts> lookAgain(Turn turn, Step step, Facts known) {
+        // A site may hold mirrored rows of a superseded order that it never heard of, and miss the tombstones too. So
+        // whoever may be the first to purge gives every site the facts that any has.
+        if (step == Step.PURGED
+                && turn.life().top().confirmations().stream().noneMatch(it -> it.step() == Step.PURGED)) {
+            return books.catalog().settle(known.table());
+        }
         return Safeguard.LOOK_AGAIN.holds()
                 ? books.catalog().load(known.table())
                 : CompletableFuture.completedFuture(known);
