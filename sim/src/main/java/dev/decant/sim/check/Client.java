@@ -1,6 +1,5 @@
 package dev.decant.sim.check;
 
-import dev.decant.sim.machine.Trace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.core.Refusal;
@@ -14,6 +13,7 @@ import dev.decant.core.row.Span;
 import dev.decant.core.row.Version;
 import dev.decant.sim.Member;
 import dev.decant.sim.World;
+import dev.decant.sim.machine.Trace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +60,8 @@ public final class Client {
 
     public CompletableFuture<Optional<Row>> get(Member<ServerRole> server, String table, Key key) {
         Request get = new Request(server, table, auditor.history(table).start(server.site()), "get " + key.text());
-        return get.send(role -> role.documents().get(table, key), (row, life) -> get.history.read(get.start, life, key, row));
+        return get.send(
+                role -> role.documents().get(table, key), (row, life) -> get.history.read(get.start, life, key, row));
     }
 
     public CompletableFuture<Page> scan(Member<ServerRole> server, String table, Span span, int limit) {
@@ -141,23 +142,28 @@ public final class Client {
         }
 
         <T> CompletableFuture<T> send(Function<ServerRole, CompletableFuture<T>> call, ObjIntConsumer<T> judge) {
-            return server.ask(call).whenComplete((answer, failure) -> world.check(() -> {
-                world.trace().note(server, () -> describe(failure == null ? answer : failure.getMessage()));
-                if (failure != null) {
-                    failed(failure);
-                    return;
-                }
-                answered++;
-                life().ifPresent(life -> judge.accept(answer, life));
-                auditor.inspectSite(start.site());
-            }));
+            return server.ask(call)
+                    .whenComplete((answer, failure) -> world.check(() -> {
+                        world.trace().note(server, () -> describe(failure == null ? answer : failure.getMessage()));
+                        if (failure != null) {
+                            failed(failure);
+                            return;
+                        }
+                        answered++;
+                        life().ifPresent(life -> judge.accept(answer, life));
+                        auditor.inspectSite(start.site());
+                    }));
         }
 
         void failed(Throwable failure) {
             if (failure instanceof Refusal) {
                 history.notFound(start);
             } else if (!mayFail && !history.isDeletionSent()) {
-                throw new Violation("availability", "at %s, %s", server, describe(failure.getMessage()).strip());
+                throw new Violation(
+                        "availability",
+                        "at %s, %s",
+                        server,
+                        describe(failure.getMessage()).strip());
             }
         }
 
@@ -176,7 +182,8 @@ public final class Client {
         }
 
         String describe(Object answer) {
-            return "    %s: %s -> %s, after %s".formatted(table, what, answer, Trace.span(world.timeline().now() - sentAt));
+            return "    %s: %s -> %s, after %s"
+                    .formatted(table, what, answer, Trace.span(world.timeline().now() - sentAt));
         }
     }
 }

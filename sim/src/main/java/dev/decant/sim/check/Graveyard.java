@@ -40,7 +40,9 @@ public final class Graveyard {
     }
 
     private void noteStragglers(Grave grave) {
-        world.store().storages().stream().skip(byName.size()).forEach(storage -> byName.put(storage.toString(), storage));
+        world.store().storages().stream()
+                .skip(byName.size())
+                .forEach(storage -> byName.put(storage.toString(), storage));
         if (clocksAgree) {
             owed.get(grave).addAll(rows(grave.site, byName.get(grave.storage)));
         }

@@ -52,7 +52,9 @@ final class Ambush implements Saboteur {
         lease = deployment.shape().lease();
         // The deepest races need a ghost, a cancel and a pause at once, so some runs have plenty of all three.
         boolean haunted = dice.chance(0.1);
-        step = haunted ? Step.PROMOTED : dice.oneOf(Step.CREATED, Step.COPIED, Step.PROMOTED, Step.PROMOTED, Step.EXPIRED, Step.DROPPED);
+        step = haunted
+                ? Step.PROMOTED
+                : dice.oneOf(Step.CREATED, Step.COPIED, Step.PROMOTED, Step.PROMOTED, Step.EXPIRED, Step.DROPPED);
         window = Duration.ofMillis(haunted ? 300 : dice.oneOf(10, 200, 3_000));
         ghostSteps = haunted ? 0.7 : dice.oneOf(0.0, 0.0, 0.2, 0.5);
         ghostOrders = dice.oneOf(0.0, 0.0, 0.1, 0.4);

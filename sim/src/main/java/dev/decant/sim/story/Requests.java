@@ -79,7 +79,7 @@ final class Requests {
             case "move" -> {
                 Order.Terms terms = new Order.Terms(retain, words.has("held"), 0, "");
                 MoveRequest request = new MoveRequest(
-                        Optional.of(placementIn(words)), Optional.of(shardsIn(words)), terms, Optional.empty());
+                        Optional.of(placementIn(words)), Optional.of(shardsIn(words)), terms, words.option("key"));
                 yield named(words, role.moves().start(TABLE, request, BY));
             }
             case "cancel" -> named(words, role.moves().cancel(TABLE, moveIds.get(words.word(1)), BY));
