@@ -30,8 +30,10 @@ import java.util.stream.Stream;
 public final class Pulse implements AutoCloseable {
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
     private static final long BEAT_MILLIS = 10;
-    /** The node itself may write this long after its last beat. If it wrote later, it merely catches up in vain. */
+    /** The node itself may change things this long after its last beat. If it did so later, it catches up in vain. */
     static final long SLACK_MILLIS = 50;
+    /** It writes into its files all the time, also while a starved machine holds the beat up, so that gets more slack. */
+    private static final long WRITE_SLACK_MILLIS = 2_000;
 
     private record Beat(UUID boot, long nanos, long wallMillis) {
         static final int BYTES = 4 * Long.BYTES;
@@ -89,7 +91,7 @@ public final class Pulse implements AutoCloseable {
     private Disk verdict() throws IOException {
         Optional<Beat> kept = Beat.read(onDisk);
         Optional<Beat> last = Beat.read(witness).filter(beat -> beat.boot().equals(boot));
-        if (kept.isEmpty() || (last.isPresent() && changedAfter(last.get().wallMillis() + SLACK_MILLIS))) {
+        if (kept.isEmpty() || (last.isPresent() && changedAfter(last.get().wallMillis()))) {
             return Disk.DAMAGED;
         }
         boolean current = last.isPresent()
@@ -101,7 +103,9 @@ public final class Pulse implements AutoCloseable {
     private boolean changedAfter(long millis) throws IOException {
         try (Stream<Path> tree = Files.walk(dataDir, FileVisitOption.FOLLOW_LINKS)) {
             for (Path path : tree.toList()) {
-                if (((FileTime) Files.getAttribute(path, "unix:ctime")).toMillis() > millis) {
+                FileTime changed = (FileTime) Files.getAttribute(path, "unix:ctime");
+                boolean written = Files.isRegularFile(path) && changed.equals(Files.getLastModifiedTime(path));
+                if (changed.toMillis() > millis + (written ? WRITE_SLACK_MILLIS : SLACK_MILLIS)) {
                     return true;
                 }
             }

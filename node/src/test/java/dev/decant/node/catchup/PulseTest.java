@@ -1,12 +1,11 @@
 package dev.decant.node.catchup;
 
-import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,9 +60,9 @@ class PulseTest {
 
     @Test
     void aFileRestoredInPlaceShowsThoughItsTimesWereKept() throws Exception {
-        Path copy = Files.copy(commitLog, elsewhere.resolve("1.log"), COPY_ATTRIBUTES);
+        FileTime then = Files.getLastModifiedTime(commitLog);
         runAndDie();
-        Files.copy(copy, commitLog, COPY_ATTRIBUTES, REPLACE_EXISTING);
+        Files.setLastModifiedTime(Files.writeString(commitLog, "older"), then);
         assertThat(judge()).isEqualTo(Disk.DAMAGED);
     }
 
