@@ -86,18 +86,24 @@ public final class Repairs {
                 .thenApply(written -> open.id());
     }
 
-    /** Asks the other sites too unless it is known here to have ended, as it may be running there. */
     public CompletableFuture<State> status(String id) {
         if (!Rank.isId(id)) {
             return CompletableFuture.failedFuture(unknown(id));
         }
         return Sheets.line(ports, STATES, id)
-                .thenCompose(here ->
-                        here.filter(line -> stateOf(line) != State.RUNNING).isPresent()
-                                ? CompletableFuture.completedFuture(here)
-                                : Sheets.line((from, limit) -> ports.ledger().settle(STATES, from, limit), id)
-                                        .exceptionally(cutOff -> here))
+                .thenCompose(here -> here.filter(line -> stateOf(line) != State.RUNNING).isPresent()
+                        ? CompletableFuture.completedFuture(here)
+                        : askWhereItRuns(id, here))
                 .thenApply(line -> stateOf(line.orElseThrow(() -> unknown(id))));
+    }
+
+    /** Other sites are asked only about a repair that is not open here: during a cut, asking them takes seconds. */
+    private CompletableFuture<Optional<Line>> askWhereItRuns(String id, Optional<Line> here) {
+        return Sheets.line(ports, OPEN, id)
+                .thenCompose(open -> open.isPresent()
+                        ? CompletableFuture.completedFuture(here)
+                        : Sheets.line((from, limit) -> ports.ledger().settle(STATES, from, limit), id)
+                                .exceptionally(cutOff -> here));
     }
 
     /** For each placement that has been repaired throughout: all sites have what was acknowledged before that time. */
