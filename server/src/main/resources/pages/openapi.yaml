@@ -243,6 +243,17 @@ paths:
         "202": {$ref: "#/components/responses/Move"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/tables/{table}/moves/{id}/expire:
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/id"}]
+    post:
+      tags: [Moves]
+      summary: Give up the rollback, and have the old copy erased now
+      description: Ends the wait for `retain`. Every site still confirms each later step. `409` until the move is promoted.
+      x-role: operator
+      responses:
+        "202": {$ref: "#/components/responses/Move"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/tables/{table}/moves/{id}/pause:
     parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/id"}]
     post:

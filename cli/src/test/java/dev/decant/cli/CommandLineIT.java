@@ -102,11 +102,13 @@ class CommandLineIT {
         decant("move watch reviews --timeout 1s").exits(STILL_RUNNING);
         assertThat(decant("move status reviews").out()).contains("waiting for", "yes: decant move cancel reviews");
         assertThat(decant("move list --state consistent").out()).contains("hot/4 -> cold/8");
+        decant("move expire reviews --yes").exits(REFUSED);
 
         decant("move promote reviews --wait").exits(OK);
         assertThat(primaryOf("reviews").path("placement").asText()).isEqualTo("cold");
         decant("move rollback reviews --yes --wait").exits(OK);
         assertThat(primaryOf("reviews").path("placement").asText()).isEqualTo("hot");
+        assertThat(decant("move expire reviews --yes --wait").exits(OK).out()).contains("purged");
 
         decant("repair start reviews --wait").exits(OK);
         assertThat(decant("doc get reviews r1 --site us-west").exits(OK).out()).isEqualTo("{\"stars\":5}\n");

@@ -37,6 +37,11 @@ public final class Moves {
         return steer(table, id, "promote");
     }
 
+    /** Gives up the rollback of a promoted move, so that its old copy is erased now. */
+    public Call<Move> expire(String table, String id) {
+        return steer(table, id, "expire");
+    }
+
     public Call<Move> pause(String table, String id) {
         return steer(table, id, "pause");
     }

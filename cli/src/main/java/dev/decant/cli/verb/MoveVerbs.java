@@ -128,6 +128,18 @@ public final class MoveVerbs {
         }
     }
 
+    @Command(description = "Erase a promoted move's old copy now, and give up the rollback.")
+    void expire(@Mixin Which which, @Mixin Watch.IfAsked watch, @Mixin Change.Destructive change) {
+        Move move = which.find(change);
+        if (!move.state().hasReached(State.PROMOTED)) {
+            throw Exit.REFUSED.because("only a promoted move has an old copy, and this one is " + MoveText.state(move));
+        }
+        if (change.proceedsTo("erase the old copy of " + move.table() + " on "
+                + move.from().shape() + ", and give up the rollback")) {
+            report(change, watch, moves(change).expire(move.table(), move.id()).execute(), State.PURGED);
+        }
+    }
+
     @Command(description = "Stop a move where it is, until it is resumed.")
     void pause(@Mixin Which which, @Mixin Change change) {
         Move move = which.find(change);

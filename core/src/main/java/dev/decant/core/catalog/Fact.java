@@ -49,6 +49,14 @@ public sealed interface Fact {
         }
     }
 
+    /** An operator has given up the rollback, so the old copy need not be kept for the rest of its time. */
+    record Waived(Rank rank) implements Fact {
+        @Override
+        public Line toLine() {
+            return line(rank, "w", Wire.out());
+        }
+    }
+
     /** Operators have paused or resumed the order this many times: an odd count means paused. */
     record Toggled(Rank rank, int count) implements Fact {
         @Override
@@ -65,7 +73,7 @@ public sealed interface Fact {
     static Optional<Fact> of(Line line) {
         String key = line.key();
         int kindAt = Rank.KEY_LENGTH;
-        if (key.length() <= kindAt || !isHex(key, kindAt) || "scrt".indexOf(key.charAt(kindAt)) < 0) {
+        if (key.length() <= kindAt || !isHex(key, kindAt) || "scrtw".indexOf(key.charAt(kindAt)) < 0) {
             return Optional.empty();
         }
         Rank rank = new Rank(key.substring(0, kindAt));
@@ -73,6 +81,7 @@ public sealed interface Fact {
             case 's' -> new Reached(Order.read(rank, in), stepIn(key));
             case 'c' -> new Confirmed(rank, stepIn(key), key.substring(kindAt + 2), in.number(), Tally.read(in));
             case 't' -> new Toggled(rank, HexFormat.fromHexDigits(key, kindAt + 1, key.length()));
+            case 'w' -> new Waived(rank);
             default -> new Released(rank);
         }));
     }

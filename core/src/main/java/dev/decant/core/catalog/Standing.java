@@ -58,6 +58,11 @@ public record Standing(Order order, Step step, List<Fact> facts) {
         return order.terms().hold() && facts.stream().noneMatch(Fact.Released.class::isInstance);
     }
 
+    /** Whether the old copy is to be kept for a time after the promotion. */
+    public boolean retains() {
+        return !order.terms().retain().isZero() && facts.stream().noneMatch(Fact.Waived.class::isInstance);
+    }
+
     public int toggles() {
         int count = 0;
         for (Fact fact : facts) {

@@ -59,7 +59,7 @@ public record Planner(String site, List<String> sites) {
                         && life.storages(sites).size() == 1) {
                     yield close(top, wallMicros - confirmedHere);
                 }
-                boolean retained = retain > 0 && wallMicros < confirmedHere + retain;
+                boolean retained = top.retains() && wallMicros < confirmedHere + retain;
                 yield retained ? new Action.AwaitRetention(confirmedHere + retain) : new Action.Confirm(Step.EXPIRED);
             }
             // Every site wrote the expiry and then saw no higher order, so any cancel still to come is void everywhere.

@@ -91,9 +91,10 @@ public final class Repairs {
             return CompletableFuture.failedFuture(unknown(id));
         }
         return Sheets.line(ports, STATES, id)
-                .thenCompose(here -> here.filter(line -> stateOf(line) != State.RUNNING).isPresent()
-                        ? CompletableFuture.completedFuture(here)
-                        : askWhereItRuns(id, here))
+                .thenCompose(here ->
+                        here.filter(line -> stateOf(line) != State.RUNNING).isPresent()
+                                ? CompletableFuture.completedFuture(here)
+                                : askWhereItRuns(id, here))
                 .thenApply(line -> stateOf(line.orElseThrow(() -> unknown(id))));
     }
 

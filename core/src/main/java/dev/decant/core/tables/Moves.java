@@ -99,6 +99,17 @@ public final class Moves {
                 move -> Optional.<Fact>of(new Fact.Released(move.rank())).filter(it -> move.isHeld()));
     }
 
+    /** Ends the wait for a rollback, and no more: the expiry still takes every site's confirmation. */
+    public CompletableFuture<MoveStatus> expire(String table, String id) {
+        return steer(table, id, move -> {
+            if (!move.reached(Step.PROMOTED)) {
+                throw notPromoted(move);
+            }
+            return Optional.<Fact>of(new Fact.Waived(move.rank()))
+                    .filter(it -> move.retains() && !move.reached(Step.EXPIRED));
+        });
+    }
+
     public CompletableFuture<MoveStatus> pause(String table, String id) {
         return steer(table, id, move -> toggle(move).filter(it -> !move.isPaused() && move.step() != Step.PURGED));
     }
@@ -132,9 +143,7 @@ public final class Moves {
         int shards = request.shards().orElse(primary.shards());
         desk.checkShape(placement, shards);
         if (!life.top().reached(Step.PROMOTED)) {
-            throw conflict(
-                    "move-in-progress",
-                    "move " + life.top().order().moveId() + " is not promoted yet; wait for it, or cancel it");
+            throw notPromoted(life.top());
         }
         if (primary.hasShape(placement, shards)) {
             throw new Refusal(
@@ -236,6 +245,12 @@ public final class Moves {
     /** An order's file may get here before its facts do, and then it is not over, only unknown. */
     private static boolean isPast(Facts facts, Standing filed) {
         return facts.orders().anyMatch(it -> it.rank().isAbove(filed.rank()));
+    }
+
+    private static Refusal notPromoted(Standing move) {
+        return conflict(
+                "move-in-progress",
+                "move " + move.order().moveId() + " is not promoted yet; wait for it, or cancel it");
     }
 
     private static Refusal conflict(String code, String message) {

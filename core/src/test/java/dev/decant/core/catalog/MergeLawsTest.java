@@ -33,11 +33,12 @@ class MergeLawsTest {
         return Combinators.combine(
                         Arbitraries.of(ORDERS),
                         Arbitraries.of(Step.class),
-                        Arbitraries.integers().between(0, 5))
+                        Arbitraries.integers().between(0, 6))
                 .as((order, step, kind) -> switch (kind) {
                     case 0 -> confirmed(order, step, "a");
                     case 1 -> new Fact.Released(order.rank());
                     case 2 -> new Fact.Toggled(order.rank(), step.ordinal());
+                    case 3 -> new Fact.Waived(order.rank());
                     default -> reached(order, step);
                 });
     }

@@ -38,6 +38,7 @@ public record MoveRoutes(Moves moves) implements RouteGroup {
         routes.get(ONE, Role.READER, answer(200, call -> moves.status(call.table(), call.path("id"))));
         routes.post(ONE + "/cancel", Role.OPERATOR, answer(202, this::cancel));
         routes.post(ONE + "/promote", Role.OPERATOR, answer(202, call -> moves.promote(call.table(), call.path("id"))));
+        routes.post(ONE + "/expire", Role.OPERATOR, answer(202, call -> moves.expire(call.table(), call.path("id"))));
         routes.post(ONE + "/pause", Role.OPERATOR, answer(202, call -> moves.pause(call.table(), call.path("id"))));
         routes.post(ONE + "/resume", Role.OPERATOR, answer(202, call -> moves.resume(call.table(), call.path("id"))));
     }

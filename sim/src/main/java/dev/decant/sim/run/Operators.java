@@ -162,6 +162,7 @@ final class Operators {
             steer(table, "resume", 0, (role, id) -> role.moves().resume(table, id));
         } else if (dice.chance(holds)) {
             steer(table, "promote", 0, (role, id) -> role.moves().promote(table, id));
+            steer(table, "expire", 0, (role, id) -> role.moves().expire(table, id));
         } else if (dice.chance(batches)) {
             planners.act();
         } else if (dice.chance(repairs) && !isOver) {

@@ -27,8 +27,8 @@ import java.util.stream.Collectors;
 /** The commands of a story that clients and operators give. Their answers leave out ids, versions and times. */
 final class Requests {
     static final Set<String> VERBS = Set.of(
-            "put", "get", "delete", "scan", "create", "drop", "table", "move", "cancel", "promote", "hold", "status",
-            "repair");
+            "put", "get", "delete", "scan", "create", "drop", "table", "move", "cancel", "promote", "expire", "hold",
+            "status", "repair");
 
     private static final String BY = "operator";
 
@@ -84,6 +84,7 @@ final class Requests {
             }
             case "cancel" -> named(words, role.moves().cancel(TABLE, moveIds.get(words.word(1)), BY));
             case "promote" -> ok(role.moves().promote(TABLE, moveIds.get(words.word(1))));
+            case "expire" -> ok(role.moves().expire(TABLE, moveIds.get(words.word(1))));
             default -> ok(role.moves().pause(TABLE, moveIds.get(words.word(1))));
         };
     }
