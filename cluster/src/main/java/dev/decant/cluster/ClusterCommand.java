@@ -28,6 +28,9 @@ import picocli.CommandLine.TypeConversionException;
             "  decant cluster down --dir run"
         })
 public final class ClusterCommand {
+    /** A server has nothing to catch up on, so its next request should find it. But its storage may be down too. */
+    private static final Duration SERVER_START = Duration.ofSeconds(10);
+
     @Spec
     private CommandSpec spec;
 
@@ -70,7 +73,11 @@ public final class ClusterCommand {
 
     @Command(description = "Start a process that has died, on whatever its data folder holds.")
     void start(@Parameters(paramLabel = "NAME") String name, @Mixin Dir dir) {
-        dir.cluster().start(name);
+        LocalCluster cluster = dir.cluster();
+        cluster.start(name);
+        if (cluster.process(name).role() == Role.SERVER) {
+            cluster.awaitReadyFor(SERVER_START, name);
+        }
     }
 
     @Command(

@@ -186,6 +186,11 @@ public final class LocalCluster implements AutoCloseable {
         startup.awaitReady(process(name));
     }
 
+    /** Like {@link #awaitReady}, but returns after so long in any case. */
+    public void awaitReadyFor(Duration atMost, String name) {
+        startup.awaitReadyFor(atMost, process(name));
+    }
+
     /** SIGKILL. Returns when the process has gone. */
     public void kill(String name) {
         startup.kill(child(name));

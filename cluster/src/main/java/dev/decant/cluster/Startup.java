@@ -85,6 +85,13 @@ final class Startup {
         await(member.name(), () -> isReady(member), () -> checkAlive(new Child(folder, member.name(), member.pid())));
     }
 
+    /** Like {@link #awaitReady}, but it is no failure if that takes longer. */
+    void awaitReadyFor(Duration atMost, Member member) {
+        long deadline = System.nanoTime() + atMost.toNanos();
+        Child child = new Child(folder, member.name(), member.pid());
+        await(member.name(), () -> isReady(member) || System.nanoTime() - deadline > 0, () -> checkAlive(child));
+    }
+
     /** Sends the signal until it works, as a process that is just starting cannot yet be recognized. */
     void kill(Child child) {
         await("the end of " + child.name(), child::isGone, child::kill);
