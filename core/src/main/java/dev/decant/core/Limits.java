@@ -124,7 +124,7 @@ public interface Limits {
 
     /** Clients may be slow for reasons of their own, and a move must end all the same. */
     default long leastBytesPerSecond() {
-        return 8 << 20;
+        return 2 << 20;
     }
 
     default long mostBytesPerSecond() {
