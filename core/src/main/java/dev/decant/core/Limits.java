@@ -237,6 +237,11 @@ public interface Limits {
         return 100_000;
     }
 
+    /** For a plan. Each takes a small scan, on the server that clients are using. */
+    default int tablesMeasuredAtOnce() {
+        return 32;
+    }
+
     /** Moves of one batch that are ordered and not yet promoted. */
     default int batchWindow() {
         return 384;

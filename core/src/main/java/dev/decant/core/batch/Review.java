@@ -28,7 +28,7 @@ public record Review(List<Checked> moves, List<Problem> problems) {
         List<String> placements = settings.placements().open();
         return Async.forEach(
                         plan.moves(),
-                        settings.limits().catalogCalls(),
+                        settings.limits().tablesMeasuredAtOnce(),
                         move -> catalog.load(move.table())
                                 .thenCompose(facts -> review.check(move, facts, placements, gauge)))
                 .thenCompose(checked -> gauge.space())

@@ -65,7 +65,7 @@ public final class Surveyor {
         return Sheets.all(ports, Indexes.DIRECTORY, settings.limits().sheetPageLines())
                 .thenCompose(names -> Async.forEach(
                         names.stream().map(Line::key).toList(),
-                        settings.limits().catalogCalls(),
+                        settings.limits().tablesMeasuredAtOnce(),
                         name -> catalog.load(name).thenCompose(facts -> {
                             unpurged(facts).forEach(it -> storages.merge(it.placement(), 1, Integer::sum));
                             return facts.current()
