@@ -15,8 +15,8 @@ import java.util.function.Predicate;
 
 /** Turns a survey into one proposal. It leaves moving tables alone, and proposes nothing that would overfill a ring. */
 public final class Adviser {
-    /** A shard is one partition, which three nodes hold and a compaction rewrites whole. */
-    private static final long SHARD_BYTES = 256 << 20;
+    /** A shard is one partition on three nodes. Reads and copies cost the same a row up to 5 GB; no more was measured. */
+    private static final long SHARD_BYTES = 4L << 30;
 
     /** Over all sites. One node takes several times this, but it serves other shards too. */
     private static final double SHARD_REQUESTS_PER_SECOND = 500;

@@ -45,7 +45,7 @@ class AdviserTest {
     @Test
     void splitsWhatIsTooLargeOrTooBusyForItsShards() {
         placement("hot", 1000 * GB);
-        table("large", "hot", 2, 4 * GB, 0, 0);
+        table("large", "hot", 2, 64 * GB, 0, 0);
         table("busy", "hot", 1, 1000, 3000, 0);
         table("fine", "hot", 16, GB, 3000, 0);
 
