@@ -40,7 +40,14 @@ public final class Clerk {
     }
 
     public CompletableFuture<Void> record(String table, Fact fact) {
-        return catalog.record(table, List.of(fact)).thenRun(() -> news.tell(table));
+        return record(table, List.of(fact));
+    }
+
+    /** News that gets ahead of its facts only costs the listener a look in vain. */
+    private CompletableFuture<Void> record(String table, List<Fact> facts) {
+        CompletableFuture<Void> recorded = catalog.record(table, facts);
+        news.tell(table);
+        return recorded;
     }
 
     /** Files and forgets the orders below a finished one, and earlier lives too unless one is still being deleted. */
@@ -78,8 +85,6 @@ public final class Clerk {
                 .filter(fact -> !(fact instanceof Fact.Reached it && it.step() != standing.step()))
                 .filter(fact -> !(fact instanceof Fact.Confirmed it && it.step() != standing.step()))
                 .toList();
-        return indexes.enter(table, standing.order())
-                .thenCompose(entered -> catalog.record(table, current))
-                .thenRun(() -> news.tell(table));
+        return indexes.enter(table, standing.order()).thenCompose(entered -> record(table, current));
     }
 }

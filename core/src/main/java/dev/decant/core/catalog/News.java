@@ -20,7 +20,9 @@ import java.util.function.Consumer;
  * be lost: movers also look by themselves, only later.
  */
 public final class News {
-    private static final Sheet SHEET = Sheet.everywhere("news").keptFor(Duration.ofSeconds(10));
+    /** Beside the facts, under a name that no table can have, so that a fact and its news are one write. */
+    private static final Sheet SHEET = Catalog.sheetOf("!news").keptFor(Duration.ofSeconds(10));
+
     private static final Duration GATHER = Duration.ofMillis(15);
     private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
     private static final int TABLES_PER_LINE = 256;

@@ -70,7 +70,8 @@ final class Traps implements Saboteur {
         if (call.target() instanceof Storage storage) {
             return Stage.nameOf(storage).equals(what);
         }
-        return call.target().toString().startsWith(what)
+        // The news lies on the facts' shelf, and stories tell the two apart.
+        return call.target().toString().replace("facts#!", "").startsWith(what)
                 || Auditor.stepsIn(call).stream()
                         .anyMatch(fact -> fact.step().toString().equals(what));
     }
