@@ -17,13 +17,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
  * What a request costs through Decant, beside the bare driver. The two take turns on one ring, under the same traffic.
- * CPU is that of storage, servers, movers and clients, less what they spend when idle. The stand-in for the network
+ * CPU is that of storage and clients, and for Decant of servers and movers too, less what they spend when idle. The stand-in for the network
  * between sites is left out, as it would only dilute the ratio.
  */
 @Command(name = "requests", description = "Compare requests through Decant with the bare driver on the same ring.")
@@ -117,7 +118,8 @@ final class RequestsBench implements Callable<Integer> {
                 decant.stats().writes().millisAt(99) / bare.stats().writes().millisAt(99);
         report.result("p99 ratio: reads %.2f, writes %.2f", reads, writes);
         return new Figures(
-                Report.round(totalMicros(decant) / totalMicros(bare)),
+                Report.round(
+                        micros(decant, "clients", "storage", "server", "mover") / micros(bare, "clients", "storage")),
                 Report.round(Math.max(reads, writes)),
                 new ServerCpu(Report.round(micros(gets, "server")), Report.round(micros(puts, "server"))),
                 failedRequests,
@@ -143,12 +145,8 @@ final class RequestsBench implements Callable<Integer> {
         }
     }
 
-    private static double totalMicros(Window window) {
-        return window.totalCpuSeconds() * perRequest(window) - micros(window, "link");
-    }
-
-    private static double micros(Window window, String kind) {
-        return window.cpuSeconds().get(kind) * perRequest(window);
+    private static double micros(Window window, String... kinds) {
+        return Stream.of(kinds).mapToDouble(window.cpuSeconds()::get).sum() * perRequest(window);
     }
 
     private static double perRequest(Window window) {
