@@ -46,4 +46,4 @@ None was taken: 11% does not reach the target, and gives up a checksum.
 It reads the key's version first, and then writes. We looked for a way to overlap the two: write at the clock's time while reading, and write again higher if the read shows a greater version.
 But that greater version may be a concurrent write that came *after* ours had been read by someone. Writing again would then make one put take effect twice, on exactly the hot keys. It was not built.
 
-**Wrong guess:** that thread hops and allocation were the lever. There were no hops from the first version on, and no collector thread used even 0.2% of the loop's CPU.
+**Wrong guess:** that thread hops and allocation were the lever. There were no hops from the first version on, and no collector thread used even 0.5% of the loop's CPU.
