@@ -4,7 +4,6 @@ import dev.decant.lab.history.Cast;
 import dev.decant.lab.history.Entry.Access;
 import dev.decant.lab.history.Entry.Settled;
 import dev.decant.lab.history.History;
-import dev.decant.lab.history.Verb;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -72,8 +71,8 @@ public record Checker(boolean whole, long least) {
         }
 
         void count(Access access) {
-            // An audit scans sites in which this recorder had no clients.
-            tried[access.site()] += access.verb() == Verb.SCAN ? 0 : 1;
+            // Only writes show that a site had clients: an audit reads in the other sites too.
+            tried[access.site()] += access.verb().writes() ? 1 : 0;
             (access.verb().writes() ? writes : reads)[access.site()] +=
                     access.outcome().succeeded() ? 1 : 0;
         }
@@ -81,7 +80,7 @@ public record Checker(boolean whole, long least) {
         Verdict verdict(long least) {
             Verdict verdict = new Verdict(sum(reads), sum(writes));
             if (least > 0 && sum(tried) == 0) {
-                verdict.breaks(Rule.TOO_LITTLE, () -> "no client did anything");
+                verdict.breaks(Rule.TOO_LITTLE, () -> "no client tried to write");
             }
             for (int site = 0; site < sites.size(); site++) {
                 if (tried[site] > 0 && Math.min(reads[site], writes[site]) < least) {

@@ -187,6 +187,11 @@ class CheckerTest {
                         .check(history(put(EAST, 0, "a"), get(EAST, 5, "a")))
                         .broken())
                 .isEmpty();
+        assertThat(demanding
+                        .check(history(put(EAST, 0, "a"), get(EAST, 5, "a"), get(WEST, 9, "a")))
+                        .broken())
+                .isEmpty();
+        assertThat(demanding.check(history(miss(EAST, 0))).broken()).containsOnlyKeys(Rule.TOO_LITTLE);
         assertThat(demanding.check(history()).broken()).containsOnlyKeys(Rule.TOO_LITTLE);
         assertThat(demanding
                         .check(history(put(EAST, 0, "a"), get(EAST, 5, "a"), access(Verb.PUT, WEST, 0, UNKNOWN, "")))
