@@ -47,6 +47,11 @@ public interface Limits {
         return Duration.ofSeconds(2);
     }
 
+    /** How long an operator's request waits behind others about the same table. */
+    default Duration orderWait() {
+        return Duration.ofSeconds(20);
+    }
+
     /** Only the latest mirrors get writes. A rollback to an older one has more to sweep. */
     default int mirrorsPerTable() {
         return 3;

@@ -1,5 +1,6 @@
 package dev.decant.core.tables;
 
+import dev.decant.core.port.Unavailable;
 import dev.decant.core.Refusal;
 import dev.decant.core.Settings;
 import dev.decant.core.catalog.Books;
@@ -43,13 +44,22 @@ public final class Desk {
 
     /** Only spares this server's own clients a race. Orders from other servers are settled by rank. */
     <T> CompletableFuture<T> change(String table, Function<Facts, CompletableFuture<T>> change) {
+        long asked = loop.nanos();
         CompletableFuture<T> result = last.getOrDefault(table, Async.done())
-                .thenCompose(free -> look(table))
+                .thenCompose(free -> lookUnlessLate(table, asked))
                 .thenCompose(change);
         CompletableFuture<Void> ended = crowd.during(Async.bestEffort(result));
         last.put(table, ended);
         ended.thenRun(() -> last.remove(table, ended));
         return result;
+    }
+
+    /** This bounds the line. Whoever asked has given up by then, and would not expect the order to be placed. */
+    private CompletableFuture<Facts> lookUnlessLate(String table, long asked) {
+        if (loop.nanos() - asked > settings.limits().orderWait().toNanos()) {
+            throw new Unavailable("earlier requests about table " + table + " took too long");
+        }
+        return look(table);
     }
 
     CompletableFuture<Facts> place(Facts facts, Order order, Step first) {
