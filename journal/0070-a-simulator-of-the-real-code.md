@@ -21,12 +21,12 @@ A test compares fingerprints with a second JVM that has other identity hashes, a
 | --- | --- | --- |
 | first | 4,700 | 128 |
 | `Catalog` decodes only the furthest step of an order | 4,000 | 394 (a longer run, so a warmer JVM) |
-| up to 12 tables a run; less traffic; no piling of requests on a paused server; a table is allowed to reach its purge | 1,800 | 580 |
+| up to 12 tables a run; less traffic; no piling of requests on a paused server; a table is mostly allowed to reach its purge | 1,800 | 580 |
 
 **Wrong guesses.**
 
 - That idle polling would be the cost. The first profile had 43% in decoding facts, since every step carries its whole order and a load
   decoded all of them. That was a cost in production too. After that the profile was flat, and the rest came from the workload.
-- That operators could give orders without pause. A table that is always superseded is never pruned, its loads grow, and one run took 50 s.
+- That operators could give orders without pause. A table that is always superseded is never pruned, its loads grow, and one run took 50 s. One run in twenty still has that.
 - That the calm could begin when the faults end. Orders that had queued at a server were still being placed 45 s later, and looked like moves that nobody had asked for.
 - That a missing deletion marker is a wrong state. A read gives "not found" either way, and the check would have "caught" `keep-deletion-markers` with no harm done. It now needs a document that comes back.

@@ -9,7 +9,7 @@ removed, in `mvn verify`, on two cores, while `core/` keeps changing.
 | a range of seeds for each rule | needs no thought about why the rule is there | each rule is a new class loader and a cold JVM, and six rules were not caught in 400 seeds at all |
 | **a story for each rule** (chosen) | all 29 and their stories took 26 s on a busy machine. Each says in words what the rule is for | shows only the case that its writer thought of |
 
-A story passes only if a promise's check fails without the rule. Stories were played with 25 seeds each, and three whose outcome hung on timing were rewritten.
+A story passes only if a promise's check fails without the rule. Stories were played with 25 seeds each, and those whose outcome hung on timing were rewritten.
 
 **What random seeds catch** is still worth knowing, as it measures the chance of finding a bug that nobody has thought of. Runs until the
 third failure, or failures in 400, with the first weather:
@@ -27,7 +27,7 @@ The weather had pauses, but no call that is slow while its process runs on and k
 
 Four rules are left to their stories:
 
-- `look-again` needs a ghost promotion, a cancel, the ghost surfacing between a mover's load and its write, a write whose mirror is lost, and no read of that key afterwards, as a read would repair it. The first two tries at its story failed on those last two.
+- `look-again` needs a ghost promotion, a cancel, the ghost surfacing between a mover's load and its write, a write whose mirror is lost, and no read of that key afterwards, as a read would repair it. Its story caught nothing until it had those last two.
 - `replacement-rank` shows only if the undone move is a table's last, as the outcome is checked at the end.
 - `announce-any-change` shows only while an order rests. The calm resumes every order, and the next step's handshake hides it.
 - `index-before-order` is about time, not safety: the scan of the catalog finds the order anyway. With twelve tables that takes seconds, and with 70,000 about half an hour, so its story slows the scan to that.

@@ -1,6 +1,5 @@
 package dev.decant.core.tables;
 
-import dev.decant.core.port.Unavailable;
 import dev.decant.core.Refusal;
 import dev.decant.core.Settings;
 import dev.decant.core.catalog.Books;
@@ -11,6 +10,7 @@ import dev.decant.core.catalog.Step;
 import dev.decant.core.flow.Async;
 import dev.decant.core.flow.Crowd;
 import dev.decant.core.port.Loop;
+import dev.decant.core.port.Unavailable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -52,7 +52,7 @@ final class Operators {
         world = deployment.world();
         dice = world.dice();
         meanGapNanos = dice.oneOf(300, 600, 1_000, 3_000) * 1_000_000L;
-        patience = dice.oneOf(2, 5, 15);
+        patience = dice.chance(0.05) ? Integer.MAX_VALUE : dice.oneOf(2, 5, 15);
         cancels = dice.oneOf(0.0, 0.03, 0.15);
         deletions = dice.oneOf(0.0, 0.0, 0.005, 0.03);
         holds = dice.oneOf(0.0, 0.0, 0.3);

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 
 /** Clients of every site, who do not wait for one another. Few keys, so that they meet. */
 final class Traffic {
-    private static final int MOST_UNANSWERED = 24;
     private static final List<Key> KEYS =
             IntStream.range(0, 12).mapToObj(number -> Key.of("k" + number)).toList();
 
@@ -50,9 +49,9 @@ final class Traffic {
         isOver = true;
     }
 
-    /** A few requests that wait at a paused or slow server find all that a thousand would. */
+    /** A few requests that wait at a paused server find all that a thousand would. */
     static boolean bothersWith(Member<ServerRole> server, Dice dice) {
-        return server.unanswered() < MOST_UNANSWERED && (server.machine().isRunning() || dice.chance(0.05));
+        return server.machine().isRunning() || dice.chance(0.05);
     }
 
     /** One request, or a batch, which is several at once to one server. */
