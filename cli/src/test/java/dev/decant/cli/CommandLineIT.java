@@ -43,7 +43,7 @@ class CommandLineIT {
                 .toList();
         Path input = Files.write(folder.resolve("in.jsonl"), documents);
         Path output = folder.resolve("out.jsonl");
-        decant("table create shop --placement hot").exits(OK);
+        decant("table create shop --placement hot --wait").exits(OK);
 
         assertThat(decant("doc import shop %s --key id --dry-run", input)
                         .exits(OK)
