@@ -42,7 +42,11 @@ public final class TableVerbs {
                             defaultValue = "16",
                             description = "A power of two up to 65536 (default 16).")
                     int shards,
-            @Option(names = "--no-wait", negatable = true, description = "Wait until it is usable (default), or only until the order is stored.") boolean noWait,
+            @Option(
+                            names = "--no-wait",
+                            negatable = true,
+                            description = "Wait until it is usable (default), or only until the order is stored.")
+                    boolean noWait,
             @Mixin Watch watch,
             @Mixin Change change) {
         var tables = change.client().tables();
