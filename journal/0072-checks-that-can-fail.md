@@ -27,7 +27,7 @@ The weather had pauses, but no call that is slow while its process runs on and k
 
 Four rules are left to their stories:
 
-- `look-again` needs a ghost promotion, a cancel, the ghost surfacing between a mover's load and its write, a write whose mirror is lost, and no read of that key afterwards, as a read would repair it. Its story caught nothing until it had those last two.
+- `look-again` needs a ghost promotion, a cancel, the ghost surfacing between a mover's load and its write, a write whose mirror is lost, and no read of that key afterwards, as a read would repair it. Runs that are given plenty of ghosts, cancels and pauses at once still missed it in 1,000 seeds. Its story caught nothing until it had those last two.
 - `replacement-rank` shows only if the undone move is a table's last, as the outcome is checked at the end.
 - `announce-any-change` shows only while an order rests. The calm resumes every order, and the next step's handshake hides it.
 - `index-before-order` is about time, not safety: the scan of the catalog finds the order anyway. With twelve tables that takes seconds, and with 70,000 about half an hour, so its story slows the scan to that.

@@ -53,8 +53,9 @@ public final class Drivers {
         }
         Batch batch = found.get();
         if (!batch.header().origin().site().equals(settings.site())) {
-            // It was applied in two sites at once, and the other's header won.
-            return book.finish(name);
+            // It was applied in two sites at once, and the other's header won. Ours may yet land and win, and then the
+            // other site gives up, so the batch stays on our list until it has ended.
+            return batch.hasEnded() ? book.finish(name) : Async.done();
         }
         Driver driver = drivers.get(name);
         if (driver != null && driver.drives(batch.header())) {
