@@ -21,7 +21,7 @@ figure is printed for each kind of process, where such nonsense shows. Believe i
 | --- | --- | --- |
 | batches of 200 through the API | 206 s (2.2 million) | We blamed the API's version reads |
 | single-partition batches with the driver (2242393) | 207 s, and capacity afterwards was 342 requests/s instead of 2,816 | So it was not the API. We then suspected one bad setting of the nodes |
-| once, to one replica; then SSTables in every site (4799936) | see docs/benchmarks.md | |
+| once, to one replica; then SSTables in every site (4799936) | not timed at this size | On a busy machine 860,000 rows took 52 s, against 43 s by the driver. We kept it for needing no replication between sites, and so no hints |
 
 A profile of one node showed no single culprit: applying mutations, then the C2 compiler, then flushes, at roughly 80 µs a row for each
 replica where docs/measured.md has 18. And an unpaced writer is acknowledged by its own site alone, so it floods the other three: their logs
