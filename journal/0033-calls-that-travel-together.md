@@ -21,7 +21,7 @@ A read joins only a statement that is not yet sent. One on its way may have been
 can load 256,000 rows. Each statement is therefore sized by what the storage's last one found, and has a `PER PARTITION LIMIT`.
 We wanted Cassandra's read size thresholds as a backstop, but they are set for the whole node, and would fail a sheet that has many erased lines.
 
-| in the same runs | time |
+| in the same runs, before sheets shared shelves and purges went in smaller bursts | time |
 | --- | --- |
 | scan 1,000 rows in 65,536 shards | 33 pages; 2.3 s, then 1.2 s |
 | purge 65,536 shards | 20 s, and 186 s of CPU: a tombstone costs a whole synced write on each replica |
