@@ -13,7 +13,8 @@
 | reading both storages, superseded targets live, deletion markers copied | passed | not looked into; we guess that each needs a race of milliseconds | not changed; the simulator catches them |
 
 `paused-node` was blind in another way. Its moves kept the machine full, so "normal" p99 was 304 ms, and *fell* to 220 ms with a node paused.
-It now measures latency while the operators rest.
+It now measures latency while the operators rest, and failed its one run: p99 went from 20 to 62 ms for reads and from 35 to 139 ms for writes.
+That machine was busy with other work and the logs show no cause, so it may be noise; but journal 0082 saw the same on separate machines. The limit stands.
 
 **Three faults needed a tool of their own.**
 
