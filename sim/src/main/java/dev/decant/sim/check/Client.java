@@ -158,7 +158,7 @@ public final class Client {
         void failed(Throwable failure) {
             if (failure instanceof Refusal) {
                 history.notFound(start);
-            } else if (!mayFail && !history.isDeletionSent()) {
+            } else if (!mayFail && !history.mayMeetDeletion(start)) {
                 throw new Violation(
                         "availability",
                         "at %s, %s",

@@ -65,9 +65,8 @@ public final class Ending {
 
     /** Gives each table's last primary. */
     public Map<String, Optional<Storage>> run() {
-        eventually("P4", this::unanswered);
         // First with what was lost still lost, and what is slow still on its way: Decant must not count on the store.
-        eventually("P4", this::unfinished);
+        eventually("P4", () -> unanswered().isEmpty() ? unfinished() : unanswered());
         if (world.dice().chance(0.5)) {
             repair();
         } else {

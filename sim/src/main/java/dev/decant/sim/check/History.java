@@ -181,6 +181,11 @@ public final class History {
         deletedUpTo = Math.max(deletedUpTo, life);
     }
 
+    /** Whether a deletion has been sent for the life that the site was serving when the request began, or a later. */
+    public boolean mayMeetDeletion(Start start) {
+        return deletedUpTo >= Math.max(1, servedBefore(start));
+    }
+
     public boolean isDeletionSent() {
         return deletedUpTo > 0;
     }

@@ -111,6 +111,19 @@ class HistoryTest {
     }
 
     @Test
+    void onlyADeletionOfItsOwnLifeExplainsWhyAServedTableIsGone() {
+        history.notFound(history.start(EAST));
+        acknowledge(EAST, 1);
+        expect("P4", () -> history.notFound(history.start(EAST)));
+        history.deletionSent(LIFE);
+        history.notFound(history.start(EAST));
+
+        history.read(history.start(EAST), LIFE + 1, KEY, Optional.empty());
+        expect("P4", () -> history.notFound(history.start(EAST)));
+        expect("P4", () -> read(EAST, row(1)));
+    }
+
+    @Test
     void aScanHasEachKeyThatItCoversOnce() {
         Row row = acknowledge(EAST, 1);
         scan(new Page(List.of(), KEY.hash()));
