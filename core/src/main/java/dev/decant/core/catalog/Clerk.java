@@ -28,7 +28,8 @@ public final class Clerk {
         Order order = first.order();
         CompletableFuture<Void> indexed =
                 Safeguard.INDEX_BEFORE_ORDER.holds() ? indexes.enter(table, order) : indexes.list(table, order);
-        return indexed.thenCompose(entered -> record(table, first))
+        // Told only once it can be read: a mover that looked in vain for a new order would not look again.
+        return indexed.thenCompose(entered -> catalog.record(table, List.of(first))).thenRun(() -> news.tell(table))
                 .thenRun(() -> witness.saw(
                         Event.ORDERED,
                         table + " " + order.moveId(),
@@ -43,7 +44,7 @@ public final class Clerk {
         return record(table, List.of(fact));
     }
 
-    /** News that gets ahead of its facts only costs the listener a look in vain. */
+    /** News that gets ahead of its facts is a look in vain, and the table's mover looks again by itself. */
     private CompletableFuture<Void> record(String table, List<Fact> facts) {
         CompletableFuture<Void> recorded = catalog.record(table, facts);
         news.tell(table);
