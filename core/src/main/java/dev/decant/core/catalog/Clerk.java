@@ -29,7 +29,8 @@ public final class Clerk {
         CompletableFuture<Void> indexed =
                 Safeguard.INDEX_BEFORE_ORDER.holds() ? indexes.enter(table, order) : indexes.list(table, order);
         // Told only once it can be read: a mover that looked in vain for a new order would not look again.
-        return indexed.thenCompose(entered -> catalog.record(table, List.of(first))).thenRun(() -> news.tell(table))
+        return indexed.thenCompose(entered -> catalog.record(table, List.of(first)))
+                .thenRun(() -> news.tell(table))
                 .thenRun(() -> witness.saw(
                         Event.ORDERED,
                         table + " " + order.moveId(),
