@@ -15,6 +15,7 @@ from the first run. The bugs were in what lies around them. Seeds are those of t
 | 8 | no storage is left | Seed 3,687, once in 289,000 moves. West got a row of a superseded order's storage, but neither that order's facts nor east's tombstones, and so kept the row for good | Whoever may be the first to purge settles the facts. Story: `rows-of-a-move-that-a-site-never-heard-of` |
 | 9 | every queue has a bound | Seed 730. Requests about one table wait at a server one behind another. With slow loads and eager operators, that line was still placing orders four minutes after the last was asked | A request that has waited 20 s fails, having changed nothing |
 | 10 | batches finish | Seed 50,874. One plan was applied in east and in north, and north's write of the header was late. North saw east's header and struck the batch off its list. Then its own landed and won, and east struck it off too | The loser keeps it on its list until the batch has ended |
+| 11 | moves finish | Seeds 10,598 and 19,310, in the first million (1,072,086 moves). A name was deleted and used again 25 times during faults. The deleted lives' purges went first, and one at a time, so a move of the present table stayed queued for over four minutes | A queued move goes first. That alone left the purges too slow, so the lives now confirm their steps side by side |
 
 Numbers 1, 6 and 8 had been suspected from reading, and a check was written before the fix so that the simulator could say whether they were real.
 

@@ -46,34 +46,57 @@ public final class Turns {
         return books.catalog().load(job.table()).thenCompose(facts -> {
             countRoom(facts, admission);
             List<Turn> turns = plan(job, facts);
-            Action action =
-                    turns.isEmpty() ? new Action.Finished() : turns.get(0).action();
-            if (action instanceof Action.Admit) {
-                return admit(job, turns.get(0), owned, admission);
-            }
-            job.setBusy(urgency(action) <= 1);
-            if (action instanceof Action.Confirm confirm) {
-                return work(job, turns.get(0), owned, steps.confirm(turns.get(0), confirm.step()));
-            }
-            announcer.notice(facts, action instanceof Action.Finished || action instanceof Action.Close);
-            if (action instanceof Action.Hold) {
-                return work(job, turns.get(0), owned, steps.reach(turns.get(0), Step.CONSISTENT));
-            }
-            return action instanceof Action.Close
-                    ? close(job, turns)
-                    : CompletableFuture.completedFuture(
-                            turns.stream().findFirst().map(turn -> await(job, turn)));
+            return !turns.isEmpty() && turns.get(0).action() instanceof Action.Admit
+                    ? admit(job, turns, owned, admission)
+                    : act(job, facts, turns, owned);
         });
     }
 
+    private CompletableFuture<Optional<Duration>> act(Job job, Facts facts, List<Turn> turns, BooleanSupplier owned) {
+        Action action = turns.isEmpty() ? new Action.Finished() : turns.get(0).action();
+        job.setBusy(urgency(action) <= 1);
+        if (action instanceof Action.Confirm) {
+            return confirmAll(job, turns, owned);
+        }
+        announcer.notice(facts, action instanceof Action.Finished || action instanceof Action.Close);
+        if (action instanceof Action.Hold) {
+            return work(job, turns.get(0), owned, steps.reach(turns.get(0), Step.CONSISTENT));
+        }
+        return action instanceof Action.Close
+                ? close(job, turns)
+                : CompletableFuture.completedFuture(turns.stream().findFirst().map(turn -> await(job, turn)));
+    }
+
+    /** Side by side: a name that was deleted and used again many times during a cut has as many lives to purge. */
+    private CompletableFuture<Optional<Duration>> confirmAll(Job job, List<Turn> turns, BooleanSupplier owned) {
+        job.setMayClose(true);
+        List<Turn> due = turns.stream()
+                .filter(turn -> turn.action() instanceof Action.Confirm)
+                .toList();
+        return Async.map(due, turn -> overseer.watch(job, turn, owned, steps.confirm(turn, turn.step())))
+                .thenApply(well -> well.contains(true)
+                        ? AT_ONCE
+                        : Optional.of(job.backOff(due.get(0).point())));
+    }
+
+    /** While a move has no room, the name's deleted lives go on: their purge may be what makes room. */
     private CompletableFuture<Optional<Duration>> admit(
-            Job job, Turn turn, BooleanSupplier owned, Admission admission) {
+            Job job, List<Turn> turns, BooleanSupplier owned, Admission admission) {
+        Turn turn = turns.get(0);
+        List<Turn> others = turns.subList(1, turns.size());
+        boolean othersPress = !others.isEmpty() && urgency(others.get(0).action()) <= 1;
         return admission
                 .ask(job.table(), turn.order())
+                .exceptionallyCompose(failure -> othersPress
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(failure))
                 .thenCompose(admitted -> {
                     job.setBusy(admitted);
                     if (admitted) {
                         return work(job, turn, owned, steps.confirm(turn, Step.CREATED));
+                    }
+                    if (othersPress) {
+                        return act(job, turn.facts(), others, owned);
                     }
                     announcer.notice(turn.facts(), false);
                     return CompletableFuture.completedFuture(Optional.of(await(job, turn)));
@@ -94,10 +117,10 @@ public final class Turns {
     }
 
     private static int urgency(Action action) {
-        if (action instanceof Action.Confirm || action instanceof Action.Hold) {
-            return 0;
+        if (action instanceof Action.Close) {
+            return 2;
         }
-        return action instanceof Action.AwaitSites ? 1 : action instanceof Action.Work ? 2 : 3;
+        return action instanceof Action.Work ? 0 : action instanceof Action.AwaitSites ? 1 : 3;
     }
 
     /** A move takes up room from its admission until it is consistent, except while it is paused. */
