@@ -24,6 +24,7 @@ still failed for most seeds: a site that sees the last confirmation of DROPPED w
 
 **Failures that were the simulator's own.** A server that had been stopped gently was not restarted if the calm began first. A write to a
 table that is being deleted was counted as a failure caused by a move. And the calm's checks began while operators' requests were still open.
+In the second million, seed 19,135 held back one answer for ever, since its call was still on its way when the held calls were let go.
 For 4 and 9, the workload was at first made milder. That was undone once the system had been fixed. A review of the last two
 changes found that each excused too much (a later life's failures, and four more minutes), and both were tightened.
 

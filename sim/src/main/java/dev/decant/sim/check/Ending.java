@@ -53,6 +53,8 @@ public final class Ending {
         deployment.members().forEach(Member::recover);
         world.store().releaseParked();
         world.runFor(CALLS_END);
+        // A call that was on its way a moment ago has been parked since.
+        world.store().releaseParked();
     }
 
     private String unanswered() {

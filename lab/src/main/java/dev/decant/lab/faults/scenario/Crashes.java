@@ -5,10 +5,13 @@ import dev.decant.cluster.Member.Role;
 import dev.decant.lab.faults.Disk;
 import dev.decant.lab.faults.Form;
 import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.Subject;
 import dev.decant.lab.faults.Trial;
+import dev.decant.lab.load.Move;
 import dev.decant.lab.load.Stats;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Processes that end, politely or not. */
@@ -27,9 +30,18 @@ public final class Crashes {
             if (trial.form() == Form.LONG || step.equals("copied")) {
                 victims.add(trial.stage().nodes(site, "hot").get(turn % 3));
             }
-            trial.demand(trial.catchMoveIn(step), "no move was seen at " + step);
+            // Only a held move is ever at this step, and the operators hold one only by chance.
+            Subject subject = trial.subject(0);
+            Optional<Move> held = step.equals("consistent")
+                    ? Optional.of(subject.await(subject.start("cold", true), step))
+                    : Optional.empty();
+            trial.demand(held.isPresent() || trial.catchMoveIn(step), "no move was seen at " + step);
             victims.parallelStream().forEach(trial.stage()::kill);
             trial.stage().revive(victims);
+            held.ifPresent(move -> {
+                subject.tell(move, "promote");
+                subject.await(move, "purged");
+            });
             trial.note("killed %s at %s; %s"
                     .formatted(victims.stream().map(Member::name).toList(), step, trial.lap()));
             int before = trial.operators().promoted();
