@@ -113,7 +113,7 @@ final class Nemesis {
         if (machine.isRunning()) {
             world.trace().note(server, () -> "STOPS");
             machine.accept(server.role()::stop);
-            world.timeline().after(dice.nextLong(ofSeconds(2).toNanos()), () -> {
+            world.timeline().after(dice.nextLong(ofSeconds(3).toNanos()), () -> {
                 machine.crash();
                 server.restart();
             });

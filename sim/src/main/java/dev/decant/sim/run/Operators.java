@@ -30,9 +30,7 @@ final class Operators {
     private final Client client;
     private final List<String> tables;
     private final Map<String, List<String>> moveIds = new HashMap<>();
-    private final Map<String, Integer> unpruned = new HashMap<>();
     private final long meanGapNanos;
-    private final int patience;
     private final double cancels;
     private final double deletions;
     private final double holds;
@@ -52,7 +50,6 @@ final class Operators {
         world = deployment.world();
         dice = world.dice();
         meanGapNanos = dice.oneOf(300, 600, 1_000, 3_000) * 1_000_000L;
-        patience = dice.chance(0.05) ? Integer.MAX_VALUE : dice.oneOf(2, 5, 15);
         cancels = dice.oneOf(0.0, 0.03, 0.15);
         deletions = dice.oneOf(0.0, 0.0, 0.005, 0.03);
         holds = dice.oneOf(0.0, 0.0, 0.3);
@@ -67,9 +64,6 @@ final class Operators {
             if (event == Event.ORDERED) {
                 String[] tableAndId = subject.split(" ");
                 moveIds.get(tableAndId[0]).add(tableAndId[1]);
-                unpruned.merge(tableAndId[0], 1, Integer::sum);
-            } else if (event == Event.FACTS_PRUNED) {
-                unpruned.remove(subject);
             }
         });
     }
@@ -87,9 +81,6 @@ final class Operators {
 
     /** Cancels or rolls back one of the table's latest orders. */
     void cancel(String table) {
-        if (letsItFinish(table)) {
-            return;
-        }
         steer(
                 table,
                 "cancel",
@@ -98,9 +89,6 @@ final class Operators {
     }
 
     void move(String table) {
-        if (letsItFinish(table)) {
-            return;
-        }
         Order.Terms terms = new Order.Terms(dice.pick(retains), dice.chance(holds), dice.nextInt(2), "");
         Optional<String> key = dice.chance(0.1) ? Optional.of("key-" + keys++) : Optional.empty();
         MoveRequest request =
@@ -127,11 +115,6 @@ final class Operators {
                 role -> role.moves()
                         .start(first.table(), request, BY)
                         .thenAccept(again -> world.check(() -> Orders.expectSameMove(first.order(), again.order()))));
-    }
-
-    /** A table that gets order upon order never comes to a purge, and its facts grow, and so does the cost of the run. */
-    private boolean letsItFinish(String table) {
-        return unpruned.getOrDefault(table, 0) >= patience && dice.chance(0.9);
     }
 
     private void attend(String table) {

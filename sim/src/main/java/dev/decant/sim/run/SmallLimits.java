@@ -44,7 +44,7 @@ record SmallLimits(
                 dice.oneOf(1, real.tablesPerAnnouncement()),
                 !isFair && dice.chance(0.1) ? 5 : real.cachedTables(),
                 dice.oneOf(0L, real.mirrorBytes(), real.mirrorBytes()),
-                dice.chance(0.2) ? 7 : real.sheetPageLines(),
+                dice.chance(0.25) ? 7 : real.sheetPageLines(),
                 slices ? dice.oneOf(1, 3) : real.pageRows(),
                 slices ? 5 : real.pageBytes(),
                 slices ? 10 : real.stretchBytes(),

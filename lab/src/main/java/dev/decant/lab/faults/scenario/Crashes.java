@@ -8,7 +8,9 @@ import dev.decant.lab.faults.Logs;
 import dev.decant.lab.faults.Subject;
 import dev.decant.lab.faults.Trial;
 import dev.decant.lab.load.Move;
+import dev.decant.lab.load.Persist;
 import dev.decant.lab.load.Stats;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,22 +34,25 @@ public final class Crashes {
             }
             // Only a held move is ever at this step, and the operators hold one only by chance.
             Subject subject = trial.subject(0);
-            Optional<Move> held = step.equals("consistent")
-                    ? Optional.of(subject.await(subject.start("cold", true), step))
-                    : Optional.empty();
-            trial.demand(held.isPresent() || trial.catchMoveIn(step), "no move was seen at " + step);
+            Optional<Move> held =
+                    step.equals("consistent") ? Optional.of(subject.start("cold", true)) : Optional.empty();
+            boolean seen = held.map(move -> Persist.await(
+                            Duration.ofSeconds(60),
+                            () -> subject.status(move).state().equals(step)))
+                    .orElseGet(() -> trial.catchMoveIn(step));
+            trial.demand(seen, "no move was seen at " + step);
             victims.parallelStream().forEach(trial.stage()::kill);
             trial.stage().revive(victims);
-            held.ifPresent(move -> {
-                subject.tell(move, "promote");
-                subject.await(move, "purged");
-            });
             trial.note("killed %s at %s; %s"
                     .formatted(victims.stream().map(Member::name).toList(), step, trial.lap()));
             int before = trial.operators().promoted();
             trial.await(
                     "moves to go on",
                     () -> trial.form() == Form.SHORT || trial.operators().promoted() > before + 4);
+            held.ifPresent(move -> {
+                subject.tell(move, "promote");
+                subject.await(move, "purged");
+            });
         }
     }
 
