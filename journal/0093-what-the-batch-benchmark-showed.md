@@ -18,3 +18,8 @@ The paused run shows by accident that at 10 moves a second, which would finish 5
 **What we would build next,** and have not: open moves at a *rate* that the governor sets, with a window several times wider as only a
 bound. A paused server would then lengthen each move without thinning the flow. The price is more tables at COPIED at once, each needing both rings.
 A catalog on its own ring, as in production, should also help p99; these runs had it on the clients' ring.
+
+**Later, on 12 nodes and a quiet machine** (ce120cb, 200 MB, 3,528 requests/s). We guessed that a quiet machine would make up for three times the
+replicas, and allowed the run 885 s. It did not: creating the tables took 517 s instead of 265, and the batch had promoted 870 moves in about 195 s
+when it was cut off. That is 4.5 a second, where four nodes under 500 requests/s made 31, and 10 minutes need 8.3. So "promoted in 10 minutes" holds only for the smaller run.
+The traffic alone took 22 of the 32 cores. Whether the moves waited for CPU or for the throttle, the run does not say.
