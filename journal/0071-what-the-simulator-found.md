@@ -25,12 +25,15 @@ still failed for most seeds: a site that sees the last confirmation of DROPPED w
 **Failures that were the simulator's own.** A server that had been stopped gently was not restarted if the calm began first. A write to a
 table that is being deleted was counted as a failure caused by a move. And the calm's checks began while operators' requests were still open.
 In the second million, seed 19,135 held back one answer for ever, since its call was still on its way when the held calls were let go.
-For 4 and 9, the workload was at first made milder. That was undone once the system had been fixed. A review of the last two
+For 4 and 9, the workload was at first made milder. That was undone once the system had been fixed, at first only in part: a review found that 95% of runs still capped their operators, and that a stopping server lingered less long. Both are as they were again. A review of the last two
 changes found that each excused too much (a later life's failures, and four more minutes), and both were tightened.
 
-**How often.** The two longest campaigns, of 289,000 and 462,000 moves, each had one failure: numbers 8 and 10. More bugs of that rarity are likely.
+**How often.** The two longest campaigns, of 289,000 and 462,000 moves, each had one failure: numbers 8 and 10. The first million found number 11. After its fix, seeds 1 to 21,000 passed
+(1,080,546 moves, commit fe9a615). With the full workload back (fc4bba0, the same protocol), 20,629 of those seeds had run when the machines were given up: 1,068,937 moves, and no failure.
+That was 1,300 to 1,700 moves a second on 8 cores for the former. More bugs of that rarity are likely.
 
 **Seen, and left.**
 
 - Retention and the second purge go by wall clocks. A mover whose clock is a day ahead expires an old copy a day early, and a confirmation stamped by such a clock delays the expiry by a day. The primary is never at risk, but the chance to roll back is.
 - A table's facts are pruned only at a purge. One that is moved again within every `retain` keeps all its orders, and each load reads them.
+- Since 11, a table's next step waits for the slowest purge of its name's deleted lives, however many there are, and meanwhile a refusal for lack of disk is not shown in its status.

@@ -34,5 +34,6 @@ use only the quick compiler. Even so, moves of tiny tables fill 8 cores: about 0
 | one stale read in `woken-mover` | The checker's. A 404 came 7 ms after a put in a site 40 ms away. That is "not settled yet", but it was blamed on an earlier delete, so the audit stopped waiting. The same reads are flagged as before, under the right rule; an independent review confirmed that |
 | `woken-mover` timed out | The scenario's: it asked for the shape that the table had |
 | 1 or 2 retired copies had rows, in 7 runs | In the one that we traced, a repair pass went on writing for 10 s after the purge. The second purge is meant for that |
+| `kill-each-step` saw no move at `consistent` in 60 s | The scenario's: it waited for its random operators to hold one. It now holds one itself, which must then be purged. A review found the first replacement laxer in three ways, and each was put back |
 
 No run found a lost write or a wrong answer in Decant itself.
