@@ -27,3 +27,16 @@ counted. Against the mean of both windows it is 350-375 µs. The truth lies betw
 **Where the rest goes.** Loading and comparing are about 120 µs a row in four sites (0040, on a faster machine), and a load alone ran at 25 MB/s with no clear effect on p99 (0043). I take the
 rest to be the moves' steps and the mirror writes, which the pace cannot steer and answers by slowing the copy. That is where to look next.
 An earlier run, whose pace had been misled (0044), moved 22 MB/s at 2.7 times the p99.
+
+## At full size
+
+One run of `./decant lab bench move --json`, commit 45251f7, on the same kind of machine. It took 746 s, and our time limit then ended it as it was cleaning up. The moves failed no request, and 13 million checked answers showed no violation.
+
+| 2 GB | MB/s | CPU µs a row | bytes between sites, a byte | p99 ratio: read, write, moving |
+| --- | --- | --- | --- | --- |
+| now | 5.9 | 408 | 0.08 | 1.06, **1.38**, **1.55** |
+| `rawCopy`, which failed 54 requests | 21.0 | 898 | 3.23 | 334, 394, 405 |
+| `rowByRow` | 4.7 | 5,480 | 4.04 | 62, 67, 69 |
+
+Small moves took 2.36 s at p95. **By its own rule this run does not count,** as the p99 of writes and of the moving tables is over the limit. The pace gave up most of
+the speed and still missed, which fits the guess above: what clients feel is not the bytes that it steers.

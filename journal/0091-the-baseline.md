@@ -24,4 +24,4 @@ machine with one node a site and 60 MB: 4.1 MB/s against `rawCopy`'s 66, 3.17 by
 **Wrong guess.** From docs/measured.md we expected about 375 µs a row: 235 to copy and 140 for four sweeps. It was five times that. Those
 figures came from a ring with nothing else to do; 0090 has what a profile showed.
 
-`--cql-only` is kept, so any later commit can be set beside this path on the same machine and day.
+Three whole runs of this commit, at 400 MB, are in 0045. `--cql-only` is kept, so any later commit can be set beside this path on the same machine and day.
