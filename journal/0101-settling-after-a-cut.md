@@ -60,6 +60,8 @@ Two sites, each node held to one core, a cut of 60 s, and the 90 s after it. No 
 Such a ring has a cliff: once behind, it stayed behind with the repair at 32 KiB/s and hints at their least. A rate that rises until the median moves can walk over it, and the trail repeats what hints bring anyway.
 So at 70% **this may be worse than before**; one run each cannot say. We would next skip the trail while nodes hold all of their hints and are draining them quickly.
 
+That guess was wrong: the cliff is made by hedges and spare reads (0120).
+
 ## On the way
 
 Nothing ever settled the tokens, and the catalog's hints expire after 15 minutes. So a token revoked early in a longer cut stayed good in the other sites. We found that by reading. Movers now settle them after each alarm, and every 10 minutes.
