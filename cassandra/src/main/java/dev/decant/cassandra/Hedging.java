@@ -5,6 +5,7 @@ import dev.decant.core.port.Unavailable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +22,9 @@ import java.util.function.Function;
  * swallowed is sent again only because it answers <em>nothing</em>: a busy node still answers something, so overload
  * does not double the load. A call that is merely slow is sent again only within a small allowance.
  *
+ * <p>Even a busy node is silent while it collects garbage, and sending its whole queue again each time would keep a ring
+ * behind for good. So a silence counts only once it is also long beside what answers are taking anyway.
+ *
  * <p>A node that answers again has a backlog to work off, and is spared for twice as long as it was away.
  */
 final class Hedging<N, R> {
@@ -35,7 +39,15 @@ final class Hedging<N, R> {
     private static final int CALLS_PER_SLOW_HEDGE = 50;
     private static final int MAX_ALLOWANCE = 20 * CALLS_PER_SLOW_HEDGE;
 
+    private static final int USUAL_ANSWERS_OF_SILENCE = 2;
+    private static final double USUAL_STEP = 17 / 16.0;
+    /** Of a call's timeout, so that there is time left to ask another node. */
+    private static final int LONGEST_SILENCE_ONE_IN = 5;
+
     private final Loop loop;
+    /** A running median of how long an answer takes. */
+    private final Map<Pace, Double> usualNanos = new EnumMap<>(Pace.class);
+
     private final Map<N, Peer> peers = new HashMap<>();
     /** Attempts that may yet be hedged, oldest first. */
     private final Set<Attempt> watched = new LinkedHashSet<>();
@@ -79,17 +91,27 @@ final class Hedging<N, R> {
     }
 
     private boolean isOverdue(Attempt attempt, long now) {
-        long patience = attempt.call.pace.patienceNanos;
+        Pace pace = attempt.call.pace;
         long waited = now - attempt.sentAt;
-        if (waited > patience && now - attempt.peer.answeredAt > patience) {
+        if (Math.min(waited, now - attempt.peer.answeredAt) > USUAL_ANSWERS_OF_SILENCE * usual(pace)) {
             attempt.peer.shun(now);
             return true;
         }
-        if (waited > SLOW_PATIENCES * patience && allowance >= CALLS_PER_SLOW_HEDGE) {
+        if (waited > SLOW_PATIENCES * pace.patienceNanos && allowance >= CALLS_PER_SLOW_HEDGE) {
             allowance -= CALLS_PER_SLOW_HEDGE;
             return true;
         }
         return false;
+    }
+
+    private double usual(Pace pace) {
+        return Math.max(usualNanos.getOrDefault(pace, 0.0), (double) pace.patienceNanos / USUAL_ANSWERS_OF_SILENCE);
+    }
+
+    private void learn(Pace pace, long tookNanos) {
+        double usual = usual(pace);
+        double most = (double) pace.timeout.toNanos() / LONGEST_SILENCE_ONE_IN / USUAL_ANSWERS_OF_SILENCE;
+        usualNanos.put(pace, Math.min(most, tookNanos > usual ? usual * USUAL_STEP : usual / USUAL_STEP));
     }
 
     private final class Peer {
@@ -141,6 +163,10 @@ final class Hedging<N, R> {
             call.open--;
             if (failure == null) {
                 peer.answered(loop.nanos());
+                // What a paused node says on waking has been answered by others, and tells nothing of the ring.
+                if (!call.result.isDone()) {
+                    learn(call.pace, loop.nanos() - sentAt);
+                }
                 call.result.complete(answer);
                 return;
             }

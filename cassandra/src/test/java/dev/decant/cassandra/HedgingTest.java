@@ -22,8 +22,10 @@ class HedgingTest {
     private final Hedging<String, String> hedging = new Hedging<>(loop);
     private final Map<String, Duration> takes = new HashMap<>();
     private final List<String> failing = new ArrayList<>();
+    private final List<String> paused = new ArrayList<>();
     private final List<String> sent = new ArrayList<>();
     private final List<Long> waitedMillis = new ArrayList<>();
+    private boolean collecting;
 
     @Test
     void aPausedNodeDelaysOneCallBriefly() {
@@ -65,6 +67,40 @@ class HedgingTest {
     }
 
     @Test
+    void nodesThatAreBehindAreNotSentTheirQueueAgainAtEachCollection() {
+        NODES.forEach(node -> takes.put(node, Duration.ofMillis(400)));
+        collecting = true;
+        askEachMillisecond(2000);
+        sent.clear();
+
+        askEachMillisecond(5000);
+        assertThat(sent).hasSizeLessThan(5000 * 103 / 100);
+    }
+
+    @Test
+    void evenOnARingThatIsFarBehindAPausedNodesCallsGoElsewhere() {
+        NODES.forEach(node -> takes.put(node, Duration.ofSeconds(1)));
+        askEachMillisecond(6000);
+        paused.add("a");
+        askEachMillisecond(6000);
+        loop.runFor(Duration.ofSeconds(5));
+        assertThat(waitedMillis).hasSize(12_000);
+    }
+
+    @Test
+    void onceTheRingHasCaughtUpAPausedNodeIsNoticedAsSoonAsEver() {
+        NODES.forEach(node -> takes.put(node, Duration.ofMillis(400)));
+        askEachMillisecond(1000);
+        takes.clear();
+        askEachMillisecond(3000);
+        takes.put(sent.get(sent.size() - 1), Duration.ofSeconds(5));
+        waitedMillis.clear();
+
+        askEachMillisecond(100);
+        assertThat(waitedMillis).hasSize(100).allMatch(millis -> millis <= 20);
+    }
+
+    @Test
     void aCallFailsOnlyWhenEveryNodeHasFailedIt() {
         failing.addAll(List.of("a", "b"));
         CompletableFuture<String> saved = ask();
@@ -94,9 +130,20 @@ class HedgingTest {
                 return CompletableFuture.failedFuture(new IllegalStateException(node));
             }
             CompletableFuture<String> answer = new CompletableFuture<>();
-            loop.after(takes.getOrDefault(node, Duration.ofNanos(500_000)), () -> answer.complete(node));
+            loop.after(answerTime(node), () -> {
+                if (!paused.contains(node)) {
+                    answer.complete(node);
+                }
+            });
             return answer;
         });
+    }
+
+    /** A node that collects garbage answers nothing in the first 30 ms of every 200. */
+    private Duration answerTime(String node) {
+        Duration time = takes.getOrDefault(node, Duration.ofNanos(500_000));
+        long intoCycle = time.plusNanos(loop.nanos()).toMillis() % 200;
+        return collecting ? time.plusMillis(Math.max(0, 30 - intoCycle)) : time;
     }
 
     static final class ManualLoop implements Loop {

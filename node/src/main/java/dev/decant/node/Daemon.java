@@ -42,6 +42,7 @@ final class Daemon extends CassandraDaemon {
         DatabaseDescriptor.setDiskFailurePolicy(daemon.configuredPolicy);
         // Past this count, hints for a site that is cut off would make the node refuse its own site's writes.
         StorageProxy.instance.setMaxHintsInProgress(Integer.MAX_VALUE);
+        SpareReads.install();
         return daemon;
     }
 
