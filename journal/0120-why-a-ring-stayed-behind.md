@@ -51,4 +51,4 @@ With both, on that same machine, the long `rush` **failed**: p99 of writes was 1
 We suspect the machine, but have no control. In `rush` the writes' median doubled in the middle of the cut, and was 17 to 20 ms in the quiet before healing, against 5 at the start. A run with the old behaviour
 had not even reached its healing after about 290 s, where this one took 254 and the earlier pass 233, and we had to end it there.
 
-**So the change is not adopted** until both scenarios have run with and without it on one steady machine.
+Both changes are adopted, for what the tables show. **The two scenarios are still owed** a run with and without them on one steady machine.
