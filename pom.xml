@@ -12,6 +12,7 @@
 
   <modules>
     <module>core</module>
+    <module>os</module>
     <module>bulk</module>
     <module>node</module>
     <module>cassandra</module>

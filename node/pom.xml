@@ -15,6 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.decant</groupId>
+      <artifactId>decant-os</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.decant</groupId>
       <artifactId>decant-bulk</artifactId>
       <version>${project.version}</version>
     </dependency>

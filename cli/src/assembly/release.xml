@@ -36,6 +36,10 @@
       <outputDirectory>lib/node</outputDirectory>
     </file>
     <file>
+      <source>../os/target/decant-os-${project.version}.jar</source>
+      <outputDirectory>lib/node</outputDirectory>
+    </file>
+    <file>
       <source>../bulk/target/decant-bulk-${project.version}.jar</source>
       <outputDirectory>lib/node</outputDirectory>
     </file>

@@ -25,12 +25,13 @@ class ArchitectureTest {
     @CsvSource(delimiter = '|', textBlock = """
             core         | core
             client       | client
+            os           | os
             bulk         | bulk core
             cassandra    | cassandra bulk core
-            server       | server cassandra bulk core
+            server       | server cassandra bulk os core
             sim          | sim core
-            cluster      | cluster client server cassandra bulk core
-            lab          | lab cluster sim client server cassandra bulk core
+            cluster      | cluster client server cassandra bulk os core
+            lab          | lab cluster sim client server cassandra bulk os core
             cli.verb     | cli.verb cli.terminal client server cassandra core
             cli.terminal | cli.terminal client
             """)

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /** Finds the two class paths, Cassandra's and Decant's, in a source tree or in an unpacked release. */
 public final class Jars {
-    private static final List<String> NODE_MODULES = List.of("core", "bulk", "node");
+    private static final List<String> NODE_MODULES = List.of("core", "os", "bulk", "node");
 
     private Jars() {}
 

@@ -4,6 +4,7 @@ import dev.decant.node.bulk.BulkService;
 import dev.decant.node.catchup.CatchUp;
 import dev.decant.node.catchup.Disk;
 import dev.decant.node.catchup.Pulse;
+import dev.decant.os.TimeSlices;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +31,7 @@ public final class NodeMain {
     }
 
     private static void start(NodeConfig config) throws IOException, InterruptedException {
+        TimeSlices.favourRequests();
         Pulse pulse = Pulse.of(config.dataDir(), config.runDir());
         Disk disk = config.founding() && isEmpty(config.dataDir()) ? Disk.INTACT : pulse.judge();
         Preparation.prepare(config, disk);

@@ -8,6 +8,7 @@ import dev.decant.core.Settings;
 import dev.decant.core.flow.Async;
 import dev.decant.core.plan.Placements;
 import dev.decant.core.port.Ports;
+import dev.decant.os.TimeSlices;
 import dev.decant.server.access.AuditLog;
 import dev.decant.server.access.Tokens;
 import dev.decant.server.api.HealthRoutes;
@@ -87,6 +88,7 @@ public final class Daemon {
      */
     public static int run(Role role, Config config, Surroundings surroundings) {
         config.requireRunnable();
+        TimeSlices.favourRequests();
         Optional<SslContext> tls = Optional.ofNullable(config.tls()).map(Daemon::loadTls);
         CompletableFuture<Signal> signalled = new CompletableFuture<>();
         List.of("TERM", "INT").forEach(name -> Signal.handle(new Signal(name), signalled::complete));

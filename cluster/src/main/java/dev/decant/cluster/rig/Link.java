@@ -1,6 +1,7 @@
 package dev.decant.cluster.rig;
 
 import dev.decant.cluster.layout.Ring;
+import dev.decant.os.TimeSlices;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -46,6 +47,7 @@ public final class Link implements AutoCloseable {
     }
 
     public static void main(String[] args) throws InterruptedException {
+        TimeSlices.favourRequests();
         Path file = Path.of(args[0]);
         try (Link link = new Link(new Switchboard(file))) {
             List.of(args).subList(1, args.length).forEach(link::listenBeside);

@@ -17,6 +17,7 @@ import dev.decant.lab.load.Load;
 import dev.decant.lab.load.Mix;
 import dev.decant.lab.load.Target;
 import dev.decant.lab.load.Traffic;
+import dev.decant.os.TimeSlices;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -46,6 +47,7 @@ final class Testbed implements AutoCloseable {
     Testbed(Setup setup, List<Table> tables, Report report) throws IOException {
         this.setup = setup;
         this.report = report;
+        TimeSlices.favourRequests();
         dir = setup.dir != null ? setup.dir : Files.createTempDirectory("decant-bench");
         cluster = LocalCluster.up(dir, setup.shape());
         load = new Load(Target.read(dir.resolve("cluster.json")), tables, dir.resolve("history"));

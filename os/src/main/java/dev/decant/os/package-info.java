@@ -1,0 +1,2 @@
+/** What Decant asks of Linux, and Java cannot. Only smoothness rests on it, so elsewhere it does nothing. */
+package dev.decant.os;
