@@ -42,8 +42,9 @@ public final class Schema {
             "(storage blob, shard int, hash bigint, key text, cell blob, PRIMARY KEY ((storage, shard), hash, key))";
     private static final String HOT = "compression = {'class': 'LZ4Compressor', 'chunk_length_in_kb': 4}"
             + " AND compaction = {'class': 'UnifiedCompactionStrategy', 'scaling_parameters': 'T4'}";
-    private static final String COLD = "compression = {'class': 'ZstdCompressor', 'chunk_length_in_kb': 64}"
-            + " AND compaction = {'class': 'UnifiedCompactionStrategy', 'scaling_parameters': 'T8'}";
+    private static final String COLD =
+            "compression = {'class': 'ZstdCompressor', 'compression_level': 2, 'chunk_length_in_kb': 64}"
+                    + " AND compaction = {'class': 'UnifiedCompactionStrategy', 'scaling_parameters': 'T8'}";
 
     private static final String LINES =
             "(shelf text, sheet text, key ascii, value blob, PRIMARY KEY (shelf, sheet, key))";

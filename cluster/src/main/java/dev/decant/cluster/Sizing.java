@@ -9,7 +9,7 @@ record Sizing(Shape shape, Machine machine) {
     Jvm node() {
         int heap = shape.nodeHeapMiB() > 0
                 ? shape.nodeHeapMiB()
-                : clamp(machine.memoryMiB() / 5 / shape.storageNodes(), 256, 1536);
+                : clamp(machine.memoryMiB() / 5 / shape.storageNodes(), 256, 2048);
         return new Jvm(heap, clamp(2L * machine.cores() / shape.storageNodes(), 2, 8), isFrugal());
     }
 

@@ -66,6 +66,7 @@ public final class BulkService implements BulkNode {
         Access access = new Access(secret, tls);
         InetSocketAddress address = new InetSocketAddress(DatabaseDescriptor.getRpcAddress(), port);
         PatientCompaction.useForAll();
+        LogSegments.tend();
         new Listener(address, access, BulkNode.class, new BulkService(port, access));
     }
 
@@ -164,8 +165,10 @@ public final class BulkService implements BulkNode {
     @Override
     public void quiesce(String keyspace) {
         ColumnFamilyStore store = RowTable.of(keyspace).store();
-        store.forceBlockingFlush(ColumnFamilyStore.FlushReason.USER_FORCED);
-        PatientCompaction.hurryDuring(() -> awaitCompactions(store));
+        PatientCompaction.hurryDuring(() -> {
+            store.forceBlockingFlush(ColumnFamilyStore.FlushReason.USER_FORCED);
+            awaitCompactions(store);
+        });
     }
 
     private static void awaitCompactions(ColumnFamilyStore store) {

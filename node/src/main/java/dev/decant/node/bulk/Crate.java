@@ -10,7 +10,6 @@ import dev.decant.bulk.wire.Address;
 import dev.decant.bulk.wire.Parcel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,7 +109,7 @@ final class Crate implements AutoCloseable {
             partitions.forEach((key, rows) -> writer.append(new Partition(store.metadata(), key, () -> {
                 if (writer.getOnDiskBytesWritten() - trickled[0] > PIECE_BYTES) {
                     trickled[0] = writer.getOnDiskBytesWritten();
-                    Disks.unchecked(() -> data.force(false));
+                    Disks.unchecked(() -> Linux.writeOut(data));
                 }
                 courtesy.offerCore();
                 return rows.get();
@@ -167,15 +166,13 @@ final class Crate implements AutoCloseable {
             Component component = component(part.name());
             components.add(component);
             try (FileChannel file = FileChannel.open(path(component), CREATE_NEW, WRITE)) {
+                Drip drip = new Drip(file);
                 for (long offset = 0; offset < part.bytes(); offset += piece.size()) {
                     writer.fetch(shipment.id(), part.name(), offset, piece);
                     if (piece.size() == 0) {
                         throw new IOException(part + " ends at " + offset);
                     }
-                    for (ByteBuffer rest = piece.contents(); rest.hasRemaining(); ) {
-                        file.write(rest);
-                    }
-                    file.force(false);
+                    drip.append(piece.contents());
                 }
             }
         }

@@ -3,9 +3,7 @@ package dev.decant.node.bulk;
 import java.nio.file.Path;
 import java.util.Set;
 import org.apache.cassandra.db.Directories;
-import org.apache.cassandra.db.rows.Row;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
-import org.apache.cassandra.db.transform.Transformation;
 import org.apache.cassandra.io.sstable.ISSTableScanner;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.schema.TableMetadata;
@@ -17,13 +15,7 @@ import org.apache.cassandra.schema.TableMetadata;
 record GentleScanner(ISSTableScanner scanner, Trickle trickle, Shredder shredder) implements ISSTableScanner {
     @Override
     public UnfilteredRowIterator next() {
-        return Transformation.apply(scanner.next(), new Transformation<UnfilteredRowIterator>() {
-            @Override
-            protected Row applyToRow(Row row) {
-                trickle.passed(row.dataSize());
-                return row;
-            }
-        });
+        return trickle.watch(scanner.next());
     }
 
     @Override

@@ -1,8 +1,12 @@
 package dev.decant.node.bulk;
 
+import static org.apache.cassandra.utils.NativeLibrary.getfd;
+
+import com.sun.jna.Native;
 import com.sun.jna.NativeLibrary;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -14,6 +18,8 @@ final class Linux {
     private static final int PRIO_PROCESS = 0;
     private static final int NICEST = 19;
     private static final int SCHED_IDLE = 5;
+    private static final int WRITE_AND_WAIT = 7;
+    private static final int WILL_NEED = 3;
 
     /** Clock ticks of the cores that this process may use. The spare ones were idle, or went to nice threads. */
     record Ticks(long spare, long all) {}
@@ -24,6 +30,24 @@ final class Linux {
     static void yieldToAll() {
         call("setpriority", PRIO_PROCESS, CALLING_THREAD, NICEST);
         call("sched_setscheduler", CALLING_THREAD, SCHED_IDLE, new int[] {0});
+    }
+
+    /**
+     * Has the disk take what was written. That does not make it durable, and so spares the disk the file's metadata and a
+     * flush.
+     */
+    static void writeOut(FileChannel file) throws IOException {
+        if (!FBUtilities.isLinux) {
+            file.force(false);
+        } else if (call("sync_file_range", getfd(file), 0L, 0L, WRITE_AND_WAIT) != 0) {
+            // The kernel tells of a lost write only once, so a later sync would succeed.
+            throw new IOException("could not write to the disk: error " + Native.getLastError());
+        }
+    }
+
+    /** Brings just this much of the file into the page cache. */
+    static void cache(FileChannel file, long offset, long bytes) {
+        call("posix_fadvise", getfd(file), offset, bytes, WILL_NEED);
     }
 
     static Ticks ticks() {
@@ -52,9 +76,9 @@ final class Linux {
         }
     }
 
-    private static void call(String function, Object... arguments) {
-        if (FBUtilities.isLinux) {
-            NativeLibrary.getProcess().getFunction(function).invokeInt(arguments);
-        }
+    private static int call(String function, Object... arguments) {
+        return FBUtilities.isLinux
+                ? NativeLibrary.getProcess().getFunction(function).invokeInt(arguments)
+                : -1;
     }
 }

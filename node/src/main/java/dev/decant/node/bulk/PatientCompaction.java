@@ -17,16 +17,26 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.SerializationHeader;
+import org.apache.cassandra.db.commitlog.CommitLogPosition;
+import org.apache.cassandra.db.commitlog.IntervalSet;
 import org.apache.cassandra.db.compaction.CompactionManager;
 import org.apache.cassandra.db.compaction.OperationType;
 import org.apache.cassandra.db.compaction.UnifiedCompactionStrategy;
 import org.apache.cassandra.db.compaction.unified.UnifiedCompactionTask;
+import org.apache.cassandra.db.lifecycle.LifecycleNewTracker;
+import org.apache.cassandra.db.memtable.AbstractAllocatorMemtable;
 import org.apache.cassandra.dht.Range;
 import org.apache.cassandra.dht.Token;
+import org.apache.cassandra.index.Index;
+import org.apache.cassandra.io.sstable.Descriptor;
 import org.apache.cassandra.io.sstable.ISSTableScanner;
+import org.apache.cassandra.io.sstable.SSTableMultiWriter;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.schema.CompactionParams;
 import org.apache.cassandra.schema.Schema;
+import org.apache.cassandra.utils.TimeUUID;
+import org.apache.cassandra.utils.memory.MemtablePool;
 
 /**
  * Unified compaction that lets loaded files gather before it merges them.
@@ -43,6 +53,8 @@ public final class PatientCompaction extends UnifiedCompactionStrategy {
     private static final int MOST_OF_ONE_PARTITION = 2048;
 
     private static final int MOST_REST_FOR_WORK = 10;
+    private static final Duration MOST_SLOW_FLUSH = Duration.ofSeconds(8);
+    private static final double MEMTABLES_NEARLY_FULL = 0.6;
     private static final Duration LOOK_FOR_TABLES = Duration.ofSeconds(5);
     private static final AtomicInteger AWAITED = new AtomicInteger();
 
@@ -111,6 +123,35 @@ public final class PatientCompaction extends UnifiedCompactionStrategy {
                 .count();
         int threads = DatabaseDescriptor.getConcurrentCompactors();
         return (int) (MOST_REST_FOR_WORK * Math.max(0, threads - busy) / threads);
+    }
+
+    /** A flush takes its time too, for a few seconds, and while new writes have room. */
+    @Override
+    public SSTableMultiWriter createSSTableMultiWriter(
+            Descriptor descriptor,
+            long keys,
+            long repairedAt,
+            TimeUUID pendingRepair,
+            boolean isTransient,
+            IntervalSet<CommitLogPosition> logged,
+            int level,
+            SerializationHeader header,
+            Collection<Index.Group> indexes,
+            LifecycleNewTracker tracker) {
+        SSTableMultiWriter writer = super.createSSTableMultiWriter(
+                descriptor, keys, repairedAt, pendingRepair, isTransient, logged, level, header, indexes, tracker);
+        if (tracker.opType() != OperationType.FLUSH) {
+            return writer;
+        }
+        long began = System.nanoTime();
+        return new GentleWriter(writer, new Trickle(cfs, () -> mayRest(began) ? MOST_REST_FOR_WORK : 0));
+    }
+
+    private static boolean mayRest(long flushBegan) {
+        MemtablePool pool = AbstractAllocatorMemtable.MEMORY_POOL;
+        return AWAITED.get() == 0
+                && System.nanoTime() - flushBegan < MOST_SLOW_FLUSH.toNanos()
+                && Math.max(pool.onHeap.usedRatio(), pool.offHeap.usedRatio()) < MEMTABLES_NEARLY_FULL;
     }
 
     static void hurryDuring(Runnable waiting) {

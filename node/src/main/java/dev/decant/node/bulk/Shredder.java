@@ -35,7 +35,11 @@ final class Shredder {
 
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
 
-    private record Doomed(Path original, Path name, long bytes, long since) {}
+    private record Doomed(Path original, Path name, long bytes, long since) {
+        boolean isDeleted() {
+            return Files.notExists(original);
+        }
+    }
 
     private final Queue<Doomed> waiting = new ArrayBlockingQueue<>(MOST_WAITING);
     private final Duration patience;
@@ -63,10 +67,13 @@ final class Shredder {
     }
 
     private void look() {
-        long backlog = waiting.stream().mapToLong(Doomed::bytes).sum();
+        long backlog = waiting.stream()
+                .filter(Doomed::isDeleted)
+                .mapToLong(Doomed::bytes)
+                .sum();
         for (Doomed file : waiting.stream().toList()) {
             try {
-                if (Files.notExists(file.original())
+                if (file.isDeleted()
                         && Files.getAttribute(file.name(), "unix:nlink").equals(1)) {
                     cutDown(file.name(), Math.max(LEAST_PIECE_BYTES, backlog / MOST_PIECES));
                 } else if (System.nanoTime() - file.since() < patience.toNanos()) {

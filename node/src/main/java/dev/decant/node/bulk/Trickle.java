@@ -9,10 +9,13 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.rows.Row;
+import org.apache.cassandra.db.rows.UnfilteredRowIterator;
+import org.apache.cassandra.db.transform.Transformation;
 import org.apache.cassandra.io.util.File;
 
 /**
- * Spreads one compaction out. Left alone it writes hundreds of megabytes into the page cache and syncs them at its end,
+ * Spreads one compaction or flush out. Left alone it writes hundreds of megabytes into the page cache and syncs them at its end,
  * with the commit log waiting behind: {@code trickle_fsync} skips compressed files.
  */
 final class Trickle {
@@ -36,7 +39,17 @@ final class Trickle {
         this.restForWork = restForWork;
     }
 
-    void passed(int rowBytes) {
+    UnfilteredRowIterator watch(UnfilteredRowIterator partition) {
+        return Transformation.apply(partition, new Transformation<UnfilteredRowIterator>() {
+            @Override
+            protected Row applyToRow(Row row) {
+                passed(row.dataSize());
+                return row;
+            }
+        });
+    }
+
+    private void passed(int rowBytes) {
         courtesy.offerCore();
         bytes += rowBytes;
         if (bytes >= PIECE_BYTES) {
@@ -49,7 +62,7 @@ final class Trickle {
         }
     }
 
-    /** A compaction does not tell what it writes to, but an SSTable gets its table of contents last. */
+    /** Neither tells what it writes to, but an SSTable gets its table of contents last. */
     private List<Path> findUnfinished() {
         List<Path> found = new ArrayList<>();
         for (File folder : store.getDirectories().getCFDirectories()) {
@@ -64,7 +77,7 @@ final class Trickle {
 
     private static void sync(Path path) {
         try (FileChannel file = FileChannel.open(path)) {
-            file.force(false);
+            Linux.writeOut(file);
         } catch (IOException gone) {
             // Only smoothness rests on this. The file's writer syncs it too, and hears of any error itself.
         }
