@@ -21,12 +21,15 @@ public final class Governor {
     /** A repair's page spends its time on the way to other sites, so it takes many to keep the stores busy. */
     private static final int REPAIR_LANES = 16;
 
+    private static final int MOST_LEAD = 2;
+
     private final Loop loop;
     private final Limits limits;
     private final Crew crew;
     private final LongSupplier cap;
     private final Roster roster;
     private final Throttle throttle;
+    private final Convoy convoy;
     private final Pace pace;
     private final RepairThrottle repairThrottle;
     private final Pace repairPace;
@@ -36,13 +39,14 @@ public final class Governor {
     private boolean hasClients;
 
     /** @param cap an operator's limit on this mover's bytes a second */
-    public Governor(Ports ports, Limits limits, Crew crew, LongSupplier cap) {
+    public Governor(Ports ports, Limits limits, Crew crew, String run, LongSupplier cap) {
         this.loop = ports.loop();
         this.limits = limits;
         this.crew = crew;
         this.cap = cap;
         this.roster = new Roster(ports, limits);
         this.throttle = new Throttle(limits);
+        this.convoy = new Convoy(ports, limits, run);
         this.pace = new Pace(loop, limits.lanes(), () -> isListening() ? 0 : Math.min(cap.getAsLong(), share()));
         this.repairThrottle = new RepairThrottle(limits);
         this.repairPace = new Pace(loop, REPAIR_LANES, repairThrottle::bytesPerSecond);
@@ -64,12 +68,16 @@ public final class Governor {
         return repairPace;
     }
 
-    public Routine routine() {
-        return routine;
+    public List<Routine> routines() {
+        return List.of(routine, convoy.routine());
     }
 
     private long share() {
-        return throttle.bytesPerSecond() / (1 + crew.othersCopying());
+        return siteRate() / (1 + crew.othersCopying());
+    }
+
+    private long siteRate() {
+        return Math.min(throttle.bytesPerSecond(), convoy.slowest().orElse(Pace.UNLIMITED));
     }
 
     private CompletableFuture<Void> round() {
@@ -82,13 +90,21 @@ public final class Governor {
             idleBeats = copying || crew.othersCopying() > 0 ? 0 : Math.min(LAG + 1, idleBeats + 1);
             hasClients = Throttle.hasClients(lap);
 
-            if (idleBeats > LAG) {
+            if (idleBeats > LAG && (isListening() || convoy.slowest().isEmpty())) {
                 throttle.quiet(lap);
                 lastQuiet = isListening() ? lastQuiet : loop.nanos();
             } else if (copying && !isListening()) {
-                throttle.busy(lap, use.heldBack() && share() < cap.getAsLong());
+                steer(lap, use.heldBack() && share() < cap.getAsLong());
             }
         });
+    }
+
+    /** Behind a slower site the rate may still rise a little, or every site's bad moments would lower it in turn. */
+    private void steer(Lap lap, boolean heldBack) {
+        throttle.busy(lap, heldBack && throttle.bytesPerSecond() / MOST_LEAD < siteRate());
+        if (heldBack) {
+            convoy.heldBackAt(throttle.bytesPerSecond());
+        }
     }
 
     private void paceRepairs(Lap lap) {

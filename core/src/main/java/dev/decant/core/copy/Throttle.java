@@ -5,6 +5,7 @@ import dev.decant.core.lease.Latencies;
 import dev.decant.core.lease.Stopwatch.Lap;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * Finds the copy rate that a site's clients do not notice. It remembers their 99th percentile from when nothing was
@@ -29,7 +30,7 @@ final class Throttle {
     /** How far the rate that reads would bear may run ahead of the one that writes do, or the other way round. */
     private static final double MOST_LEAD = 2;
 
-    /** A lap was disturbed if its median read took this many times as long as in the better laps. */
+    /** A lap was disturbed if its 90th percentile was this many times that of the better laps. */
     private static final double DISTURBED = 1.5;
 
     /**
@@ -98,22 +99,28 @@ final class Throttle {
 
     /**
      * A lap without a copy may still be a bad one, as when many moves take their other steps, and to learn from it would
-     * make anything look tolerable. Such laps show in their median, which a rare pause does not move.
+     * make anything look tolerable. A lap of the busy time counts for no more than a tenth of slow requests either.
      */
     private static Lap undisturbed(Deque<Lap> laps) {
-        double[] medians = laps.stream()
-                .mapToDouble(Throttle::median)
+        return new Lap(
+                undisturbed(laps.stream().map(Lap::reads).toList()),
+                undisturbed(laps.stream().map(Lap::writes).toList()));
+    }
+
+    private static Latencies undisturbed(List<Latencies> laps) {
+        double[] tails = laps.stream()
+                .mapToDouble(Throttle::tail)
                 .filter(it -> it > 0)
                 .sorted()
                 .toArray();
-        double worst = medians.length == 0 ? 0 : DISTURBED * medians[medians.length / 4];
-        Lap quiet = Lap.empty();
-        laps.stream().filter(lap -> median(lap) <= worst).forEach(quiet::add);
+        double worst = tails.length == 0 ? 0 : DISTURBED * tails[tails.length / 4];
+        Latencies quiet = new Latencies();
+        laps.stream().filter(lap -> tail(lap) <= worst).forEach(quiet::add);
         return quiet;
     }
 
-    private static double median(Lap lap) {
-        return isQuiet(lap.reads()) ? 0 : lap.reads().exceededBy(0.5);
+    private static double tail(Latencies lap) {
+        return isQuiet(lap) ? 0 : lap.exceededBy(WORST_LAP * TAIL);
     }
 
     static boolean hasClients(Lap lap) {

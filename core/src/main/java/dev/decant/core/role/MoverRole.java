@@ -56,7 +56,7 @@ public final class MoverRole {
         Handshake handshake = new Handshake(ports, limits, run, crowd);
         Announcer announcer = new Announcer(handshake, ports.witness());
         RateCap cap = new RateCap(ports, limits);
-        Governor governor = new Governor(ports, limits, crew, () -> shareOf(cap));
+        Governor governor = new Governor(ports, limits, crew, run, () -> shareOf(cap));
         passes = new Passes(ports, settings, crew, governor.pace());
         Purge purge = new Purge(inWaves, settings, crew, governor);
         Steps steps = new Steps(ports, settings, books, announcer, passes, purge);
@@ -80,7 +80,7 @@ public final class MoverRole {
         routines.addAll(cap.routines());
         routines.addAll(handshake.routines());
         routines.addAll(new Lookout(ports, limits, mover, books.news(), crew).routines());
-        routines.add(governor.routine());
+        routines.addAll(governor.routines());
         routines.add(passes.helping());
         routines.add(purge.routine());
         routines.add(new Drivers(inWaves, settings, Books.open(inWaves, limits, run + "/batches"), crowd, crew::owns)

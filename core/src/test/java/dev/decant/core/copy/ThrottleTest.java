@@ -31,7 +31,7 @@ class ThrottleTest {
         }
 
         assertThat(busy.writes().exceededBy(0.01) / quiet.writes().exceededBy(0.01))
-                .isBetween(1.1, 1.2);
+                .isBetween(1.15, 1.25);
     }
 
     @Test
@@ -100,7 +100,20 @@ class ThrottleTest {
         assertThat(throttle.bytesPerSecond()).isLessThan(LIMITS.firstBytesPerSecond());
     }
 
-    private Lap hearQuiet() {
+    @Test
+void norIsOneThatLeftTheMedianAlone() {
+    hearQuiet();
+    for (int n = 0; n < 10; n++) {
+        Lap mostlyFine = lap(1, 1);
+        mostlyFine.add(new Lap(latencies(200, 20e6), latencies(40, 50e6)));
+        throttle.quiet(mostlyFine);
+    }
+    throttle.busy(lap(2, 2), true);
+
+    assertThat(throttle.bytesPerSecond()).isLessThan(LIMITS.firstBytesPerSecond());
+}
+
+private Lap hearQuiet() {
         Lap all = Lap.empty();
         for (int n = 0; n < 40; n++) {
             Lap lap = lap(1, 1);
