@@ -101,19 +101,19 @@ class ThrottleTest {
     }
 
     @Test
-void norIsOneThatLeftTheMedianAlone() {
-    hearQuiet();
-    for (int n = 0; n < 10; n++) {
-        Lap mostlyFine = lap(1, 1);
-        mostlyFine.add(new Lap(latencies(200, 20e6), latencies(40, 50e6)));
-        throttle.quiet(mostlyFine);
+    void norIsOneThatLeftTheMedianAlone() {
+        hearQuiet();
+        for (int n = 0; n < 10; n++) {
+            Lap mostlyFine = lap(1, 1);
+            mostlyFine.add(new Lap(latencies(200, 20e6), latencies(40, 50e6)));
+            throttle.quiet(mostlyFine);
+        }
+        throttle.busy(lap(2, 2), true);
+
+        assertThat(throttle.bytesPerSecond()).isLessThan(LIMITS.firstBytesPerSecond());
     }
-    throttle.busy(lap(2, 2), true);
 
-    assertThat(throttle.bytesPerSecond()).isLessThan(LIMITS.firstBytesPerSecond());
-}
-
-private Lap hearQuiet() {
+    private Lap hearQuiet() {
         Lap all = Lap.empty();
         for (int n = 0; n < 40; n++) {
             Lap lap = lap(1, 1);
