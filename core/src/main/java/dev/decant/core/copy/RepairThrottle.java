@@ -18,19 +18,14 @@ final class RepairThrottle {
     private static final double SWAMPED_NANOS = 600e6;
     private static final double SWAMPED_SHARE = 0.1;
 
-    /**
-     * Clients may be slow for reasons of their own, and a repair must end all the same. So while they are slow even at
-     * the floor, that rises to the least rate: in about a minute, or in ten seconds if they are slower than so little
-     * repair could make them. It falls back at once when they are swamped.
-     */
-    private static final double FLOOR_GAIN = 1.02;
+    /** The floor falls to this share while clients are swamped, and comes back in about ten seconds. */
+    private static final double SWAMPED_FLOOR = 1 / 8.0;
 
-    private static final double QUICK_FLOOR_GAIN = 1.15;
-    private static final double FOREIGN_SLOWDOWN = 5;
+    private static final double FLOOR_GAIN = 1.15;
 
-    private static final double FIRST_FLOOR = 1 / 16.0;
-
+    /** Clients may be slow for reasons of their own, and what is urgent must not then take longer than a routine. */
     private final long least;
+
     private final long most;
     private final Deque<Lap> usualLaps = new ArrayDeque<>();
     private double floor;
@@ -38,9 +33,9 @@ final class RepairThrottle {
 
     RepairThrottle(Limits limits) {
         this.most = limits.urgentRepairBytesPerSecond();
-        this.least = Math.min(most, 2 * limits.routineRepairBytesPerSecond());
-        this.floor = FIRST_FLOOR * least;
-        this.bytesPerSecond = least / 2.0;
+        this.least = Math.min(most, limits.routineRepairBytesPerSecond());
+        this.floor = least;
+        this.bytesPerSecond = least;
     }
 
     long bytesPerSecond() {
@@ -53,26 +48,16 @@ final class RepairThrottle {
         if (usualLaps.size() > USUAL_LAPS) {
             usualLaps.remove();
         }
-        lowerFloor();
-        bytesPerSecond = Throttle.hasClients(lap) ? Math.max(least / 2.0, bytesPerSecond / GAIN) : most;
+        floor = least;
+        bytesPerSecond = Throttle.hasClients(lap) ? Math.max(least, bytesPerSecond / GAIN) : most;
     }
 
     void busy(Lap lap) {
         Lap usual = Lap.empty();
         usualLaps.forEach(usual::add);
-        boolean hurts = isSlow(lap, usual, TOLERABLE_SLOWDOWN);
-        if (hurts && isSwamped(lap)) {
-            floor = FIRST_FLOOR * least;
-        } else if (!hurts) {
-            lowerFloor();
-        } else if (bytesPerSecond <= floor) {
-            floor = Math.min(least, floor * (isSlow(lap, usual, FOREIGN_SLOWDOWN) ? QUICK_FLOOR_GAIN : FLOOR_GAIN));
-        }
+        boolean hurts = isSlow(lap, usual);
+        floor = hurts && isSwamped(lap) ? SWAMPED_FLOOR * least : Math.min(least, floor * FLOOR_GAIN);
         bytesPerSecond = Math.min(most, Math.max(floor, bytesPerSecond * (hurts ? 0.5 : GAIN)));
-    }
-
-    private void lowerFloor() {
-        floor = Math.max(FIRST_FLOOR * least, floor / QUICK_FLOOR_GAIN);
     }
 
     /** Clients who wait this long are about to be refused, and even the least rate is then too much. */
@@ -81,13 +66,12 @@ final class RepairThrottle {
                 .anyMatch(it -> it.count() > 0 && it.exceededBy(SWAMPED_SHARE) > SWAMPED_NANOS);
     }
 
-    private static boolean isSlow(Lap now, Lap usual, double times) {
-        return Throttle.hasClients(now)
-                && (isSlow(now.reads(), usual.reads(), times) || isSlow(now.writes(), usual.writes(), times));
+    private static boolean isSlow(Lap now, Lap usual) {
+        return Throttle.hasClients(now) && (isSlow(now.reads(), usual.reads()) || isSlow(now.writes(), usual.writes()));
     }
 
     /** By the median, which half a second is enough to measure. */
-    private static boolean isSlow(Latencies now, Latencies usual, double times) {
-        return now.count() > 0 && usual.count() > 0 && now.exceededBy(0.5) > times * usual.exceededBy(0.5);
+    private static boolean isSlow(Latencies now, Latencies usual) {
+        return now.count() > 0 && usual.count() > 0 && now.exceededBy(0.5) > TOLERABLE_SLOWDOWN * usual.exceededBy(0.5);
     }
 }

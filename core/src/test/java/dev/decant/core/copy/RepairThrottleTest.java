@@ -36,7 +36,15 @@ class RepairThrottleTest {
         for (int n = 0; n < 100; n++) {
             throttle.busy(lapOf(200));
         }
-        assertThat(throttle.bytesPerSecond()).isGreaterThan(Limits.STANDARD.routineRepairBytesPerSecond());
+        assertThat(throttle.bytesPerSecond()).isEqualTo(Limits.STANDARD.routineRepairBytesPerSecond());
+    }
+
+    @Test
+    void clientsWhoAreMostlyALittleSlowDoNotHoldItUnderTheRoutineRate() {
+        for (int n = 0; n < 100; n++) {
+            throttle.busy(lapOf(n % 5 == 0 ? 3 : 5));
+            assertThat(throttle.bytesPerSecond()).isGreaterThanOrEqualTo(Limits.STANDARD.routineRepairBytesPerSecond());
+        }
     }
 
     @Test
