@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>decant-os</artifactId>
-  <description>What Decant asks of Linux, and Java cannot.</description>
+  <description>What every process asks of Linux, and Java cannot.</description>
 
   <dependencies>
     <dependency>

@@ -1,5 +1,6 @@
 package dev.decant.node;
 
+import dev.decant.node.bulk.LogSegments;
 import dev.decant.node.catchup.Disk;
 import dev.decant.node.catchup.ReadGate;
 import dev.decant.node.catchup.Witnesses;
@@ -52,6 +53,7 @@ final class Daemon extends CassandraDaemon {
         gate.shut();
         becomeWitness();
         HintPacing.install();
+        LogSegments.forgetLastRun();
         configuredPolicy = DatabaseDescriptor.getDiskFailurePolicy();
         if (disk != Disk.INTACT) {
             // Pass over the files that cannot be read: whatever they held is about to be pulled.

@@ -8,6 +8,7 @@ import dev.decant.core.lease.Runs;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Sheet;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -53,21 +54,24 @@ final class Convoy {
     }
 
     private CompletableFuture<?> exchange() {
+        return tell().thenCompose(told -> runs.read())
+                .whenComplete((seen, failure) -> slowest = slowestOf(failure == null ? seen : List.of()));
+    }
+
+    private CompletableFuture<Void> tell() {
         OptionalLong word = own;
         own = OptionalLong.empty();
-        CompletableFuture<Void> told = word.isEmpty()
+        return word.isEmpty()
                 ? Async.done()
                 : runs.write(run, ++counter, Wire.out().number(word.getAsLong()).seal());
-        return told.thenCompose(written -> runs.read())
-                .whenComplete((seen, failure) -> slowest = failure != null
-                        ? OptionalLong.empty()
-                        : seen.stream()
-                                .filter(it -> !it.line().key().equals(run))
-                                .filter(it -> it.still()
-                                                .compareTo(
-                                                        period().multipliedBy(3).dividedBy(2))
-                                        < 0)
-                                .mapToLong(it -> Wire.read(it.line().value(), Wire.In::number))
-                                .min());
+    }
+
+    /** One word may be missed, but not two. */
+    private OptionalLong slowestOf(List<Runs.Seen> seen) {
+        Duration silence = period().multipliedBy(3).dividedBy(2);
+        return seen.stream()
+                .filter(it -> !it.line().key().equals(run) && it.still().compareTo(silence) < 0)
+                .mapToLong(it -> Wire.read(it.line().value(), Wire.In::number))
+                .min();
     }
 }

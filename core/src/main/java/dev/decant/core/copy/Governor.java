@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Sets one mover's {@link Pace} by what its site's servers say of their clients. Every mover of the site hears the
- * same, so they speed up and slow down together without a word between them.
+ * same, so they speed up and slow down together. The {@link Convoy} keeps them from running ahead of another site.
  */
 public final class Governor {
     /** A lap is heard of up to this many heartbeats after it began. */
@@ -23,35 +23,38 @@ public final class Governor {
 
     private static final int MOST_LEAD = 2;
 
-    private final Loop loop;
+    /** A copy crawls when it is this many times slower than it began. */
+    private static final int CRAWL = 2;
+
     private final Limits limits;
     private final Crew crew;
     private final LongSupplier cap;
     private final Roster roster;
     private final Throttle throttle;
     private final Convoy convoy;
+    private final Breaks breaks;
     private final Pace pace;
     private final RepairThrottle repairThrottle;
     private final Pace repairPace;
     private final Routine routine;
-    private long lastQuiet;
+
     private int idleBeats;
     private boolean hasClients;
 
     /** @param cap an operator's limit on this mover's bytes a second */
     public Governor(Ports ports, Limits limits, Crew crew, String run, LongSupplier cap) {
-        this.loop = ports.loop();
+        Loop loop = ports.loop();
         this.limits = limits;
         this.crew = crew;
         this.cap = cap;
         this.roster = new Roster(ports, limits);
         this.throttle = new Throttle(limits);
         this.convoy = new Convoy(ports, limits, run);
+        this.breaks = new Breaks(loop, limits);
         this.pace = new Pace(loop, limits.lanes(), () -> isListening() ? 0 : Math.min(cap.getAsLong(), share()));
         this.repairThrottle = new RepairThrottle(limits);
         this.repairPace = new Pace(loop, REPAIR_LANES, repairThrottle::bytesPerSecond);
         this.routine = new Routine(ports, limits::heartbeat, this::round);
-        this.lastQuiet = loop.nanos();
     }
 
     public Pace pace() {
@@ -89,10 +92,12 @@ public final class Governor {
             crew.setCopying(copying);
             idleBeats = copying || crew.othersCopying() > 0 ? 0 : Math.min(LAG + 1, idleBeats + 1);
             hasClients = Throttle.hasClients(lap);
+            breaks.beat((use.heldBack() || convoy.slowest().isPresent())
+                    && siteRate() < limits.firstBytesPerSecond() / CRAWL);
 
             if (idleBeats > LAG && (isListening() || convoy.slowest().isEmpty())) {
                 throttle.quiet(lap);
-                lastQuiet = isListening() ? lastQuiet : loop.nanos();
+                breaks.quiet();
             } else if (copying && !isListening()) {
                 steer(lap, use.heldBack() && share() < cap.getAsLong());
             }
@@ -124,16 +129,7 @@ public final class Governor {
         return site;
     }
 
-    /**
-     * A batch may run for days, while clients' own latency changes. So a copy that has had no break takes one now and
-     * then, to hear what they see without it. The wall clock lets all movers take it together; a skewed one only blurs
-     * what they hear.
-     */
     private boolean isListening() {
-        long period = limits.listenEvery().toNanos();
-        long intoPeriod = Math.floorMod(loop.wallMicros() * 1000, period);
-        return hasClients
-                && loop.nanos() - lastQuiet > period / 2
-                && intoPeriod < limits.heartbeat().toNanos() * 3 * LAG;
+        return hasClients && breaks.isOn();
     }
 }

@@ -99,7 +99,7 @@ final class Throttle {
 
     /**
      * A lap without a copy may still be a bad one, as when many moves take their other steps, and to learn from it would
-     * make anything look tolerable. A lap of the busy time counts for no more than a tenth of slow requests either.
+     * make anything look tolerable. Such laps show in their 90th percentile, which a rare pause does not move.
      */
     private static Lap undisturbed(Deque<Lap> laps) {
         return new Lap(
@@ -120,7 +120,7 @@ final class Throttle {
     }
 
     private static double tail(Latencies lap) {
-        return isQuiet(lap) ? 0 : lap.exceededBy(WORST_LAP * TAIL);
+        return isQuiet(lap) ? 0 : lap.exceededBy(0.1);
     }
 
     static boolean hasClients(Lap lap) {

@@ -149,7 +149,7 @@ public final class BulkService implements BulkNode {
     @Override
     public List<Size> sizes(String keyspace) {
         ColumnFamilyStore store = RowTable.of(keyspace).store();
-        store.forceBlockingFlush(ColumnFamilyStore.FlushReason.USER_FORCED);
+        PatientCompaction.hurryDuring(() -> store.forceBlockingFlush(ColumnFamilyStore.FlushReason.USER_FORCED));
         Map<String, Long> sizes = new HashMap<>();
         readers.call(() -> inventory.of(store))
                 .values()

@@ -57,7 +57,7 @@ final class Crate implements AutoCloseable {
     private static final int FILTER_SLACK = 4;
 
     /**
-     * What goes to another node, and is synced, at a time. A file that was synced all at once would have clients' commit
+     * What goes to another node, and to the disk, at a time. A file that was synced all at once would have clients' commit
      * log wait behind it, and Cassandra's own {@code trickle_fsync} skips compressed files.
      */
     private static final int PIECE_BYTES = 256 << 10;

@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Set;
 import org.apache.cassandra.utils.FBUtilities;
 
 /** What keeps bulk work out of clients' way, and Java cannot ask for. On another system these do nothing. */
@@ -20,6 +21,10 @@ final class Linux {
     private static final int SCHED_IDLE = 5;
     private static final int WRITE_AND_WAIT = 7;
     private static final int WILL_NEED = 3;
+    private static final int DONT_NEED = 4;
+
+    /** EPERM, EINVAL, ENOSYS and EOPNOTSUPP. */
+    private static final Set<Integer> NOT_OFFERED = Set.of(1, 22, 38, 95);
 
     /** Clock ticks of the cores that this process may use. The spare ones were idle, or went to nice threads. */
     record Ticks(long spare, long all) {}
@@ -37,17 +42,24 @@ final class Linux {
      * flush.
      */
     static void writeOut(FileChannel file) throws IOException {
-        if (!FBUtilities.isLinux) {
-            file.force(false);
-        } else if (call("sync_file_range", getfd(file), 0L, 0L, WRITE_AND_WAIT) != 0) {
-            // The kernel tells of a lost write only once, so a later sync would succeed.
-            throw new IOException("could not write to the disk: error " + Native.getLastError());
+        if (call("sync_file_range", getfd(file), 0L, 0L, WRITE_AND_WAIT) == 0) {
+            return;
         }
+        int error = Native.getLastError();
+        if (FBUtilities.isLinux && !NOT_OFFERED.contains(error)) {
+            // The kernel tells of a lost write only once, so a later sync would succeed.
+            throw new IOException("could not write to the disk: error " + error);
+        }
+        file.force(false);
     }
 
     /** Brings just this much of the file into the page cache. */
     static void cache(FileChannel file, long offset, long bytes) {
         call("posix_fadvise", getfd(file), offset, bytes, WILL_NEED);
+    }
+
+    static void uncache(FileChannel file) {
+        call("posix_fadvise", getfd(file), 0L, 0L, DONT_NEED);
     }
 
     static Ticks ticks() {

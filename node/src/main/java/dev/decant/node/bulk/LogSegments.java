@@ -18,23 +18,32 @@ import org.apache.cassandra.io.util.File;
  * Smooths both ends of a commit log segment's life. Its first write would have the kernel find megabytes of pages while
  * every other write waits, and a flush deletes many segments at once. It never writes to one that is in use.
  */
-final class LogSegments {
+public final class LogSegments {
     private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
     private static final int PIECE_BYTES = 128 << 10;
     private static final Duration BETWEEN_PIECES = Duration.ofMillis(8);
 
     private final File log = new File(DatabaseDescriptor.getCommitLogLocation());
-    private final File bin = new File(log, "doomed");
+    private final File bin = binIn(log);
     private final Shredder shredder = new Shredder(Duration.ofDays(30));
     private List<String> known = List.of();
 
     private LogSegments() {}
 
+    /** Before the log is replayed, or the second names that the last run left would keep all of its space. */
+    public static void forgetLastRun() {
+        File bin = binIn(new File(DatabaseDescriptor.getCommitLogLocation()));
+        if (bin.exists()) {
+            bin.deleteRecursive();
+        }
+    }
+
+    private static File binIn(File log) {
+        return new File(log, "doomed");
+    }
+
     static void tend() {
         LogSegments segments = new LogSegments();
-        if (segments.bin.exists()) {
-            segments.bin.deleteRecursive();
-        }
         Executors.newSingleThreadScheduledExecutor(Threads.named("bulk-segments"))
                 .scheduleWithFixedDelay(segments::look, 0, BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS);
     }

@@ -35,6 +35,8 @@ import org.apache.cassandra.io.sstable.SSTableMultiWriter;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.schema.CompactionParams;
 import org.apache.cassandra.schema.Schema;
+import org.apache.cassandra.service.ActiveRepairService;
+import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.utils.TimeUUID;
 import org.apache.cassandra.utils.memory.MemtablePool;
 
@@ -125,7 +127,7 @@ public final class PatientCompaction extends UnifiedCompactionStrategy {
         return (int) (MOST_REST_FOR_WORK * Math.max(0, threads - busy) / threads);
     }
 
-    /** A flush takes its time too, for a few seconds, and while new writes have room. */
+    /** A flush takes its time too, for a few seconds, while new writes have room and no replica is catching up. */
     @Override
     public SSTableMultiWriter createSSTableMultiWriter(
             Descriptor descriptor,
@@ -149,7 +151,10 @@ public final class PatientCompaction extends UnifiedCompactionStrategy {
 
     private static boolean mayRest(long flushBegan) {
         MemtablePool pool = AbstractAllocatorMemtable.MEMORY_POOL;
-        return AWAITED.get() == 0
+        boolean awaited = AWAITED.get() > 0
+                || StorageService.instance.isShutdown()
+                || ActiveRepairService.instance().parentRepairSessionsCount() > 0;
+        return !awaited
                 && System.nanoTime() - flushBegan < MOST_SLOW_FLUSH.toNanos()
                 && Math.max(pool.onHeap.usedRatio(), pool.offHeap.usedRatio()) < MEMTABLES_NEARLY_FULL;
     }

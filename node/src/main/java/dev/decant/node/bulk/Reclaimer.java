@@ -41,7 +41,9 @@ final class Reclaimer {
     private static final Duration QUIET = Duration.ofSeconds(2);
 
     /** While requests keep coming, a file is rewritten for all of them no more often than this. */
-    private static final Duration MOST_GATHERING = Duration.ofSeconds(30);
+    private static final Duration MOST_GATHERING = Duration.ofMinutes(2);
+
+    private static final Duration LONGEST_LULL = Duration.ofSeconds(30);
 
     /**
      * Freeing a byte pays for rewriting this many live ones. Any more come out of the allowance, and not while requests
@@ -101,7 +103,7 @@ final class Reclaimer {
     private void tick() {
         long now = System.nanoTime();
         allowance = Math.min(MOST_ALLOWANCE, allowance + ALLOWANCE_A_SECOND);
-        if (now - lastAsked > 2 * MOST_GATHERING.toNanos()) {
+        if (now - lastAsked > 2 * LONGEST_LULL.toNanos()) {
             lull = QUIET.toNanos();
         }
         if (asked.isEmpty()) {
@@ -119,7 +121,7 @@ final class Reclaimer {
             } catch (RuntimeException e) {
                 LOG.warn("Could not give back the space of purged storages in {}; will try again", store, e);
             }
-            lull = Math.min(2 * lull, MOST_GATHERING.toNanos());
+            lull = Math.min(2 * lull, LONGEST_LULL.toNanos());
             lastRound = now;
         }
     }

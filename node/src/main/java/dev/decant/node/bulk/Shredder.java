@@ -89,6 +89,8 @@ final class Shredder {
 
     private static void cutDown(Path name, long pieceBytes) throws IOException {
         try (FileChannel file = FileChannel.open(name, WRITE)) {
+            // To cut through cached pages would hold a core for over a millisecond each time.
+            Linux.uncache(file);
             for (long size = file.size() - pieceBytes; size > 0; size -= pieceBytes) {
                 file.truncate(size);
                 LockSupport.parkNanos(BETWEEN_PIECES.toNanos());
