@@ -119,7 +119,7 @@ public interface Limits {
 
     /** By how much a copy may raise clients' 99th percentile. */
     default double tolerableSlowdown() {
-        return 1.2;
+        return 1.15;
     }
 
     /** A site's rate before its movers have heard what clients make of it. */

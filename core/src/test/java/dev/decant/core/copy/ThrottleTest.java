@@ -31,7 +31,7 @@ class ThrottleTest {
         }
 
         assertThat(busy.writes().exceededBy(0.01) / quiet.writes().exceededBy(0.01))
-                .isBetween(1.15, 1.25);
+                .isBetween(1.1, 1.2);
     }
 
     @Test
