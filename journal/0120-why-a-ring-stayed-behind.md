@@ -44,11 +44,19 @@ The first collapse had lasted 75 s when we switched both on. Within 10 s the rea
 
 With a node paused for 15 s on a ring 37% busy, p99 was at most 1.3 times normal with both, and 1.6 times without. The pause at 71% (0102) was not repeated.
 
-## `rush` failed, and `backlog` had not settled
+## It made `backlog` fail
 
-With both, on that same machine, the long `rush` **failed**: p99 of writes was 180 ms after healing and 10.7 normally. `backlog` **had not read back** 110 s after its node was killed, when we ended it. An earlier pass took 66 s from there.
+With both, on that same machine, the long `rush` **failed** (p99 of writes 180 ms after healing, 10.7 normally), and `backlog` had not read back 110 s after its node was killed, where an earlier pass took 66.
+We suspected the machine, whose speed swung twofold. On a steady one `rush` passed, but **`backlog` failed again**: after 134 s one mover of eight had followed its trail, of 989 keys.
 
-We suspect the machine, but have no control. In `rush` the writes' median doubled in the middle of the cut, and was 17 to 20 ms in the quiet before healing, against 5 at the start. A run with the old behaviour
-had not even reached its healing after about 290 s, where this one took 254 and the earlier pass 233, and we had to end it there.
+That is about 8 keys a second, which is the repair's lowest floor. The floor of 0101 rose quickly only while clients were five times slower than usual, and fell at each good lap. We take it that the scenario's own
+reading back used to swamp the ring through its hedges, and so lifted the floor; now it only slows clients by two or three times. So the earlier passes had rested on the very collapse that we had mended.
 
-Both changes are adopted, for what the tables show. **The two scenarios are still owed** a run with and without them on one steady machine.
+The table above shows that the repair's rate was never the danger. So the floor is now simply the routine rate, 256 KiB/s, unless clients are swamped. It no longer rises to 512.
+
+| one run each, beside other work | `backlog`: the cut's writes, s (limit 60) | `rush`: p99 of writes after healing, and normally, ms |
+| --- | --- | --- |
+| patient hedges and spares | **over 120**; we ended it | 21, 24 |
+| and the plain floor | 49; we ended it before its round | 31, 46 |
+
+That other work made "normally" slow in both, so these two passes of `rush` prove little. [Guarantees](../docs/guarantees.md) has the last check.

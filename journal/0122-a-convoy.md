@@ -27,7 +27,7 @@ is the other sites' copying, so that does not help, and it slows down further. T
 | every site's own rate is cut to the slowest (not built) | eight noisy rates that each pull the others down, and never up |
 | **each keeps its own rate, but copies no faster than the slowest that is being held back** | costs no time, since a move needs every site. One small replicated write a second from each mover that is held back |
 
-A site's own rate may run up to twice ahead of what it uses. One that waits for others no longer takes that time for quiet. With the most cautious of eight estimates in charge, there was room to aim at 1.2.
-The two changes were not timed apart.
+A site's own rate may run up to twice ahead of what it uses. One that waits for others no longer takes that time for quiet. With the most cautious of eight estimates in charge, we thought that there was room to aim at 1.2.
+The two changes were not timed apart. **There was not:** two of the next three runs were over the limit (0123), and the aim is 1.15 again.
 
 Where sites share nothing, this gains no speed; it only spares the clients of the faster sites. And a site with a backlog of its own, as after an outage, catches up no faster than the slowest copies.

@@ -1,0 +1,45 @@
+# Measured a third time
+
+After 0120 to 0122. Four sites of three nodes on 32 cores, traffic at half of the capacity that each run found. No run had a failed request or a violation.
+
+## Old against new, in turn
+
+    ./decant lab bench move --megabytes 700 --no-references --json
+
+Old is `a9c4f8d`. New has the time slices, the smoother disk and the convoy, and aimed at 1.2. This machine is slower than that of 0121 and 0122.
+
+| in order | requests/s | MB/s | CPU µs a row | p99 ratio: reads, writes, moving | p99 ms, reads / writes: before, during, after |
+| --- | --- | --- | --- | --- | --- |
+| old | 1,229 | 10.6 | 368 | 1.18, **1.39**, 1.42 | 7.1 / 10.9, 7.9 / 14.5, 5.9 / 9.6 |
+| new | 1,105 | 10.9 | 331 | **1.28**, 1.12, 1.50 | 5.9 / 9.8, 6.8 / 11.0, 4.4 / 14.9 |
+| old | 1,056 | 24.1 | 264 | 1.19, **1.26**, 1.35 | 8.0 / 13.7, 8.8 / 15.3, 6.1 / 9.9 |
+| new | 1,342 | 8.5 | 403 | **1.30**, 1.21, **1.51** | 5.0 / 8.7, 6.1 / 9.9, 4.2 / 7.6 |
+| old | 1,273 | 11.9 | 331 | 1.12, 1.15, 1.25 | 6.8 / 11.1, 7.1 / 11.9, 5.7 / 9.6 |
+| new | 1,105 | 6.5 | 375 | 1.21, 1.16, 1.37 | 5.5 / 9.1, 5.8 / 9.8, 4.3 / 7.5 |
+
+**Here the number did not improve.** One run of three counts for each, and the new one is slower. Clients are better off: during the new moves their p99 was mostly below what it had been with the old code and no move at all.
+But the limit is a ratio, and what made the quiet p99 lower made it harder. The old pace also went faster for a wrong reason (0122).
+
+We keep the changes. A cluster that has run for a day has no JIT in its p99, and on such a cluster the old code made 6.0 MB/s and still missed (0121).
+
+## A batch
+
+5,000 moves of 2 GB, on the faster machine, with the pace aiming at 1.2.
+
+| | tables | requests/s | until promoted | p99 ratio: reads, writes |
+| --- | --- | --- | --- | --- |
+| `e16faf4` (0112) | 70,000 | 5,003 | 692 s | **1.39, 1.61** |
+| with 0121 and 0122 | 70,000 | 5,105 | 347 moves in 320 s; we ended it, with an ETA of 2,000 s | about 1.4, as the servers saw it |
+| and longer breaks, and reclaiming every 2 minutes and not every 30 s | 6,000 | 3,833 | 662 s | **1.63, 1.64** |
+
+With a true quiet p99 to keep, the batch crawled at 4 to 10 MiB/s, and clients were no better for it. The disk was 85% busy, 70 points of that for the commit log. A compaction of 262 MB ran for a minute on all twelve nodes.
+Reads took longer for good, since their tables now lay in `cold`, among some 200 files. **None of that depends on the rate of the moment.**
+
+So a copy that has crawled for 20 s now stops for 10, and learns what clients see anyway. That is unbiased about the copy, but **it excuses whatever earlier moves left behind**, and the last line shows the price:
+the batch ends, and is further over the limit (4.4 / 7.9 ms before, 7.2 / 12.9 during, 4.5 / 7.8 after). Neither way counts, and we chose the one that ends. The last two lines differ in too much to say what each change gave.
+
+## What we would try next
+
+- **Fill each commit log segment before it is used.** Its syncs write metadata about 1.2 times each, which was 29% of the disk's time. Blocks that were written once would need only the file's time stamp.
+- **Stagger flushes and compactions among a site's replicas**, so that a quorum can pass over the one that is busy, and charge them to the pace.
+- **A longer warm-up in the benchmarks.** In all six runs above, reads were 15 to 25% quicker after the move than before it. The pace cannot know that, and the ratio counts it.
