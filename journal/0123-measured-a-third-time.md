@@ -17,7 +17,7 @@ Old is `a9c4f8d`. New has the time slices, the smoother disk and the convoy, and
 | old | 1,273 | 11.9 | 331 | 1.12, 1.15, 1.25 | 6.8 / 11.1, 7.1 / 11.9, 5.7 / 9.6 |
 | new | 1,105 | 6.5 | 375 | 1.21, 1.16, 1.37 | 5.5 / 9.1, 5.8 / 9.8, 4.3 / 7.5 |
 
-**Here the number did not improve.** One run of three counts for each, and the new one is slower. Clients are better off: during the new moves their p99 was mostly below what it had been with the old code and no move at all.
+**Here the number did not improve.** One run of three counts for each, and the new one is slower. Clients are better off: during the new moves their p99 was mostly below what it had been with the old code before its moves began.
 But the limit is a ratio, and what made the quiet p99 lower made it harder. The old pace also went faster for a wrong reason (0122).
 
 We keep the changes. A cluster that has run for a day has no JIT in its p99, and on such a cluster the old code made 6.0 MB/s and still missed (0121).
@@ -29,11 +29,11 @@ We keep the changes. A cluster that has run for a day has no JIT in its p99, and
 | | tables | requests/s | until promoted | p99 ratio: reads, writes |
 | --- | --- | --- | --- | --- |
 | `e16faf4` (0112) | 70,000 | 5,003 | 692 s | **1.39, 1.61** |
-| with 0121 and 0122 | 70,000 | 5,105 | 347 moves in 320 s; we ended it, with an ETA of 2,000 s | about 1.4, as the servers saw it |
+| with 0121 and 0122 | 70,000 | 5,105 | 347 moves in 320 s; we ended it, with an ETA of 2,000 s | one site's servers saw 3.7 to 11 ms for reads, against 4.0 before |
 | and longer breaks, and reclaiming every 2 minutes and not every 30 s | 6,000 | 3,833 | 662 s | **1.63, 1.64** |
 
 With a true quiet p99 to keep, the batch crawled at 4 to 10 MiB/s, and clients were no better for it. The disk was 85% busy, 70 points of that for the commit log. A compaction of 262 MB ran for a minute on all twelve nodes.
-Reads took longer for good, since their tables now lay in `cold`, among some 200 files. **None of that depends on the rate of the moment.**
+In the last run, a read passed over some 200 files. **None of that depends on the rate of the moment.**
 
 So a copy that has crawled for 20 s now stops for 10, and learns what clients see anyway. That is unbiased about the copy, but **it excuses whatever earlier moves left behind**, and the last line shows the price:
 the batch ends, and is further over the limit (4.4 / 7.9 ms before, 7.2 / 12.9 during, 4.5 / 7.8 after). Neither way counts, and we chose the one that ends. The last two lines differ in too much to say what each change gave.
