@@ -22,6 +22,19 @@ But the limit is a ratio, and what made the quiet p99 lower made it harder. The 
 
 We keep the changes. A cluster that has run for a day has no JIT in its p99, and on such a cluster the old code made 6.0 MB/s and still missed (0121).
 
+## At full size, `708cd08`, aiming at 1.15
+
+One run of 2 GB on the slower machine, at 1,501 requests a second. **It counts, with nothing to spare.**
+
+| | MB/s | CPU µs a row | bytes between sites, a byte | p99 ratio: reads, writes, moving |
+| --- | --- | --- | --- | --- |
+| the move | 14.7 | 259 | within the noise (-0.007) | 1.22, 1.25, 1.36 |
+| `rawCopy` | 27.1 | 845 | 3.2 | 37, 102, 103 |
+| `rowByRow` | 5.4 | 5,370 | 3.7 | 89, 92, 91 |
+
+p99 in ms was 5.4 / 9.5 before, 5.9 / 10.9 during and 3.9 / 6.8 after. Small moves took 0.87 s at p95. `lab bench requests`, next on that machine, was as before: CPU 1.27 times the driver's,
+p99 1.38 times for reads and 1.74 for writes, and 158 µs a get.
+
 ## A batch
 
 5,000 moves of 2 GB, on the faster machine, with the pace aiming at 1.2.
