@@ -2,12 +2,19 @@ package dev.decant.node;
 
 import dev.decant.node.catchup.Disk;
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.stream.Stream;
 
 /** What must be settled before any class of Cassandra loads, since they read their properties once. */
 final class Preparation {
+    private static final String DATA = "Data.db";
+
+    /** Keyspace, table, file. */
+    private static final int FILE_DEPTH = 3;
+
     private Preparation() {}
 
     static void prepare(NodeConfig config, Disk disk) throws IOException {
@@ -18,6 +25,7 @@ final class Preparation {
         }
         if (disk == Disk.DAMAGED) {
             forgetUnfinishedCompactions(config.dataDir());
+            setAsideUnfinishedFiles(config.dataDir());
         }
     }
 
@@ -53,5 +61,28 @@ final class Preparation {
                 Files.delete(log);
             }
         }
+    }
+
+    /**
+     * Such a copy may also hold SSTables that were still being written. This start would pass over them, but the next one
+     * on an intact disk would stop at them. Cassandra removes their other parts once the data has gone.
+     */
+    static void setAsideUnfinishedFiles(Path dataDir) throws IOException {
+        Path tables = dataDir.resolve("data");
+        if (!Files.isDirectory(tables)) {
+            return;
+        }
+        try (Stream<Path> files = Files.walk(tables, FILE_DEPTH, FileVisitOption.FOLLOW_LINKS)) {
+            for (Path file : files.filter(Preparation::isUnfinished).toList()) {
+                Path aside = dataDir.resolve("unreadable").resolve(tables.relativize(file));
+                Files.createDirectories(aside.getParent());
+                Files.move(file, aside, StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+    }
+
+    private static boolean isUnfinished(Path file) {
+        String name = file.getFileName().toString();
+        return name.endsWith(DATA) && Files.notExists(file.resolveSibling(name.replace(DATA, "Statistics.db")));
     }
 }
