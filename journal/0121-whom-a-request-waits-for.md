@@ -27,7 +27,7 @@ a thread cannot take its priority back. Slices leave every thread its share, so 
 The whole benchmark, with all else in this entry and in 0122, one run each: **21.9 MB/s with slices** (2,445 requests a second), and **8.5 without** (3,328).
 
 **What they cost.** Short slices mean more switches. On 16 cores close to their capacity, the reads' median was 3.2 ms against 2.8, and p99 20 against 11. The benchmark's probe, which runs on cold JVMs, found
-4,900 to 5,400 requests a second with them, and 6,700 and 7,400 without. So half of capacity is now less traffic, and part of the gain above is that. Kernels before 6.12 ignore all this.
+4,900 to 5,400 requests a second with them, and 6,700 and 7,400 without. So part of the gain above may be less traffic. But later runs with slices found 6,200 and 8,800 (0123), so the probe says more about the machine's mood than about them. Kernels before 6.12 ignore all this.
 
 ## The disk
 

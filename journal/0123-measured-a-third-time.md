@@ -35,6 +35,13 @@ One run of 2 GB on the slower machine, at 1,501 requests a second. **It counts, 
 p99 in ms was 5.4 / 9.5 before, 5.9 / 10.9 during and 3.9 / 6.8 after. Small moves took 0.87 s at p95. `lab bench requests`, next on that machine, was as before: CPU 1.27 times the driver's,
 p99 1.38 times for reads and 1.74 for writes, and 158 µs a get.
 
+Two more, with the same pace, on the faster machine and without the references. Both count, and they differ by 2.4 times in speed, for a reason that we did not find.
+
+| requests/s | MB/s | CPU µs a row | p99 ratio | p99 ms: before, during, after |
+| --- | --- | --- | --- | --- |
+| 4,379 | 33.3 | 173 | 1.18, 1.17, 1.29 | 3.7 / 6.1, 4.1 / 7.0, 3.1 / 5.9 |
+| 3,111 | 13.7 | 175 | 1.19, 1.13, 1.37 | 3.7 / 6.6, 3.9 / 6.8, 2.9 / 5.3 |
+
 ## A batch
 
 5,000 moves of 2 GB, on the faster machine, with the pace aiming at 1.2.
