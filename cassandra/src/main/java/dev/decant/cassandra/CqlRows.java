@@ -10,6 +10,7 @@ import dev.decant.core.port.Unavailable;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Page;
 import dev.decant.core.row.Row;
+import dev.decant.core.row.ShardId;
 import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;
 import java.nio.ByteBuffer;
@@ -31,6 +32,8 @@ final class CqlRows implements Rows {
             "INSERT INTO %s.rows (storage, shard, hash, key, cell) VALUES (?, ?, ?, ?, ?) USING TIMESTAMP ?";
 
     private static final String PURGE = "DELETE FROM %s.rows USING TIMESTAMP ? WHERE storage = ? AND shard IN ?";
+    private static final String LOOK_UP =
+            "SELECT " + COLUMNS + " FROM %s.rows WHERE storage = ? AND shard = ? AND hash IN ?";
     private static final int SHARDS_PER_PURGE = 32;
 
     private record Table(Keyspace keyspace, ReadRoom room, SharedReads reads, SharedWrites writes, Scans scans) {}
@@ -88,6 +91,27 @@ final class CqlRows implements Rows {
     }
 
     @Override
+    public CompletableFuture<List<Row>> lookUp(ShardId shard, List<Long> hashes) {
+        return lookUp(shard, hashes, ConsistencyLevel.LOCAL_QUORUM).thenApply(CqlRows::rowsOf);
+    }
+
+    @Override
+    public CompletableFuture<Void> settle(ShardId shard, List<Long> hashes) {
+        return lookUp(shard, hashes, ConsistencyLevel.EACH_QUORUM).thenApply(answer -> null);
+    }
+
+    private CompletableFuture<AsyncResultSet> lookUp(ShardId shard, List<Long> hashes, ConsistencyLevel level) {
+        return in(
+                shard.placement(),
+                table -> table.keyspace()
+                        .prepare(LOOK_UP)
+                        .thenApply(select -> select.bind(Shard.idBytes(shard.storage()), shard.index(), hashes)
+                                .setPageSize(Integer.MAX_VALUE)
+                                .setConsistencyLevel(level))
+                        .thenCompose(bound -> table.keyspace().execute(bound, Pace.HEAVY)));
+    }
+
+    @Override
     public CompletableFuture<Void> purge(Storage storage, long micros) {
         return in(storage, table -> purgeFrom(0, table.keyspace(), storage, micros));
     }
@@ -106,10 +130,13 @@ final class CqlRows implements Rows {
     }
 
     private <T> CompletableFuture<T> in(Storage storage, Function<Table, CompletableFuture<T>> call) {
-        Placement placement = placements.apply(storage.placement());
+        return in(storage.placement(), call);
+    }
+
+    private <T> CompletableFuture<T> in(String name, Function<Table, CompletableFuture<T>> call) {
+        Placement placement = placements.apply(name);
         if (placement == null) {
-            return CompletableFuture.failedFuture(
-                    new Unavailable("this process knows no placement named " + storage.placement()));
+            return CompletableFuture.failedFuture(new Unavailable("this process knows no placement named " + name));
         }
         return call.apply(tables.computeIfAbsent(placement, this::open));
     }

@@ -68,7 +68,13 @@ public final class World {
     public Ports ports(Machine machine, Witness witness) {
         Session session = new Session(store, machine);
         return new Ports(
-                machine, session.ledger(), session.rows(), session.bulk(), doorbells.install(machine), witness);
+                machine,
+                session.ledger(),
+                session.rows(),
+                session.bulk(),
+                session.changeLog(),
+                doorbells.install(machine),
+                witness);
     }
 
     /** What the check throws ends the run after this event. Thrown on, the future that called it would swallow it. */

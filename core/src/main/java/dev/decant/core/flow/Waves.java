@@ -26,7 +26,8 @@ public final class Waves implements Ledger {
     /** Not for leases, nor for anything else that a client's request waits for. */
     public static Ports over(Ports ports, Crowd crowd) {
         Ledger waves = new Waves(ports.loop(), ports.ledger(), crowd);
-        return new Ports(ports.loop(), waves, ports.rows(), ports.bulk(), ports.doorbell(), ports.witness());
+        return new Ports(
+                ports.loop(), waves, ports.rows(), ports.bulk(), ports.changeLog(), ports.doorbell(), ports.witness());
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.decant.core.port;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Page;
 import dev.decant.core.row.Row;
+import dev.decant.core.row.ShardId;
 import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;
 import java.util.List;
@@ -32,6 +33,12 @@ public interface Rows {
 
     /** Like {@link #scan}, at a quorum of every site: what one site's quorum had, all have when it returns. */
     CompletableFuture<Page> settle(Storage storage, Span span, int limit);
+
+    /** The rows of a shard that have one of these hashes, in key order. If they are too large, the call fails. */
+    CompletableFuture<List<Row>> lookUp(ShardId shard, List<Long> hashes);
+
+    /** Like {@link #lookUp}, at a quorum of every site: what one site's quorum had, all have when it returns. */
+    CompletableFuture<Void> settle(ShardId shard, List<Long> hashes);
 
     /** Hides every row whose timestamp is at most {@code micros}, also those written later. Reaches other sites too. */
     CompletableFuture<Void> purge(Storage storage, long micros);

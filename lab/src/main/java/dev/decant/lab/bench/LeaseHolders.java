@@ -60,8 +60,8 @@ final class LeaseHolders implements AutoCloseable {
 
     private ServerRole newRole(SiteStore site, Ledger ledger, String name) {
         UdpDoorbell doorbell = new UdpDoorbell(site.loop(), InetAddress.getLoopbackAddress());
-        Ports ports =
-                new Ports(site.loop(), ledger, site.store().rows(), noBulk, doorbell, (event, subject, detail) -> {});
+        Ports ports = new Ports(
+                site.loop(), ledger, site.store().rows(), noBulk, null, doorbell, (event, subject, detail) -> {});
         Placements placements = new Placements(ports, Limits.STANDARD, List.of(), added -> {});
         Duration lease = Durations.parse(cluster.file().lease());
         return new ServerRole(

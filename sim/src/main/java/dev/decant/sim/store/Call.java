@@ -21,7 +21,9 @@ public record Call(Machine caller, Verb verb, Object target, List<?> payload) {
         LOAD,
         COMPARE,
         RECLAIM,
-        MEASURE
+        MEASURE,
+        MARK,
+        CHANGES
     }
 
     Call(Machine caller, Verb verb, Object target) {

@@ -20,6 +20,13 @@ final class Partition<K extends Comparable<K>, V> {
     /** What some replicas hold together, and the writes that would make each of them hold all of it. */
     record Found<K, V>(List<Cell<K, V>> cells, List<IntConsumer> repairs) {}
 
+    /** Told of each cell that reaches some replicas, with the site that sent it, or {@link #BY_FILE}. */
+    interface Arrivals<K> {
+        void reached(int replicas, K key, int sender);
+    }
+
+    static final int BY_FILE = -1;
+
     private final class Erasure {
         final K first;
         final K last;
@@ -45,6 +52,7 @@ final class Partition<K extends Comparable<K>, V> {
     private final NavigableMap<K, Cell<K, V>[]> copies = new TreeMap<>();
     private final List<Erasure> erasures = new ArrayList<>();
     private long nextForgetting = NEVER;
+    private Arrivals<K> arrivals = (replicas, key, sender) -> {};
 
     Partition(Timeline timeline, int home, Comparator<V> tieBreak) {
         this.timeline = timeline;
@@ -58,8 +66,12 @@ final class Partition<K extends Comparable<K>, V> {
     }
 
     /** A write that has yet to land. It takes the replicas that it lands on. */
-    IntConsumer writing(Cell<K, V> cell) {
-        return replicas -> put(replicas, cell);
+    IntConsumer writing(Cell<K, V> cell, int sender) {
+        return replicas -> put(replicas, cell, sender);
+    }
+
+    void onArrival(Arrivals<K> listener) {
+        arrivals = listener;
     }
 
     IntConsumer erasing(K first, K last, long stamp, long forgetAt) {
@@ -68,7 +80,7 @@ final class Partition<K extends Comparable<K>, V> {
     }
 
     @SuppressWarnings("unchecked")
-    void put(int replicas, Cell<K, V> cell) {
+    void put(int replicas, Cell<K, V> cell, int sender) {
         forgetOldErasures();
         int open = replicas;
         for (Erasure erasure : erasures) {
@@ -79,11 +91,16 @@ final class Partition<K extends Comparable<K>, V> {
         if (open == 0) {
             return;
         }
+        int news = 0;
         Cell<K, V>[] held = copies.computeIfAbsent(cell.key, key -> (Cell<K, V>[]) new Cell<?, ?>[Replicas.MOST]);
         for (; open != 0; open &= open - 1) {
             int replica = Integer.numberOfTrailingZeros(open);
-            held[replica] = newer(live(held[replica]), cell);
+            Cell<K, V> kept = newer(live(held[replica]), cell);
+            // Files tell as little as the contract allows.
+            news |= sender != BY_FILE || kept != held[replica] ? 1 << replica : 0;
+            held[replica] = kept;
         }
+        arrivals.reached(news, cell.key, sender);
     }
 
     private void erase(int replicas, Erasure erasure) {
@@ -116,7 +133,7 @@ final class Partition<K extends Comparable<K>, V> {
     }
 
     /** The first cells from {@code from} (or from just after it) and below {@code to}. Null is no bound. */
-    Found<K, V> read(int replicas, K from, boolean inclusive, K to, int limit) {
+    Found<K, V> read(int replicas, K from, boolean inclusive, K to, int limit, int reader) {
         forgetOldErasures();
         List<Cell<K, V>> cells = new ArrayList<>();
         List<IntConsumer> repairs = new ArrayList<>();
@@ -135,7 +152,7 @@ final class Partition<K extends Comparable<K>, V> {
             if (newest != null && (disputed.isEmpty() || disputed.stream().noneMatch(e -> e.hides(newest)))) {
                 cells.add(newest);
                 if (!allHold(entry.getValue(), replicas, newest)) {
-                    repairs.add(writing(newest));
+                    repairs.add(writing(newest, reader));
                 }
             }
         }
@@ -143,7 +160,7 @@ final class Partition<K extends Comparable<K>, V> {
     }
 
     List<Cell<K, V>> cells(int replicas) {
-        return read(replicas, null, true, null, Integer.MAX_VALUE).cells;
+        return read(replicas, null, true, null, Integer.MAX_VALUE, BY_FILE).cells;
     }
 
     /** Gives each of the targets all that any of the sources has. */
@@ -153,7 +170,7 @@ final class Partition<K extends Comparable<K>, V> {
                 erase(targets, erasure);
             }
         }
-        cells(sources).forEach(cell -> put(targets, cell));
+        cells(sources).forEach(cell -> put(targets, cell, BY_FILE));
     }
 
     void wipe(int replica) {

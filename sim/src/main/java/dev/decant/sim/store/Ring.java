@@ -19,6 +19,7 @@ public final class Ring {
     private final Health[] health;
     private final int[] avoided;
     private final long[] lagNanos;
+    private final NodeLogs logs = new NodeLogs();
     private final List<Partition<?, ?>> partitions = new ArrayList<>();
 
     Ring(String name, boolean offersBulk, int sites) {
@@ -46,6 +47,7 @@ public final class Ring {
 
     /** A node loses its disk, and catches up from its site's other two before it answers again. */
     public void replaceNode(int site, int index) {
+        logs.restart(site, index);
         for (Partition<?, ?> partition : partitions) {
             partition.wipe(Replicas.one(site, index));
             partition.repair(Replicas.allBut(site, index), Replicas.one(site, index));
@@ -60,6 +62,11 @@ public final class Ring {
     void recover() {
         Arrays.fill(health, Health.UP);
         Arrays.fill(lagNanos, 0);
+        logs.recover();
+    }
+
+    public NodeLogs logs() {
+        return logs;
     }
 
     boolean offersBulk() {

@@ -1,6 +1,7 @@
 package dev.decant.sim.store;
 
 import dev.decant.core.port.Bulk;
+import dev.decant.core.port.ChangeLog;
 import dev.decant.core.port.Ledger;
 import dev.decant.core.port.Rows;
 import dev.decant.sim.machine.Machine;
@@ -38,6 +39,10 @@ public final class Session {
 
     public Bulk bulk() {
         return new SimulatedBulk(this);
+    }
+
+    public ChangeLog changeLog() {
+        return new SimulatedChangeLog(this);
     }
 
     /** Carries a call to the ring, where the work must end it. */
@@ -130,20 +135,39 @@ public final class Session {
                 return;
             }
             int early = exchange.fate() == Fate.RAGGED ? Math.min(range.limit, 1 + store.dice.nextInt(4)) : range.limit;
-            Partition.Found<K, V> head = partition.read(replicas, range.from, true, range.to, early);
+            Partition.Found<K, V> head = partition.read(replicas, range.from, true, range.to, early, site);
             if (early == range.limit || head.cells().size() < early) {
                 finishRead(exchange, replicas, head, shape);
                 return;
             }
             exchange.next(() -> {
                 K last = head.cells().get(early - 1).key();
-                Partition.Found<K, V> tail = partition.read(replicas, last, false, range.to, range.limit - early);
+                Partition.Found<K, V> tail = partition.read(replicas, last, false, range.to, range.limit - early, site);
                 finishRead(
                         exchange,
                         replicas,
                         new Partition.Found<>(join(head.cells(), tail.cells()), join(head.repairs(), tail.repairs())),
                         shape);
             });
+        });
+    }
+
+    /** Reads several ranges of one partition in one step. */
+    <K extends Comparable<K>, V, T> CompletableFuture<T> readEach(
+            Call call, Ring ring, Partition<K, V> partition, List<Range<K>> ranges, Function<List<V>, T> shape) {
+        return send(call, ring, exchange -> {
+            int replicas = quorums(call, ring, partition.home());
+            if (replicas == 0 || exchange.fate() == Fate.GHOST || exchange.fate() == Fate.SCATTERED) {
+                exchange.fail("timed out");
+                return;
+            }
+            Partition.Found<K, V> all = new Partition.Found<>(new ArrayList<>(), new ArrayList<>());
+            for (Range<K> range : ranges) {
+                Partition.Found<K, V> found = partition.read(replicas, range.from, true, range.to, range.limit, site);
+                all.cells().addAll(found.cells());
+                all.repairs().addAll(found.repairs());
+            }
+            finishRead(exchange, replicas, all, shape);
         });
     }
 

@@ -28,7 +28,7 @@ record SimulatedBulk(Session session) implements Bulk {
         return cover(Verb.LOAD, from, to, source, span, bytes, (row, doubts) -> {
             boolean isMissed = session.store.dice.chance(session.store.weather().misses());
             int reached = isMissed ? session.store.dice.nextInt(1 << Replicas.MOST) : -1;
-            session.store.rows(to).put(Replicas.ofSite(session.site) & reached, Store.cell(row));
+            session.store.rows(to).put(Replicas.ofSite(session.site) & reached, Store.cell(row), Partition.BY_FILE);
         });
     }
 
@@ -70,7 +70,8 @@ record SimulatedBulk(Session session) implements Bulk {
                             SimulatedRows.edge(span.from()),
                             true,
                             SimulatedRows.edge(span.to()),
-                            Integer.MAX_VALUE)
+                            Integer.MAX_VALUE,
+                            session.site)
                     .cells());
             exchange.next(() -> {
                 try {

@@ -20,7 +20,7 @@ record SimulatedLedger(Session session) implements Ledger {
         long expiresAt = sheet.keep().isZero() ? Partition.NEVER : in(sheet.keep());
         List<IntConsumer> parts = new ArrayList<>(lines.size());
         for (Line line : lines) {
-            parts.add(partition.writing(new Partition.Cell<>(line.key(), line, line.stamp(), expiresAt)));
+            parts.add(partition.writing(new Partition.Cell<>(line.key(), line, line.stamp(), expiresAt), session.site));
         }
         Call call = new Call(session.machine, Verb.WRITE, sheet.name(), lines);
         return session.write(call, session.store.catalog(), partition.home(), parts);

@@ -4,6 +4,7 @@ import dev.decant.core.port.Rows;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Page;
 import dev.decant.core.row.Row;
+import dev.decant.core.row.ShardId;
 import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;
 import dev.decant.sim.store.Call.Verb;
@@ -32,7 +33,7 @@ record SimulatedRows(Session session) implements Rows {
         Partition<Key, Row> partition = session.store.rows(storage);
         List<IntConsumer> parts = new ArrayList<>(rows.size());
         for (Row row : rows) {
-            parts.add(partition.writing(Store.cell(row)));
+            parts.add(partition.writing(Store.cell(row), session.site));
         }
         Call call = new Call(session.machine, Verb.WRITE, storage, rows);
         return session.write(call, ring(storage), partition.home(), parts);
@@ -46,6 +47,39 @@ record SimulatedRows(Session session) implements Rows {
     @Override
     public CompletableFuture<Page> settle(Storage storage, Span span, int limit) {
         return scan(Verb.SETTLE, storage, span, limit);
+    }
+
+    @Override
+    public CompletableFuture<List<Row>> lookUp(ShardId shard, List<Long> hashes) {
+        return lookUp(Verb.SCAN, shard, hashes);
+    }
+
+    @Override
+    public CompletableFuture<Void> settle(ShardId shard, List<Long> hashes) {
+        return lookUp(Verb.SETTLE, shard, hashes).thenApply(rows -> null);
+    }
+
+    private CompletableFuture<List<Row>> lookUp(Verb verb, ShardId shard, List<Long> hashes) {
+        Storage storage = session.store.storageOf(shard);
+        if (hashes.isEmpty() || hashes.stream().anyMatch(hash -> storage.shardOf(hash) != shard.index())) {
+            throw new IllegalArgumentException("not hashes of " + shard + ": " + hashes);
+        }
+        return session.readEach(
+                new Call(session.machine, verb, storage),
+                ring(storage),
+                session.store.rows(storage),
+                hashes.stream()
+                        .sorted()
+                        .distinct()
+                        .map(hash -> new Session.Range<>(edge(hash), edge(hash + 1), Integer.MAX_VALUE))
+                        .toList(),
+                rows -> hashes.size() > 1 && isTooLarge(rows) ? null : rows);
+    }
+
+    private boolean isTooLarge(List<Row> rows) {
+        return rows.size() > 1
+                && rows.stream().mapToLong(Row::bytes).sum()
+                        > session.store.weather().pageBytes();
     }
 
     /** Like the real store, it often stops at the end of a shard. */
@@ -72,7 +106,7 @@ record SimulatedRows(Session session) implements Rows {
             page = new Page(
                     rows.stream().filter(row -> row.key().hash() <= lastHash).toList(), lastHash + 1);
         }
-        return page.rows().size() > 1 && page.bytes() > session.store.weather().pageBytes() ? null : page;
+        return isTooLarge(page.rows()) ? null : page;
     }
 
     /** A tombstone for each half of the hashes stands for the real store's one for each shard: either can land alone. */

@@ -4,6 +4,7 @@ import dev.decant.core.port.Line;
 import dev.decant.core.port.Sheet;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Row;
+import dev.decant.core.row.ShardId;
 import dev.decant.core.row.Storage;
 import dev.decant.sim.machine.Dice;
 import dev.decant.sim.machine.Timeline;
@@ -33,6 +34,7 @@ public final class Store {
     private final Map<String, Partition<String, Line>> sharedSheets = new HashMap<>();
     private final List<Map<String, Partition<String, Line>>> siteSheets = new ArrayList<>();
     private final Map<Storage, Partition<Key, Row>> storages = new LinkedHashMap<>();
+    private final Map<String, Storage> storagesById = new HashMap<>();
     private final List<Runnable> parked = new ArrayList<>();
     private Weather weather = Weather.CALM;
     private Saboteur saboteur = call -> Optional.empty();
@@ -133,7 +135,7 @@ public final class Store {
 
     /** Puts a row on every replica at once: to fill a table for a test, or to spoil one. */
     public void plant(Storage storage, Row row) {
-        rows(storage).put(Replicas.ofSites(sites), cell(row));
+        rows(storage).put(Replicas.ofSites(sites), cell(row), Partition.BY_FILE);
     }
 
     Saboteur saboteur() {
@@ -166,10 +168,20 @@ public final class Store {
     }
 
     Partition<Key, Row> rows(Storage storage) {
-        return storages.computeIfAbsent(
-                storage,
-                unused -> ring(storage.placement())
-                        .hold(new Partition<>(timeline, Replicas.ofSites(sites), Partition.byBytes(Row::cell))));
+        return storages.computeIfAbsent(storage, this::open);
+    }
+
+    private Partition<Key, Row> open(Storage storage) {
+        Ring ring = ring(storage.placement());
+        Partition<Key, Row> rows = new Partition<>(timeline, Replicas.ofSites(sites), Partition.byBytes(Row::cell));
+        rows.onArrival((replicas, key, sender) -> ring.logs().append(replicas, storage, key.hash(), sender));
+        storagesById.put(storage.id(), storage);
+        return ring.hold(rows);
+    }
+
+    /** Of a shard that some call has named with its storage. */
+    Storage storageOf(ShardId shard) {
+        return storagesById.get(shard.storage());
     }
 
     static Partition.Cell<Key, Row> cell(Row row) {

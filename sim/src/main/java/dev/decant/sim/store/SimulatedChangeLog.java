@@ -1,0 +1,73 @@
+package dev.decant.sim.store;
+
+import dev.decant.core.port.ChangeLog;
+import dev.decant.core.row.Storage;
+import dev.decant.sim.store.Call.Verb;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+
+/** A node's name is its number in its site. */
+record SimulatedChangeLog(Session session) implements ChangeLog {
+
+    private static final List<String> NODES = IntStream.range(0, NodeLogs.NODES_PER_SITE)
+            .mapToObj(Integer::toString)
+            .toList();
+
+    @Override
+    public boolean covers(String placement) {
+        return session.store.ring(placement).offersBulk();
+    }
+
+    @Override
+    public CompletableFuture<List<String>> nodes(String placement) {
+        return CompletableFuture.completedFuture(NODES);
+    }
+
+    @Override
+    public CompletableFuture<Map<String, List<Integer>>> replicas(Storage storage) {
+        Map<String, List<Integer>> replicas = new TreeMap<>();
+        for (String node : NODES) {
+            replicas.put(
+                    node,
+                    IntStream.range(0, storage.shards())
+                            .filter(shard -> NodeLogs.holds(Integer.parseInt(node), shard))
+                            .boxed()
+                            .toList());
+        }
+        replicas.values().removeIf(List::isEmpty);
+        return CompletableFuture.completedFuture(replicas);
+    }
+
+    @Override
+    public CompletableFuture<Mark> mark(String placement, String node) {
+        return ask(Verb.MARK, placement, node, (logs, number) -> logs.mark(session.site, number));
+    }
+
+    @Override
+    public CompletableFuture<Optional<Excerpt>> read(
+            String placement, String node, Optional<String> storage, Mark from, int limit) {
+        return ask(
+                Verb.CHANGES, placement, node, (logs, number) -> logs.read(session.site, number, storage, from, limit));
+    }
+
+    private <T> CompletableFuture<T> ask(
+            Verb verb, String placement, String node, BiFunction<NodeLogs, Integer, T> question) {
+        if (!covers(placement)) {
+            throw new IllegalArgumentException(placement + " keeps no change logs");
+        }
+        Ring ring = session.store.ring(placement);
+        int number = Integer.parseInt(node);
+        return session.send(new Call(session.machine, verb, placement, List.of(node)), ring, exchange -> {
+            if (ring.logs().isSilent(session.site, number)) {
+                exchange.fail("has a silent node " + node);
+            } else {
+                exchange.answer(question.apply(ring.logs(), number));
+            }
+        });
+    }
+}
