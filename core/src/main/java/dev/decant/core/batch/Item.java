@@ -1,5 +1,6 @@
 package dev.decant.core.batch;
 
+import dev.decant.core.flow.Coded;
 import dev.decant.core.flow.Wire;
 import dev.decant.core.plan.Plan;
 import dev.decant.core.port.Line;
@@ -13,15 +14,26 @@ import java.util.HexFormat;
  */
 record Item(Plan.Move move, long bytes, Stage stage, String detail) {
 
-    /** The line's stamp, so that an item never goes back, whichever driver writes last. */
-    enum Stage {
-        WAITING,
+    /** Its code is the line's stamp, so that an item never goes back, whichever driver writes last. */
+    enum Stage implements Coded {
+        WAITING(1),
         /** Stored before its move is ordered, so that a later driver knows to look for that move. */
-        MOVING,
-        REFUSED,
-        CANCELLED,
-        PROMOTED,
-        PURGED
+        MOVING(2),
+        REFUSED(3),
+        CANCELLED(4),
+        PROMOTED(5),
+        PURGED(6);
+
+        private final int code;
+
+        Stage(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
     }
 
     Item at(Stage next) {
@@ -35,13 +47,13 @@ record Item(Plan.Move move, long bytes, Stage stage, String detail) {
     Line toLine() {
         return new Line(
                 HexFormat.of().toHexDigits(move.line()),
-                stage.ordinal() + 1,
+                stage.code(),
                 move.write(Wire.out()).number(bytes).text(detail).seal());
     }
 
     static Item of(Line line) {
         return Wire.read(
                 line.value(),
-                in -> new Item(Plan.Move.read(in), in.number(), Stage.values()[(int) line.stamp() - 1], in.text()));
+                in -> new Item(Plan.Move.read(in), in.number(), Coded.of(Stage.class, line.stamp()), in.text()));
     }
 }

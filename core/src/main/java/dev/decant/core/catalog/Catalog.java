@@ -69,10 +69,13 @@ public final class Catalog {
                     continue;
                 }
                 try {
-                    Fact.of(line).ifPresent(facts::add);
-                } catch (Unavailable damaged) {
-                    ports.witness().saw(Event.FACT_UNREADABLE, table, line.key());
-                    throw new Unavailable("fact " + line.key() + " of table " + table + " is damaged", damaged);
+                    facts.add(Fact.of(line));
+                } catch (Unavailable unreadable) {
+                    ports.witness().saw(Event.FACT_UNREADABLE, table, line.key() + ": " + unreadable.getMessage());
+                    throw new Unavailable(
+                            "table " + table + " is not served, because of its fact " + line.key() + ": "
+                                    + unreadable.getMessage(),
+                            unreadable);
                 }
             }
             return Facts.of(table, facts);

@@ -1,9 +1,9 @@
 package dev.decant.core.catalog;
 
+import dev.decant.core.flow.Coded;
 import dev.decant.core.flow.Wire;
 import dev.decant.core.port.Line;
 import java.util.HexFormat;
-import java.util.Optional;
 
 /**
  * Something true of one order, for good. A site may hold any subset of a table's facts, so a step carries its whole
@@ -28,7 +28,7 @@ public sealed interface Fact {
 
         @Override
         public Line toLine() {
-            return line(rank(), "s" + step.ordinal(), order.write(Wire.out()));
+            return line(rank(), "s" + keyOf(step), order.write(Wire.out()));
         }
     }
 
@@ -36,8 +36,7 @@ public sealed interface Fact {
     record Confirmed(Rank rank, Step step, String site, long micros, Tally tally) implements Fact {
         @Override
         public Line toLine() {
-            return line(
-                    rank, "c" + step.ordinal() + site, tally.write(Wire.out().number(micros)));
+            return line(rank, "c" + keyOf(step) + site, tally.write(Wire.out().number(micros)));
         }
     }
 
@@ -69,21 +68,23 @@ public sealed interface Fact {
         return new Line(rank.key() + detail, STAMP, value.seal());
     }
 
-    /** Empty for a line that is no fact of any kind known here. A damaged fact fails: it might be a promotion. */
-    static Optional<Fact> of(Line line) {
-        String key = line.key();
-        int kindAt = Rank.KEY_LENGTH;
-        if (key.length() <= kindAt || !isHex(key, kindAt) || "scrtw".indexOf(key.charAt(kindAt)) < 0) {
-            return Optional.empty();
-        }
-        Rank rank = new Rank(key.substring(0, kindAt));
-        return Optional.of(Wire.read(line.value(), in -> switch (key.charAt(kindAt)) {
-            case 's' -> new Reached(Order.read(rank, in), stepIn(key));
-            case 'c' -> new Confirmed(rank, stepIn(key), key.substring(kindAt + 2), in.number(), Tally.read(in));
-            case 't' -> new Toggled(rank, HexFormat.fromHexDigits(key, kindAt + 1, key.length()));
-            case 'w' -> new Waived(rank);
-            default -> new Released(rank);
-        }));
+    /** Fails on a line that is damaged, or no fact of any kind known here: it might be a promotion. */
+    static Fact of(Line line) {
+        return Wire.read(line.value(), in -> {
+            Rank rank = new Rank(line.key().substring(0, Rank.KEY_LENGTH));
+            char kind = line.key().charAt(Rank.KEY_LENGTH);
+            String detail = line.key().substring(Rank.KEY_LENGTH + 1);
+            return switch (kind) {
+                case 's' -> new Reached(Order.read(rank, in), stepOf(detail));
+                case 'c' ->
+                    new Confirmed(
+                            rank, stepOf(detail.substring(0, 2)), detail.substring(2), in.number(), Tally.read(in));
+                case 'r' -> new Released(rank);
+                case 'w' -> new Waived(rank);
+                case 't' -> new Toggled(rank, HexFormat.fromHexDigits(detail));
+                default -> throw new IllegalArgumentException("no kind of fact has the code " + kind);
+            };
+        });
     }
 
     /** Whether both are steps of one order, so that the earlier need not be decoded. */
@@ -92,16 +93,11 @@ public sealed interface Fact {
                 && later.key().regionMatches(0, earlier.key(), 0, Rank.KEY_LENGTH + 1);
     }
 
-    private static Step stepIn(String key) {
-        return Step.values()[key.charAt(Rank.KEY_LENGTH + 1) - '0'];
+    private static String keyOf(Step step) {
+        return HexFormat.of().toHexDigits((byte) step.code());
     }
 
-    private static boolean isHex(String text, int length) {
-        for (int i = 0; i < length; i++) {
-            if (!HexFormat.isHexDigit(text.charAt(i))) {
-                return false;
-            }
-        }
-        return true;
+    private static Step stepOf(String key) {
+        return Coded.of(Step.class, HexFormat.fromHexDigits(key));
     }
 }

@@ -56,8 +56,7 @@ public final class History {
 
     private static Optional<Standing> read(Line filed) {
         List<Line> lines = Wire.read(filed.value(), in -> in.list(it -> new Line(it.text(), Fact.STAMP, it.bytes())));
-        return Standing.of(
-                lines.stream().flatMap(line -> Fact.of(line).stream()).toList());
+        return Standing.of(lines.stream().map(Fact::of).toList());
     }
 
     private static List<Sheet> sheetsOf(String table, Standing standing) {

@@ -1,5 +1,6 @@
 package dev.decant.core.catalog;
 
+import dev.decant.core.flow.Coded;
 import dev.decant.core.flow.Wire;
 import dev.decant.core.row.Storage;
 import java.time.Duration;
@@ -13,15 +14,26 @@ import java.util.Optional;
  */
 public record Order(
         Rank rank, Kind kind, Optional<Storage> from, Optional<Storage> target, Terms terms, Origin origin) {
-    /** Why the order was given. Stored by position: add only at the end. */
-    public enum Kind {
-        CREATION,
-        MOVE,
-        CANCEL,
-        ROLLBACK,
+    /** Why the order was given. */
+    public enum Kind implements Coded {
+        CREATION(1),
+        MOVE(2),
+        CANCEL(3),
+        ROLLBACK(4),
         /** Stands in for a cancel or rollback that came too late. */
-        REPLACEMENT,
-        DELETION
+        REPLACEMENT(5),
+        DELETION(6);
+
+        private final int code;
+
+        Kind(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
     }
 
     /**
@@ -62,7 +74,7 @@ public record Order(
     }
 
     Wire.Out write(Wire.Out out) {
-        return out.number(kind.ordinal())
+        return out.code(kind)
                 .optional(from, Wire.Out::storage)
                 .optional(target, Wire.Out::storage)
                 .number(terms.retain.toMillis())
@@ -78,7 +90,7 @@ public record Order(
     static Order read(Rank rank, Wire.In in) {
         return new Order(
                 rank,
-                Kind.values()[in.integer()],
+                in.code(Kind.class),
                 in.optional(Wire.In::storage),
                 in.optional(Wire.In::storage),
                 new Terms(Duration.ofMillis(in.number()), in.flag(), in.integer(), in.text()),

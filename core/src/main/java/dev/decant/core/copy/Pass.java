@@ -1,5 +1,6 @@
 package dev.decant.core.copy;
 
+import dev.decant.core.flow.Coded;
 import dev.decant.core.flow.Wire;
 import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;
@@ -12,15 +13,26 @@ import dev.decant.core.row.Storage;
  * @param label tells it from the job's other passes
  */
 public record Pass(String table, String job, String label, Kind kind, Storage from, Storage to, Span span) {
-    public enum Kind {
+    public enum Kind implements Coded {
         /** Fills the target in this site alone, through the bulk port. */
-        LOAD,
+        LOAD(1),
         /** Fills the target in every site, through ordinary writes. */
-        COPY,
+        COPY(2),
         /** Makes sure that this site's quorum of the target has all that its quorum of the source has. */
-        SWEEP,
+        SWEEP(3),
         /** Makes sure that every site's quorum of one storage has all that any site's has. */
-        SETTLE
+        SETTLE(4);
+
+        private final int code;
+
+        Kind(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
     }
 
     String subject() {
@@ -37,7 +49,7 @@ public record Pass(String table, String job, String label, Kind kind, Storage fr
         return out.text(table)
                 .text(job)
                 .text(label)
-                .number(kind.ordinal())
+                .code(kind)
                 .storage(from)
                 .storage(to)
                 .number(span.from())
@@ -49,7 +61,7 @@ public record Pass(String table, String job, String label, Kind kind, Storage fr
                 in.text(),
                 in.text(),
                 in.text(),
-                Kind.values()[in.integer()],
+                in.code(Kind.class),
                 in.storage(),
                 in.storage(),
                 new Span(in.number(), in.number()));

@@ -14,31 +14,55 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 
-/** The values of ledger lines: fields in order, then a checksum. A reader ignores fields that a later release added. */
+/**
+ * The one encoding of Decant's own records: {@code version (1) | fields in order | checksum (4)}. A reader takes a record
+ * whole or not at all, as a field that it skipped might change the meaning of the others.
+ */
 public final class Wire {
+    /** Goes up with any change to the fields of a record that a release has written. */
+    public static final int VERSION = 2;
+
     private Wire() {}
 
     public static Out out() {
-        return new Out();
+        return new Out().number(VERSION);
     }
 
-    /** Fails with {@link Unavailable} on damaged bytes: nothing may be believed of them, not even their absence. */
+    /** Fails with {@link Unavailable} on bytes that it cannot read: nothing may be believed of them, not even their absence. */
     public static <T> T read(byte[] value, Function<In, T> fields) {
-        int length = value.length - Integer.BYTES;
-        if (length < 0 || ByteBuffer.wrap(value).getInt(length) != checksum(value, length)) {
-            throw new Unavailable("a line of the catalog is damaged");
-        }
+        In in = open(value);
         try {
-            return fields.apply(new In(ByteBuffer.wrap(value, 0, length)));
+            T read = fields.apply(in);
+            if (in.bytes.hasRemaining()) {
+                throw new IllegalArgumentException(in.bytes.remaining() + " bytes follow its last known field");
+            }
+            return read;
         } catch (RuntimeException e) {
-            throw new Unavailable("a line of the catalog cannot be read by this release", e);
+            throw new Unavailable("a record cannot be read by this release of Decant: " + e.getMessage(), e);
         }
+    }
+
+    private static In open(byte[] value) {
+        int length = value.length - Integer.BYTES;
+        int wrongBits = length < 0 ? 1 : ByteBuffer.wrap(value).getInt(length) ^ checksum(value, length);
+        // The first format had no version, and inverted its checksum.
+        if (wrongBits == ~0) {
+            throw new Unavailable("a record was written by Decant 0.1, whose catalog this release cannot read");
+        }
+        if (wrongBits != 0 || length == 0) {
+            throw new Unavailable("a record is damaged");
+        }
+        if (value[0] != VERSION) {
+            throw new Unavailable(
+                    "a record has format " + value[0] + ", and this release of Decant reads only format " + VERSION);
+        }
+        return new In(ByteBuffer.wrap(value, 1, length - 1));
     }
 
     private static int checksum(byte[] bytes, int length) {
         CRC32C crc = new CRC32C();
         crc.update(bytes, 0, length);
-        return ~(int) crc.getValue();
+        return (int) crc.getValue();
     }
 
     public static final class Out {
@@ -58,6 +82,10 @@ public final class Wire {
 
         public Out flag(boolean value) {
             return number(value ? 1 : 0);
+        }
+
+        public Out code(Coded value) {
+            return number(value.code());
         }
 
         public Out bytes(byte[] value) {
@@ -117,6 +145,10 @@ public final class Wire {
 
         public boolean flag() {
             return number() != 0;
+        }
+
+        public <E extends Enum<E> & Coded> E code(Class<E> type) {
+            return Coded.of(type, number());
         }
 
         public byte[] bytes() {

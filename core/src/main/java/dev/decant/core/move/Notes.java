@@ -33,7 +33,7 @@ public final class Notes {
     /** An empty text takes the note down. */
     void post(Turn turn, String text) {
         stamp = Math.max(stamp + 1, ports.loop().wallMicros());
-        byte[] value = Wire.out().number(turn.step().ordinal()).text(text).seal();
+        byte[] value = Wire.out().code(turn.step()).text(text).seal();
         Async.bestEffort(
                 ports.ledger().write(sheetOf(turn.order().moveId()), List.of(new Line(settings.site(), stamp, value))));
     }
@@ -45,8 +45,8 @@ public final class Notes {
                         sheetOf(standing.order().moveId()),
                         settings.limits().sheetPageLines())
                 .thenApply(lines -> lines.stream()
-                        .map(line -> Wire.read(
-                                line.value(), in -> new Note(line.key(), Step.values()[in.integer()], in.text())))
+                        .map(line ->
+                                Wire.read(line.value(), in -> new Note(line.key(), in.code(Step.class), in.text())))
                         .filter(note -> !note.text().isEmpty()
                                 && note.step().isAtLeast(standing.step())
                                 && standing.confirmation(note.step(), note.site())

@@ -5,6 +5,7 @@ import dev.decant.core.Refusal;
 import dev.decant.core.catalog.Catalog;
 import dev.decant.core.catalog.Rank;
 import dev.decant.core.flow.Async;
+import dev.decant.core.flow.Coded;
 import dev.decant.core.flow.Sheets;
 import dev.decant.core.flow.Wire;
 import dev.decant.core.port.Line;
@@ -20,11 +21,22 @@ import java.util.concurrent.CompletableFuture;
 
 /** Repairs as an operator meets them. A mover of the site where one was asked for carries it out. */
 public final class Repairs {
-    /** Its position is its line's stamp, so a repair that any mover has finished is done. */
-    public enum State {
-        RUNNING,
-        FAILED,
-        DONE;
+    /** Its code is its line's stamp, so a repair that any mover has finished is done. */
+    public enum State implements Coded {
+        RUNNING(1),
+        FAILED(2),
+        DONE(3);
+
+        private final int code;
+
+        State(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
 
         @Override
         public String toString() {
@@ -114,11 +126,11 @@ public final class Repairs {
     }
 
     static Line lineOf(String id, State state) {
-        return new Line(id, state.ordinal() + 1, new byte[0]);
+        return new Line(id, state.code(), Wire.out().seal());
     }
 
     private static State stateOf(Line line) {
-        return State.values()[(int) line.stamp() - 1];
+        return Wire.read(line.value(), in -> Coded.of(State.class, line.stamp()));
     }
 
     private static Refusal unknown(String id) {

@@ -88,7 +88,7 @@ class MergeLawsTest {
 
     @Property
     void aFactSurvivesTheLedger(@ForAll("fact") Fact fact) {
-        assertThat(Fact.of(fact.toLine())).contains(fact);
+        assertThat(Fact.of(fact.toLine())).isEqualTo(fact);
     }
 
     @Property

@@ -76,14 +76,16 @@ public final class Auditor {
         return paths;
     }
 
-    /** The steps that a call writes, if it writes facts. */
+    /** The steps that a call writes, if it writes facts. The news lies beside them, under a name that no table has. */
     public static List<Fact.Reached> stepsIn(Call call) {
-        if (call.verb() != Call.Verb.WRITE || tableOf(call).isEmpty()) {
+        if (call.verb() != Call.Verb.WRITE
+                || tableOf(call).isEmpty()
+                || tableOf(call).startsWith("!")) {
             return List.of();
         }
         List<Fact.Reached> steps = new ArrayList<>();
         for (Object line : call.payload()) {
-            if (Fact.of((Line) line).orElse(null) instanceof Fact.Reached reached) {
+            if (Fact.of((Line) line) instanceof Fact.Reached reached) {
                 steps.add(reached);
             }
         }

@@ -80,7 +80,7 @@ public final class GhostPromotion {
 
     private static Line promotionOf(Cql cql, Move move) {
         return lines(cql, move).stream()
-                .flatMap(line -> Fact.of(line).stream())
+                .map(Fact::of)
                 .filter(fact ->
                         fact instanceof Fact.Reached && fact.rank().moveId().equals(move.id()))
                 .map(fact -> new Fact.Reached(((Fact.Reached) fact).order(), Step.PROMOTED).toLine())
