@@ -13,11 +13,13 @@ import dev.decant.sim.machine.Clocks;
 import dev.decant.sim.machine.Dice;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.Trace;
+import dev.decant.sim.store.NodeLogs;
 import dev.decant.sim.store.Ring;
 import dev.decant.sim.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The large faults. Each run has only some kinds, so that no kind hides the races of another. */
@@ -46,7 +48,15 @@ final class Nemesis {
         meanGapNanos = ofMillis(dice.oneOf(1_000, 4_000, 15_000)).toNanos();
         // A lease cannot outlive both a sleep and a wall clock that steps back by just as much. The design says so.
         Runnable clockFault = dice.<Runnable>oneOf(this::suspend, this::stepClock);
-        Stream<Runnable> gentle = Stream.of(this::cutSite, this::lag, this::turnReads, this::repairRing, this::drift);
+        Stream<Runnable> gentle = Stream.of(
+                this::cutSite,
+                this::lag,
+                this::turnReads,
+                this::repairRing,
+                this::drift,
+                this::loseLogs,
+                this::trimLogs,
+                this::silenceLog);
         Stream<Runnable> harsh = Stream.of(
                 clockFault,
                 this::pause,
@@ -194,6 +204,40 @@ final class Nemesis {
         note(site, "loses a node of ring " + ring + ", and its hints");
         ring.replaceNode(site, dice.nextInt(3));
         store.replication().loseHints();
+    }
+
+    /** One node restarts uncleanly, or a whole site does. */
+    private void loseLogs() {
+        Ring ring = dice.pick(store.rings());
+        int site = anySite();
+        for (int node : someNodes()) {
+            note(site, "loses the change log of node " + node + " of ring " + ring);
+            ring.logs().restartNode(site, node);
+        }
+    }
+
+    private void trimLogs() {
+        Ring ring = dice.pick(store.rings());
+        int site = anySite();
+        for (int node : someNodes()) {
+            note(site, "overflows the change log of node " + node + " of ring " + ring);
+            ring.logs().trim(site, node);
+        }
+    }
+
+    private void silenceLog() {
+        Ring ring = dice.pick(store.rings());
+        int site = anySite();
+        int node = dice.nextInt(NodeLogs.NODES_PER_SITE);
+        note(site, "cannot read the change log of node " + node + " of ring " + ring);
+        ring.logs().setSilent(site, node, true);
+        later(aWhile(), () -> ring.logs().setSilent(site, node, false));
+    }
+
+    private int[] someNodes() {
+        return dice.chance(0.5)
+                ? new int[] {dice.nextInt(NodeLogs.NODES_PER_SITE)}
+                : IntStream.range(0, NodeLogs.NODES_PER_SITE).toArray();
     }
 
     private long skew() {

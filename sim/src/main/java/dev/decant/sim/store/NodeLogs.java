@@ -16,7 +16,7 @@ import java.util.Optional;
  * odd, so that a broken log leaves only part of a storage unknown.
  */
 public final class NodeLogs {
-    static final int NODES_PER_SITE = 2 * Replicas.PER_SITE;
+    public static final int NODES_PER_SITE = 2 * Replicas.PER_SITE;
 
     private static final long FIRST_LOG = 1;
 
