@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** One keyspace's statements. Each keyspace has its own bounds, so that facts never queue behind documents. */
 final class Keyspace {
@@ -21,21 +22,28 @@ final class Keyspace {
     private final String name;
     private final Ring ring;
     private final Loop loop;
+    private final Supplier<CompletableFuture<Void>> precondition;
     private final Map<String, CompletableFuture<PreparedStatement>> prepared = new HashMap<>();
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private int inFlight;
 
     Keyspace(String name, Ring ring, Loop loop) {
+        this(name, ring, loop, () -> CompletableFuture.completedFuture(null));
+    }
+
+    /** No statement is prepared until the precondition has succeeded. */
+    Keyspace(String name, Ring ring, Loop loop, Supplier<CompletableFuture<Void>> precondition) {
         this.name = name;
         this.ring = ring;
         this.loop = loop;
+        this.precondition = precondition;
     }
 
     /** The template has {@code %s} for the keyspace's name. */
     CompletableFuture<PreparedStatement> prepare(String template) {
         CompletableFuture<PreparedStatement> statement = prepared.get(template);
         if (statement == null || statement.isCompletedExceptionally()) {
-            statement = ring.prepare(template.formatted(name));
+            statement = precondition.get().thenCompose(met -> ring.prepare(template.formatted(name)));
             prepared.put(template, statement);
         }
         return statement;

@@ -52,7 +52,7 @@ public final class Schema {
     private static final String LEDGER = "gc_grace_seconds = 900 AND memtable_flush_period_in_ms = 60000"
             + " AND compression = {'class': 'LZ4Compressor', 'chunk_length_in_kb': 4}"
             + " AND compaction = {'class': 'UnifiedCompactionStrategy', 'scaling_parameters': 'T4, L10',"
-            + " 'base_shard_count': 1}";
+            + " 'base_shard_count': 1} AND comment = '" + CatalogFormat.COMMENT + "'";
 
     /** One keyspace with its one table. */
     record Part(String keyspace, Map<String, Integer> replicas, String table, String columns, String options) {
@@ -155,6 +155,7 @@ public final class Schema {
         }
         List<Part> parts = new ArrayList<>();
         if (ring.equals(config.catalogRing())) {
+            CatalogFormat.requireOursOrNone(session);
             parts.add(new Part(CATALOG, replicas, "lines", LINES, LEDGER));
             replicas.forEach(
                     (site, count) -> parts.add(new Part(catalogOf(site), Map.of(site, count), "lines", LINES, LEDGER)));

@@ -27,10 +27,11 @@ public final class Store {
         this.wiring = wiring;
         extend(config);
         Ring catalog = rings.get(config.catalogRing());
+        CatalogFormat format = new CatalogFormat(catalog);
         ledger = new CqlLedger(
                 loop,
-                new Keyspace(Schema.CATALOG, catalog, loop),
-                new Keyspace(Schema.catalogOf(config.site()), catalog, loop));
+                new Keyspace(Schema.CATALOG, catalog, loop, format::check),
+                new Keyspace(Schema.catalogOf(config.site()), catalog, loop, format::check));
         rows = new CqlRows(
                 loop,
                 name -> placements().get(name),

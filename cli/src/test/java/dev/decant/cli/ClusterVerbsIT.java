@@ -106,6 +106,16 @@ class ClusterVerbsIT {
     }
 
     @Test
+    void whatALagHeldBackArrivesWhenItEnds() {
+        cluster("lag hot 10m").exits(Exit.OK);
+        east.put("lag", "{}").execute();
+        assertStaysInTheEast("lag");
+
+        cluster("lag hot 0s").exits(Exit.OK);
+        eventually().until(() -> west.get("lag").execute().isPresent());
+    }
+
+    @Test
     void anIsolatedServerIsReachedButReachesNoStorage() {
         Documents impatient = DecantClient.builder()
                 .servers(List.of(URI.create(cluster.process(EAST_SERVER).url())))
@@ -157,6 +167,7 @@ class ClusterVerbsIT {
     void mistakesAreNamed() {
         assertThat(cluster("up").exits(Exit.FAILED).err()).contains("a cluster is running");
         assertThat(cluster("cut mars").exits(Exit.FAILED).err()).contains("us-east, us-west");
+        assertThat(cluster("lag warm 1s").exits(Exit.FAILED).err()).contains("the rings are hot");
         assertThat(cluster("isolate us-east-hot-1").exits(Exit.FAILED).err()).contains("is a storage node");
     }
 

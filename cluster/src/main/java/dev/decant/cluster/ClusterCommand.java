@@ -24,6 +24,7 @@ import picocli.CommandLine.TypeConversionException;
             "  decant cluster up --dir run --nodes 1 --shared-ring",
             "  decant cluster cut eu-west --dir run",
             "  decant cluster skew us-east-server-1 -30s --dir run",
+            "  decant cluster lag hot 30s --dir run",
             "  decant cluster heal --dir run",
             "  decant cluster down --dir run"
         })
@@ -108,7 +109,12 @@ public final class ClusterCommand {
         dir.cluster().isolate(name);
     }
 
-    @Command(description = "End every cut and isolation.")
+    @Command(description = "All of that ring's traffic crosses between sites so much later; 0s ends it.")
+    void lag(@Parameters(paramLabel = "RING") String ring, @Parameters(paramLabel = "DURATION", converter = Signed.class) Duration oneWay, @Mixin Dir dir) {
+        dir.cluster().lag(ring, oneWay);
+    }
+
+    @Command(description = "End every cut, isolation and lag.")
     void heal(@Mixin Dir dir) {
         dir.cluster().heal();
     }

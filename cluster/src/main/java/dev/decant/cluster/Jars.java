@@ -5,6 +5,7 @@ import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -31,7 +32,10 @@ public final class Jars {
         Path project = beside.getParent().getParent();
         List<Path> jars = new ArrayList<>(in(project.resolve("node/target/lib")));
         for (String module : NODE_MODULES) {
-            jars.addAll(in(project.resolve(module).resolve("target")));
+            // The jar of an earlier version lies beside it until the next clean build.
+            in(project.resolve(module).resolve("target")).stream()
+                    .max(Comparator.comparing(jar -> jar.toFile().lastModified()))
+                    .ifPresent(jars::add);
         }
         return jars;
     }

@@ -31,9 +31,11 @@ public final class NodeMain {
     }
 
     private static void start(NodeConfig config) throws IOException, InterruptedException {
+        Compatibility.require(Compatibility.cassandraVersion(), config.dataDir());
         TimeSlices.favourRequests();
         Pulse pulse = Pulse.of(config.dataDir(), config.runDir());
         Disk disk = config.founding() && isEmpty(config.dataDir()) ? Disk.INTACT : pulse.judge();
+        Compatibility.mark(config.dataDir());
         Preparation.prepare(config, disk);
         Daemon daemon = Daemon.joinRing(config, disk);
 

@@ -2,6 +2,7 @@ package dev.decant.bulk.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.decant.core.flow.Coded;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -19,11 +20,22 @@ import javax.crypto.spec.SecretKeySpec;
 /** One socket between two ends that have proved the secret to each other, carrying checksummed frames. */
 final class Connection implements AutoCloseable {
     /** What a callee sends: any number of {@code WORKING}, then one of the others and its frames. */
-    enum Signal {
-        WORKING,
-        DONE,
-        FAILED,
-        CORRUPT
+    enum Signal implements Coded {
+        WORKING(1),
+        DONE(2),
+        FAILED(3),
+        CORRUPT(4);
+
+        private final int code;
+
+        Signal(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
     }
 
     /** Which end this is. It goes into the proof, or an outsider could send an end's own proof back to it. */
@@ -33,7 +45,7 @@ final class Connection implements AutoCloseable {
     }
 
     /** Goes into the proof too, so that ends that would misread each other do not talk at all. */
-    private static final String PROTOCOL = "decant bulk 1";
+    private static final String PROTOCOL = "decant bulk 2";
 
     private static final int MAX_FRAME_BYTES = 32 << 20;
     private static final int NONCE_BYTES = 32;
@@ -88,11 +100,15 @@ final class Connection implements AutoCloseable {
     }
 
     void send(Signal signal) throws IOException {
-        out.write(signal.ordinal());
+        out.write(signal.code());
     }
 
     Signal receiveSignal() throws IOException {
-        return Signal.values()[in.readUnsignedByte()];
+        try {
+            return Coded.of(Signal.class, in.readUnsignedByte());
+        } catch (IllegalArgumentException unknown) {
+            throw new IOException(unknown.getMessage(), unknown);
+        }
     }
 
     /** Sends the values as one frame. */

@@ -13,6 +13,7 @@ import dev.decant.core.plan.Plan;
 import dev.decant.core.port.Loop;
 import dev.decant.core.tables.MoveStatus;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,11 +37,11 @@ final class Reckoning {
 
     /** @param underWay by line */
     Progress of(Collection<Item> items, Map<Integer, MoveStatus> underWay, Wish wish, Wish obeyed) {
-        int[] in = new int[Stage.values().length];
+        Map<Stage, Integer> in = new EnumMap<>(Stage.class);
         long done = 0;
         long left = 0;
         for (Item item : items) {
-            in[item.stage().ordinal()]++;
+            in.merge(item.stage(), 1, Integer::sum);
             long copied =
                     copied(item, Optional.ofNullable(underWay.get(item.move().line())));
             done += copied;
@@ -48,12 +49,12 @@ final class Reckoning {
         }
         Counts counts = new Counts(
                 items.size(),
-                in[Stage.WAITING.ordinal()],
-                in[Stage.MOVING.ordinal()],
-                in[Stage.PROMOTED.ordinal()] + in[Stage.PURGED.ordinal()],
-                in[Stage.PURGED.ordinal()],
-                in[Stage.CANCELLED.ordinal()],
-                in[Stage.REFUSED.ordinal()]);
+                in.getOrDefault(Stage.WAITING, 0),
+                in.getOrDefault(Stage.MOVING, 0),
+                in.getOrDefault(Stage.PROMOTED, 0) + in.getOrDefault(Stage.PURGED, 0),
+                in.getOrDefault(Stage.PURGED, 0),
+                in.getOrDefault(Stage.CANCELLED, 0),
+                in.getOrDefault(Stage.REFUSED, 0));
         List<Plan.Problem> problems = items.stream()
                 .filter(item -> item.stage() == Stage.REFUSED)
                 .limit(PROBLEMS_SHOWN)

@@ -25,11 +25,7 @@ public final class History {
     /** Files each order under its move's id, and under its idempotency key if it has one. */
     public CompletableFuture<?> file(String table, List<Standing> orders) {
         return Async.map(orders, standing -> {
-            byte[] value = Wire.out()
-                    .list(
-                            standing.facts().stream().map(Fact::toLine).toList(),
-                            (out, line) -> out.text(line.key()).bytes(line.value()))
-                    .seal();
+            byte[] value = encode(standing.facts());
             // Should a few pruned facts come back and be filed again, the fuller record stays.
             List<Line> line = List.of(new Line(FILED, standing.facts().size(), value));
             return Async.map(sheetsOf(table, standing), sheet -> ledger.write(sheet, line));
@@ -69,5 +65,13 @@ public final class History {
     /** A sheet for each name, since only sheets that are read from their start can share a statement. */
     private static Sheet sheetOf(String table, String idOrKey) {
         return Sheet.onShelf("history", table + " " + idOrKey).keptFor(KEEP);
+    }
+
+    private static byte[] encode(List<Fact> facts) {
+        return Wire.out()
+                .list(
+                        facts.stream().map(Fact::toLine).toList(),
+                        (out, line) -> out.text(line.key()).bytes(line.value()))
+                .seal();
     }
 }

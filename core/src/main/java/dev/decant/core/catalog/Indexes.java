@@ -1,8 +1,7 @@
 package dev.decant.core.catalog;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import dev.decant.core.flow.Async;
+import dev.decant.core.flow.Wire;
 import dev.decant.core.port.Ledger;
 import dev.decant.core.port.Line;
 import dev.decant.core.port.Sheet;
@@ -41,8 +40,7 @@ public final class Indexes {
             case CREATION ->
                 ledger.write(DIRECTORY, List.of(new Line(table, order.rank().life(), NOTHING)));
             case DELETION -> Async.done();
-            default ->
-                ledger.write(MOVES, List.of(new Line(mirrored(order.moveId()), Fact.STAMP, table.getBytes(US_ASCII))));
+            default -> ledger.write(MOVES, List.of(new Line(mirrored(order.moveId()), Fact.STAMP, encode(table))));
         };
     }
 
@@ -60,7 +58,7 @@ public final class Indexes {
     }
 
     public static String tableOfMove(Line line) {
-        return new String(line.value(), US_ASCII);
+        return Wire.read(line.value(), Wire.In::text);
     }
 
     public static String idOfMove(Line line) {
@@ -76,5 +74,9 @@ public final class Indexes {
         StringBuilder digits = new StringBuilder(hex.length());
         hex.chars().forEach(digit -> digits.append(Character.forDigit(15 - HexFormat.fromHexDigit(digit), 16)));
         return digits.toString();
+    }
+
+    private static byte[] encode(String table) {
+        return Wire.out().text(table).seal();
     }
 }

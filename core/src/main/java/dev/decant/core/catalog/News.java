@@ -7,6 +7,7 @@ import dev.decant.core.port.Ports;
 import dev.decant.core.port.Sheet;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,8 +59,7 @@ public final class News {
 
     private CompletableFuture<Void> write() {
         written = told;
-        byte[] tables =
-                Wire.out().list(recent, (out, item) -> out.text(item.table())).seal();
+        byte[] tables = encode(recent);
         return Async.bestEffort(ports.ledger().write(SHEET, List.of(new Line(run, written, tables))))
                 .thenCompose(sent -> Async.sleep(ports.loop(), GATHER));
     }
@@ -83,5 +83,9 @@ public final class News {
             }
             return complete;
         });
+    }
+
+    private static byte[] encode(Collection<Item> recent) {
+        return Wire.out().list(recent, (out, item) -> out.text(item.table())).seal();
     }
 }

@@ -46,17 +46,18 @@ public final class Checkpoints {
                 Tally.NONE);
     }
 
-    CompletableFuture<Void> save(Pass pass, Checkpoint at) {
+    private static byte[] encode(Checkpoint at) {
         Wire.Out value = Wire.out()
                 .text(at.site())
                 .number(Double.doubleToLongBits(at.share()))
                 .number(at.slices())
                 .number(at.index())
                 .number(at.next());
-        Line line = new Line(
-                keyOf(pass, at.slices(), at.index()),
-                1 + (at.next() >> 14),
-                at.tally().write(value).seal());
+        return at.tally().write(value).seal();
+    }
+
+    CompletableFuture<Void> save(Pass pass, Checkpoint at) {
+        Line line = new Line(keyOf(pass, at.slices(), at.index()), 1 + (at.next() >> 14), encode(at));
         return ports.ledger().write(sheetOf(pass.job()), List.of(line));
     }
 

@@ -61,9 +61,7 @@ final class Convoy {
     private CompletableFuture<Void> tell() {
         OptionalLong word = own;
         own = OptionalLong.empty();
-        return word.isEmpty()
-                ? Async.done()
-                : runs.write(run, ++counter, Wire.out().number(word.getAsLong()).seal());
+        return word.isEmpty() ? Async.done() : runs.write(run, ++counter, encode(word.getAsLong()));
     }
 
     /** One word may be missed, but not two. */
@@ -73,5 +71,9 @@ final class Convoy {
                 .filter(it -> !it.line().key().equals(run) && it.still().compareTo(silence) < 0)
                 .mapToLong(it -> Wire.read(it.line().value(), Wire.In::number))
                 .min();
+    }
+
+    private static byte[] encode(long word) {
+        return Wire.out().number(word).seal();
     }
 }

@@ -93,10 +93,7 @@ public final class Crew {
     }
 
     private CompletableFuture<?> beat() {
-        byte[] value = Wire.out()
-                .flag(copying)
-                .list(offered, (out, pass) -> pass.write(out))
-                .seal();
+        byte[] value = encode(new Word(copying, List.copyOf(offered)));
         return runs.write(run, ++counter, value)
                 .thenCompose(written -> runs.read())
                 .thenCompose(seen -> {
@@ -131,5 +128,12 @@ public final class Crew {
         long bits = (seed ^ (seed >>> 30)) * 0xbf58476d1ce4e5b9L;
         bits = (bits ^ (bits >>> 27)) * 0x94d049bb133111ebL;
         return bits ^ (bits >>> 31);
+    }
+
+    private static byte[] encode(Word word) {
+        return Wire.out()
+                .flag(word.copying())
+                .list(word.offered(), (out, pass) -> pass.write(out))
+                .seal();
     }
 }

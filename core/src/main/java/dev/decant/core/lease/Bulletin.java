@@ -37,7 +37,7 @@ final class Bulletin {
 
     /** After a failure the number must be used again with the same tables, as the first try may still land. */
     CompletableFuture<Void> announce(Entry entry) {
-        byte[] value = Wire.out().list(entry.tables(), Wire.Out::text).seal();
+        byte[] value = encode(entry.tables());
         Line line = new Line(keyOf(entry.number()), entry.number(), value);
         return CompletableFuture.allOf(
                 ports.ledger().write(sheetOf(entry.log()), List.of(line)),
@@ -90,5 +90,9 @@ final class Bulletin {
 
     private static String keyOf(long number) {
         return HexFormat.of().toHexDigits(number);
+    }
+
+    private static byte[] encode(List<String> tables) {
+        return Wire.out().list(tables, Wire.Out::text).seal();
     }
 }

@@ -39,6 +39,10 @@ public final class Roster {
     }
 
     CompletableFuture<Void> beat(String run, long counter, Heartbeat heartbeat) {
+        return runs.write(run, counter, encode(heartbeat));
+    }
+
+    private static byte[] encode(Heartbeat heartbeat) {
         Wire.Out value = Wire.out()
                 .number(heartbeat.lease().toMillis())
                 .text(heartbeat.doorbell())
@@ -47,7 +51,7 @@ public final class Roster {
                         (out, log) -> out.text(log.getKey()).number(log.getValue()));
         heartbeat.clients().reads().write(value);
         heartbeat.clients().writes().write(value);
-        return runs.write(run, counter, value.seal());
+        return value.seal();
     }
 
     CompletableFuture<Void> leave(String run, long counter) {

@@ -33,7 +33,7 @@ public final class Notes {
     /** An empty text takes the note down. */
     void post(Turn turn, String text) {
         stamp = Math.max(stamp + 1, ports.loop().wallMicros());
-        byte[] value = Wire.out().code(turn.step()).text(text).seal();
+        byte[] value = encode(turn.step(), text);
         Async.bestEffort(
                 ports.ledger().write(sheetOf(turn.order().moveId()), List.of(new Line(settings.site(), stamp, value))));
     }
@@ -66,5 +66,9 @@ public final class Notes {
 
     private static Sheet sheetOf(String moveId) {
         return Sheet.onShelf("notes", moveId).keptFor(KEEP);
+    }
+
+    private static byte[] encode(Step step, String text) {
+        return Wire.out().code(step).text(text).seal();
     }
 }

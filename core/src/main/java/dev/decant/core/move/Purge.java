@@ -55,10 +55,7 @@ public final class Purge {
     CompletableFuture<Void> purge(String subject, Storage storage, boolean first) {
         long due =
                 ports.loop().wallMicros() + settings.limits().secondPurgeAfter().toMillis() * 1000;
-        Line grave = new Line(
-                HexFormat.of().toHexDigits(due) + storage.id(),
-                1,
-                Wire.out().storage(storage).seal());
+        Line grave = new Line(HexFormat.of().toHexDigits(due) + storage.id(), 1, encode(storage));
         // Paced, as a handshake that outwaits a lease lets hundreds of tables go on at once.
         return governor.opening()
                 .thenCompose(paid -> first ? bury(storage, 0) : Async.done())
@@ -121,5 +118,9 @@ public final class Purge {
             visits.hurry();
             return ports.ledger().erase(GRAVES, grave.key(), grave.key(), grave.stamp());
         });
+    }
+
+    private static byte[] encode(Storage storage) {
+        return Wire.out().storage(storage).seal();
     }
 }

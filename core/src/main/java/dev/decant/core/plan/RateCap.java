@@ -47,10 +47,14 @@ public final class RateCap {
 
     /** Empty lifts it. It works in a site that is cut off, as that may be when an operator needs it most. */
     public CompletableFuture<Void> set(Optional<Long> bytesPerSecond) {
-        byte[] value = Wire.out().optional(bytesPerSecond, Wire.Out::number).seal();
+        byte[] value = encode(bytesPerSecond);
         return read().thenCompose(before -> ports.ledger()
                 .write(
                         SHEET,
                         List.of(new Line(KEY, Math.max(stamp + 1, ports.loop().wallMicros()), value))));
+    }
+
+    private static byte[] encode(Optional<Long> bytesPerSecond) {
+        return Wire.out().optional(bytesPerSecond, Wire.Out::number).seal();
     }
 }

@@ -75,10 +75,9 @@ public final class Usage {
                 .sorted((one, other) -> Integer.compare(other.getValue()[0], one.getValue()[0]))
                 .limit(BUSIEST)
                 .toList();
-        byte[] rates = Wire.out()
-                .list(busiest, (out, table) -> out.text(table.getKey()).number(table.getValue()[0] * 1000L / millis))
-                .seal();
-        return ports.ledger().write(RATES, List.of(new Line(server, now, rates)));
+        Map<String, Long> rates = new LinkedHashMap<>();
+        busiest.forEach(table -> rates.put(table.getKey(), table.getValue()[0] * 1000L / millis));
+        return ports.ledger().write(RATES, List.of(new Line(server, now, encode(rates))));
     }
 
     private CompletableFuture<Void> publishLastUses() {
@@ -105,5 +104,11 @@ public final class Usage {
                     uses.forEach(use -> readings.lastUsedMicros().put(use.key(), use.stamp()));
                     return readings;
                 });
+    }
+
+    private static byte[] encode(Map<String, Long> rates) {
+        return Wire.out()
+                .list(rates.entrySet(), (out, table) -> out.text(table.getKey()).number(table.getValue()))
+                .seal();
     }
 }

@@ -9,6 +9,7 @@ import dev.decant.core.port.Ports;
 import dev.decant.core.port.Sheet;
 import dev.decant.core.row.Key;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,9 +68,7 @@ public final class Trail {
         if (noted.isEmpty()) {
             return Async.done();
         }
-        byte[] value = Wire.out()
-                .list(noted.entrySet(), (out, it) -> out.text(it.getKey()).list(it.getValue(), Wire.Out::number))
-                .seal();
+        byte[] value = encode(noted);
         long now = ports.loop().wallMicros();
         return ports.ledger().write(SHEET, List.of(new Line((Long.MAX_VALUE - now) + " " + run, now, value)));
     }
@@ -83,5 +82,11 @@ public final class Trail {
     private static List<Mark> marksOfTable(Wire.In in) {
         String table = in.text();
         return in.list(it -> new Mark(table, it.number()));
+    }
+
+    private static byte[] encode(Map<String, ? extends Collection<Long>> noted) {
+        return Wire.out()
+                .list(noted.entrySet(), (out, it) -> out.text(it.getKey()).list(it.getValue(), Wire.Out::number))
+                .seal();
     }
 }

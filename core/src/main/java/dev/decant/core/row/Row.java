@@ -12,6 +12,7 @@ import java.util.zip.CRC32C;
  * <p>The tag comes first so that the store's own tie-break between equal timestamps, the greater bytes, agrees with
  * {@link Version}. A deletion is a value and not a tombstone, because a copy could not carry a tombstone. The server
  * that takes a write makes the checksum, over the key and timestamp too, and nothing ever makes it again.
+ * The kind is also the format's version: any other layout of what follows it gets a new kind.
  */
 public record Row(Key key, long micros, byte[] cell) {
     public static final int HEADER_BYTES = 13;
@@ -84,7 +85,11 @@ public record Row(Key key, long micros, byte[] cell) {
         return lacking;
     }
 
+    /** Fails on a kind of cell that this release does not know. Such a row is copied as it is, but never shown. */
     public boolean isDeletion() {
+        if (cell[KIND_AT] != DELETION && cell[KIND_AT] != DOCUMENT) {
+            throw new UnknownCellKind(key, cell[KIND_AT]);
+        }
         return cell[KIND_AT] == DELETION;
     }
 

@@ -1,6 +1,7 @@
 package dev.decant.core.row;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +18,22 @@ class RowTest {
     @Example
     void theHashIsAStoredFormat() {
         assertThat(Key.of("abc").hash()).isEqualTo(0xba7816bf8f01cfeaL >>> 2);
+    }
+
+    @Example
+    void aCellIsAStoredFormat() {
+        Version version = new Version(7, 0x0102030405060708L);
+        assertThat(Row.document(KEY, version, new byte[] {'{', '}'}).cell())
+                .asHexString()
+                .isEqualTo("0102030405060708ADFA3C42017B7D");
+        assertThat(Row.deletion(KEY, version).cell()).asHexString().isEqualTo("0102030405060708AEE51D0900");
+    }
+
+    @Example
+    void aCellOfAnUnknownKindIsNeitherADocumentNorADeletion() {
+        byte[] cell = Row.deletion(KEY, new Version(7, 1)).cell();
+        cell[Row.HEADER_BYTES - 1] = 2;
+        assertThatThrownBy(new Row(KEY, 7, cell)::isDeletion).isInstanceOf(UnknownCellKind.class);
     }
 
     @Property

@@ -1,6 +1,7 @@
 package dev.decant.lab.history;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.decant.core.flow.Coded;
 import dev.decant.lab.history.Entry.Access;
 import dev.decant.lab.history.Entry.Order;
 import dev.decant.lab.history.Entry.Settled;
@@ -21,8 +22,6 @@ public final class HistoryFile {
 
     private static final int MAGIC = 0xDECA0001;
     private static final ObjectMapper JSON = new ObjectMapper();
-    private static final Verb[] VERBS = Verb.values();
-    private static final Outcome[] OUTCOMES = Outcome.values();
 
     private final DataInputStream in;
 
@@ -52,14 +51,14 @@ public final class HistoryFile {
         return switch (tag) {
             case 'A' ->
                 new Access(
-                        VERBS[in.readByte()],
+                        Coded.of(Verb.class, in.readByte()),
                         in.readByte(),
                         in.readInt(),
                         in.readInt(),
                         in.readLong(),
                         in.readLong(),
                         in.readLong(),
-                        OUTCOMES[in.readByte()],
+                        Coded.of(Outcome.class, in.readByte()),
                         in.readLong(),
                         versions.computeIfAbsent(in.readUTF(), version -> version));
             case 'S' -> new Settled(in.readLong(), in.readLong());
@@ -87,14 +86,14 @@ public final class HistoryFile {
     static void write(DataOutputStream out, Entry entry) throws IOException {
         if (entry instanceof Access access) {
             out.writeByte('A');
-            out.writeByte(access.verb().ordinal());
+            out.writeByte(access.verb().code());
             out.writeByte(access.site());
             out.writeInt(access.table());
             out.writeInt(access.key());
             out.writeLong(access.request());
             out.writeLong(access.start());
             out.writeLong(access.end());
-            out.writeByte(access.outcome().ordinal());
+            out.writeByte(access.outcome().code());
             out.writeLong(access.write());
             out.writeUTF(access.version());
         } else if (entry instanceof Settled settled) {

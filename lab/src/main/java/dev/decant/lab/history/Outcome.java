@@ -1,20 +1,33 @@
 package dev.decant.lab.history;
 
+import dev.decant.core.flow.Coded;
+
 /** What an answer tells a client. */
-public enum Outcome {
-    DONE,
+public enum Outcome implements Coded {
+    DONE(0),
     /** There is no such document. */
-    ABSENT,
+    ABSENT(1),
     /** A 4xx: nothing changed. */
-    REFUSED,
+    REFUSED(2),
     /** A 429: nothing changed. */
-    SHED,
+    SHED(3),
     /** A 5xx or no answer: a write may take effect now, later or never. */
-    UNKNOWN,
+    UNKNOWN(4),
     /** The server denied that the table exists. */
-    NO_TABLE,
+    NO_TABLE(5),
     /** A 2xx whose body no client ever wrote for this key, or which breaks the API's form. */
-    GARBLED;
+    GARBLED(6);
+
+    private final int code;
+
+    Outcome(int code) {
+        this.code = code;
+    }
+
+    @Override
+    public int code() {
+        return code;
+    }
 
     public static Outcome of(int status, String code) {
         if (status / 100 == 2) {

@@ -1,6 +1,7 @@
 package dev.decant.lab.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
@@ -8,10 +9,17 @@ import dev.decant.cassandra.Doctor;
 import dev.decant.cassandra.Finding;
 import dev.decant.cassandra.Placement;
 import dev.decant.cassandra.Schema;
+import dev.decant.cassandra.Store;
 import dev.decant.cassandra.StoreConfig;
+import dev.decant.cassandra.Wiring;
+import dev.decant.core.flow.Wire;
+import dev.decant.core.port.Sheet;
+import dev.decant.server.port.NettyLoop;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
@@ -54,6 +62,33 @@ class CassandraStoreIT {
         assertThat(Doctor.examine(grown))
                 .extracting(Finding::setting)
                 .containsExactly("read_repair", "additional_write_policy");
+    }
+
+    @Test
+    void aCatalogOfTheFirstReleaseIsNeitherUsedNorBuiltOn() {
+        String catalog = Schema.CATALOG + ".lines";
+        String ours = "Decant catalog, format " + Wire.VERSION;
+        comment(catalog, "");
+        try (NettyLoop loop = new NettyLoop(Clock.systemUTC())) {
+            assertThatThrownBy(() -> Schema.create(store.config(0))).hasMessageContaining("made by Decant 0.1");
+
+            Store fresh = Store.open(store.config(0), loop, new Wiring(loop.netty(), channel -> {}));
+            assertThatThrownBy(() -> CompletableFuture.supplyAsync(
+                                    () -> fresh.ledger().read(Sheet.ofSite("roster"), "", 1), loop)
+                            .join()
+                            .join())
+                    .hasMessageContaining("made by Decant 0.1");
+            CompletableFuture.supplyAsync(fresh::close, loop).join().join();
+        } finally {
+            comment(catalog, ours);
+        }
+    }
+
+    private static void comment(String table, String comment) {
+        try (CqlSession session = store.connect()) {
+            session.execute(SimpleStatement.newInstance("ALTER TABLE %s WITH comment = '%s'".formatted(table, comment))
+                    .setTimeout(Duration.ofMinutes(1)));
+        }
     }
 
     @Nested

@@ -57,7 +57,7 @@ public final class AuditLog {
     public CompletableFuture<Void> record(Entry entry) {
         long millis = entry.at().toEpochMilli();
         long stamp = entry.status() == null ? 1 : 2;
-        List<Line> line = List.of(new Line(keyOf(millis) + entry.requestId(), stamp, Json.write(entry)));
+        List<Line> line = List.of(new Line(keyOf(millis) + entry.requestId(), stamp, encode(entry)));
         CompletableFuture<Void> inWeek = ledger.write(sheetOf(millis / WEEK_MILLIS), line);
         return crowd.during(
                 entry.table() == null
@@ -120,5 +120,9 @@ public final class AuditLog {
 
     private static Sheet sheetOf(String table) {
         return Sheet.onShelf("audit/tables", table).keptFor(KEPT);
+    }
+
+    private static byte[] encode(Entry entry) {
+        return Json.writeStored(entry);
     }
 }

@@ -123,7 +123,7 @@ public final class Tokens {
     }
 
     private CompletableFuture<Void> store(String digest, long stamp, Token token) {
-        return ledger.write(SHEET, List.of(new Line(digest, stamp, Json.write(token))));
+        return ledger.write(SHEET, List.of(new Line(digest, stamp, encode(token))));
     }
 
     private Optional<Grant> grantOf(String digest) {
@@ -177,5 +177,9 @@ public final class Tokens {
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    private static byte[] encode(Token token) {
+        return Json.writeStored(token);
     }
 }

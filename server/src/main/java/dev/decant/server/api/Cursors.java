@@ -1,14 +1,12 @@
 package dev.decant.server.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.decant.core.flow.Wire;
+import dev.decant.core.port.Unavailable;
 import dev.decant.server.http.Call;
 import dev.decant.server.http.Problem;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 
 /**
  * Wraps a position so that any server can read it, and a damaged one, or one from another listing, is refused. The
@@ -20,14 +18,11 @@ record Cursors(String listing) {
         if (position == null) {
             return null;
         }
-        byte[] bytes = position.getBytes(UTF_8);
-        CRC32C crc = new CRC32C();
-        crc.update((listing + " ").getBytes(UTF_8));
-        crc.update(bytes);
-        ByteBuffer sealed = ByteBuffer.allocate(Integer.BYTES + bytes.length)
-                .putInt((int) crc.getValue())
-                .put(bytes);
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(sealed.array());
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(encode(position));
+    }
+
+    private byte[] encode(String position) {
+        return Wire.out().text(position).text(listing).seal();
     }
 
     Optional<String> open(Call call) {
@@ -36,12 +31,12 @@ record Cursors(String listing) {
 
     String open(String cursor) {
         try {
-            byte[] sealed = Base64.getUrlDecoder().decode(cursor);
-            String position = new String(Arrays.copyOfRange(sealed, Integer.BYTES, sealed.length), UTF_8);
+            String position = Wire.read(Base64.getUrlDecoder().decode(cursor), in -> List.of(in.text(), in.text()))
+                    .get(0);
             if (seal(position).equals(cursor)) {
                 return position;
             }
-        } catch (IllegalArgumentException e) {
+        } catch (IllegalArgumentException | Unavailable e) {
             throw refusal();
         }
         throw refusal();

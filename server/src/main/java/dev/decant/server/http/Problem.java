@@ -3,6 +3,7 @@ package dev.decant.server.http;
 import dev.decant.core.Refusal;
 import dev.decant.core.port.Unavailable;
 import dev.decant.core.row.CorruptRow;
+import dev.decant.core.row.UnknownCellKind;
 import dev.decant.server.json.Json;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -43,7 +44,7 @@ public final class Problem extends RuntimeException {
             return problem;
         } else if (failure instanceof Refusal refusal) {
             return new Problem(statusOf(refusal.kind()), refusal.code(), refusal.getMessage());
-        } else if (failure instanceof Unavailable) {
+        } else if (failure instanceof Unavailable || failure instanceof UnknownCellKind) {
             return new Problem(503, "unavailable", failure.getMessage());
         } else if (failure instanceof CorruptRow) {
             return new Problem(500, "corrupt-document", failure.getMessage());

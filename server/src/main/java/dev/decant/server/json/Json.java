@@ -23,6 +23,8 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import dev.decant.core.Durations;
+import dev.decant.core.flow.Wire;
+import dev.decant.core.port.Unavailable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.DateTimeException;
@@ -35,6 +37,7 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.slf4j.LoggerFactory;
 
 /** How records meet JSON: strictly, with durations such as {@code 24h}, and with mistakes told in plain words. */
 public final class Json {
@@ -77,13 +80,18 @@ public final class Json {
         }
     }
 
-    /** For what another process stored: it may be of a later version, and nothing if it is damaged. */
-    public static <T> Optional<T> readStored(byte[] json, Class<T> type) {
+    /** For the catalog: the JSON, with the version and the checksum that all its records have. */
+    public static byte[] writeStored(Record value) {
+        return Wire.out().bytes(write(value)).seal();
+    }
+
+    /** Nothing, and an error in the log, unless all of it is understood: an unknown field might be a restriction. */
+    public static <T> Optional<T> readStored(byte[] stored, Class<T> type) {
         try {
-            return Optional.ofNullable(MAPPER.readerFor(type)
-                    .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-                    .readValue(json));
-        } catch (IOException e) {
+            return Optional.of(Wire.read(stored, in -> read(in.bytes(), type)));
+        } catch (Unavailable unreadable) {
+            LoggerFactory.getLogger(Json.class)
+                    .error("a stored {} is not used: {}", type.getSimpleName(), unreadable.getMessage());
             return Optional.empty();
         }
     }

@@ -1,7 +1,6 @@
 package dev.decant.server.port;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
+import dev.decant.core.flow.Wire;
 import dev.decant.core.port.Doorbell;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
@@ -30,7 +29,7 @@ public final class UdpDoorbell implements Doorbell {
     private static final Pattern ADDRESS = Pattern.compile("([0-9a-f]{32})@(.+):([0-9]{1,5})");
 
     private final List<Runnable> listeners = new ArrayList<>();
-    private final byte[] secret;
+    private final byte[] ownDatagram;
     private final Channel channel;
     private final String address;
 
@@ -39,7 +38,7 @@ public final class UdpDoorbell implements Doorbell {
         byte[] random = new byte[16];
         new SecureRandom().nextBytes(random);
         String hex = HexFormat.of().formatHex(random);
-        this.secret = hex.getBytes(US_ASCII);
+        this.ownDatagram = datagram(hex);
         this.channel = new Bootstrap()
                 .group(loop.netty())
                 .channel(NioDatagramChannel.class)
@@ -65,7 +64,7 @@ public final class UdpDoorbell implements Doorbell {
             return;
         }
         InetSocketAddress to = new InetSocketAddress(host, Integer.parseInt(parts.group(3)));
-        channel.writeAndFlush(new DatagramPacket(Unpooled.copiedBuffer(parts.group(1), US_ASCII), to));
+        channel.writeAndFlush(new DatagramPacket(Unpooled.wrappedBuffer(datagram(parts.group(1))), to));
     }
 
     @Override
@@ -73,10 +72,14 @@ public final class UdpDoorbell implements Doorbell {
         listeners.add(listener);
     }
 
+    private static byte[] datagram(String secret) {
+        return Wire.out().text(secret).seal();
+    }
+
     private final class Ear extends SimpleChannelInboundHandler<DatagramPacket> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
-            if (MessageDigest.isEqual(secret, ByteBufUtil.getBytes(packet.content()))) {
+            if (MessageDigest.isEqual(ownDatagram, ByteBufUtil.getBytes(packet.content()))) {
                 listeners.forEach(Runnable::run);
             }
         }

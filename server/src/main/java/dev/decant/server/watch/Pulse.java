@@ -101,6 +101,10 @@ public final class Pulse {
                 sample.readP99Millis(),
                 sample.writeP99Millis(),
                 copied / 1e6 / seconds);
-        return ports.ledger().write(SHEET, List.of(new Line(run, ++counter, Json.write(beat))));
+        return ports.ledger().write(SHEET, List.of(new Line(run, ++counter, encode(beat))));
+    }
+
+    private static byte[] encode(Beat beat) {
+        return Json.writeStored(beat);
     }
 }

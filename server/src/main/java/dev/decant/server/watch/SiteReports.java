@@ -90,7 +90,7 @@ public final class SiteReports {
         return ports.ledger().read(SHEET, settings.site(), 1).thenCompose(last -> {
             long stamp = 1 + last.stream().mapToLong(Line::stamp).max().orElse(0);
             Report report = new Report(ports.loop().wallMicros() / 1000, processes, disks);
-            return ports.ledger().write(SHEET, List.of(new Line(settings.site(), stamp, Json.write(report))));
+            return ports.ledger().write(SHEET, List.of(new Line(settings.site(), stamp, encode(report))));
         });
     }
 
@@ -153,5 +153,9 @@ public final class SiteReports {
                                 .handle((disk, failure) -> Optional.ofNullable(disk)
                                         .map(it -> new Disk(placement, it.usedBytes(), it.freeBytes()))))
                 .thenApply(disks -> disks.stream().flatMap(Optional::stream).toList());
+    }
+
+    private static byte[] encode(Report report) {
+        return Json.writeStored(report);
     }
 }

@@ -1,0 +1,69 @@
+package dev.decant.cassandra;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.Row;
+import dev.decant.core.flow.Wire;
+import dev.decant.core.port.Unavailable;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The catalog's tables name their format in their comment. It covers what the version in each record cannot: the
+ * sheets' names, the keys and the stamps. Nothing reads or writes a catalog of another format.
+ */
+final class CatalogFormat {
+    static final String COMMENT = "Decant catalog, format " + Wire.VERSION;
+
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogFormat.class);
+    private static final String QUERY =
+            "SELECT comment FROM system_schema.tables WHERE keyspace_name = ? AND table_name = 'lines'";
+
+    private final Ring ring;
+    private boolean logged;
+
+    CatalogFormat(Ring ring) {
+        this.ring = ring;
+    }
+
+    /** For those who are about to make or examine the schema: a catalog that is not there yet is fine. */
+    static void requireOursOrNone(CqlSession session) {
+        Row table = session.execute(QUERY, Schema.CATALOG).one();
+        if (table != null && !COMMENT.equals(table.getString(0))) {
+            throw new IllegalStateException(refusal(table));
+        }
+    }
+
+    CompletableFuture<Void> check() {
+        return ring.prepare(QUERY)
+                .thenCompose(query -> ring.execute(query.bind(Schema.CATALOG), Pace.QUICK))
+                .handle((answer, failure) -> {
+                    if (failure != null) {
+                        throw ring.unavailable(failure);
+                    }
+                    requireOurs(answer.one());
+                    return null;
+                });
+    }
+
+    private void requireOurs(Row table) {
+        if (table == null) {
+            throw new Unavailable("there is no catalog yet: run decant init");
+        }
+        if (!COMMENT.equals(table.getString(0))) {
+            if (!logged) {
+                LOG.error(refusal(table));
+                logged = true;
+            }
+            throw new Unavailable(refusal(table));
+        }
+    }
+
+    private static String refusal(Row table) {
+        String found = table.getString(0);
+        return found.isEmpty()
+                ? "the catalog was made by Decant 0.1, and this release neither reads nor migrates it:"
+                        + " export the tables with 0.1, and import them into a new cluster"
+                : "the catalog is marked \"" + found + "\", and this release reads only \"" + COMMENT + "\"";
+    }
+}

@@ -1,0 +1,136 @@
+package dev.decant.cli;
+
+import static com.tngtech.archunit.core.importer.ImportOption.Predefined.DO_NOT_INCLUDE_TESTS;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaMethod;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import dev.decant.bulk.BulkNode;
+import dev.decant.core.flow.Coded;
+import dev.decant.core.flow.Wire;
+import dev.decant.core.port.Line;
+import dev.decant.server.json.Json;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Holds what Decant stores and sends against {@code formats.txt}. It finds the formats by itself: each {@link Coded}
+ * enum, each method that begins a {@link Wire} record, which it calls with {@link SampleValues}, and each bulk call.
+ */
+class FormatsTest {
+    private static final Path GOLDEN = Path.of("src/test/resources/formats.txt");
+    private static final JavaClasses DECANT =
+            new ClassFileImporter().withImportOption(DO_NOT_INCLUDE_TESTS).importPackages("dev.decant");
+
+    @Test
+    void nothingStoredOrSentChangesUnnoticed() throws IOException {
+        List<String> formats = Stream.of(codes(), records(), bulkCalls())
+                .flatMap(Stream::sorted)
+                .toList();
+        if (Boolean.getBoolean("formats.update")) {
+            Files.write(GOLDEN, formats);
+        }
+
+        assertThat(formats)
+                .as(
+                        "a released format may change only with its version (docs/formats.md); then run with -Dformats.update")
+                .containsExactlyInAnyOrderElementsOf(Files.readAllLines(GOLDEN));
+    }
+
+    @Test
+    void noTwoConstantsShareACode() {
+        codedEnums()
+                .forEach(type -> assertThat(type.getEnumConstants())
+                        .extracting(constant -> ((Coded) constant).code())
+                        .doesNotHaveDuplicates());
+    }
+
+    /** By the sources, since every switch on an enum compiles to that call. */
+    @Test
+    void onlyTheSimulatorGoesByAConstantsPosition() throws IOException {
+        try (Stream<Path> sources = Files.find(
+                Path.of(".."), 16, (path, is) -> path.toString().matches("\\.\\./(?!sim/)\\w+/src/main/.*\\.java"))) {
+            assertThat(sources.toList())
+                    .isNotEmpty()
+                    .allSatisfy(source ->
+                            assertThat(Files.readAllLines(source)).noneMatch(line -> line.contains("ordinal()")));
+        }
+    }
+
+    private static Stream<Class<?>> codedEnums() {
+        return DECANT.stream()
+                .filter(type -> type.isEnum() && type.isAssignableTo(Coded.class))
+                .map(JavaClass::reflect);
+    }
+
+    private static Stream<String> codes() {
+        return codedEnums()
+                .map(type -> "codes " + nameOf(type)
+                        + Arrays.stream(type.getEnumConstants())
+                                .map(constant -> " " + ((Enum<?>) constant).name() + "=" + ((Coded) constant).code())
+                                .collect(joining()));
+    }
+
+    private static Stream<String> records() {
+        return Stream.of(
+                        DECANT.get(Wire.class).getMethod("out"),
+                        DECANT.get(Json.class).getMethod("writeStored", Record.class))
+                .flatMap(begin -> begin.getAccessesToSelf().stream())
+                .filter(call -> !call.getOriginOwner().isEquivalentTo(Json.class))
+                .map(call -> ((JavaMethod) call.getOrigin()).reflect())
+                .distinct()
+                .map(writer -> "record " + nameOf(writer.getDeclaringClass()) + "." + writer.getName() + " "
+                        + writtenBy(writer));
+    }
+
+    private static String writtenBy(Method writer) {
+        boolean isStatic = Modifier.isStatic(writer.getModifiers());
+        assertThat((isStatic || writer.getDeclaringClass().isRecord())
+                        && List.of(byte[].class, Line.class).contains(writer.getReturnType()))
+                .as("%s must be static or of a record, and return its bytes or its line", writer)
+                .isTrue();
+        Object written = SampleValues.call(writer, isStatic ? null : SampleValues.of(writer.getDeclaringClass(), ""));
+        return written instanceof Line line
+                ? line + " " + HexFormat.of().formatHex(line.value())
+                : HexFormat.of().formatHex((byte[]) written);
+    }
+
+    /** A call's declared types decide its bytes, by the rules that the codec's own test holds. */
+    private static Stream<String> bulkCalls() {
+        return Arrays.stream(BulkNode.class.getMethods())
+                .map(call -> "bulk " + call.getName()
+                        + Arrays.stream(call.getGenericParameterTypes())
+                                .map(FormatsTest::layoutOf)
+                                .collect(joining(", ", "(", ") "))
+                        + layoutOf(call.getGenericReturnType()));
+    }
+
+    private static String layoutOf(Type type) {
+        if (type instanceof ParameterizedType list) {
+            return "[" + layoutOf(list.getActualTypeArguments()[0]) + "]";
+        }
+        Class<?> plain = (Class<?>) type;
+        return plain.isRecord()
+                ? Arrays.stream(plain.getRecordComponents())
+                        .map(field -> field.getName() + ":" + layoutOf(field.getGenericType()))
+                        .collect(joining(" ", "{", "}"))
+                : plain.getSimpleName();
+    }
+
+    private static String nameOf(Class<?> type) {
+        return type.getName().substring("dev.decant.".length());
+    }
+}
