@@ -110,7 +110,10 @@ public final class ClusterCommand {
     }
 
     @Command(description = "All of that ring's traffic crosses between sites so much later; 0s ends it.")
-    void lag(@Parameters(paramLabel = "RING") String ring, @Parameters(paramLabel = "DURATION", converter = Signed.class) Duration oneWay, @Mixin Dir dir) {
+    void lag(
+            @Parameters(paramLabel = "RING") String ring,
+            @Parameters(paramLabel = "DURATION", converter = Signed.class) Duration oneWay,
+            @Mixin Dir dir) {
         dir.cluster().lag(ring, oneWay);
     }
 

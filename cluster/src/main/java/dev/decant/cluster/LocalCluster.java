@@ -246,7 +246,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** All that this ring sends between sites arrives so much later. Other rings are not held up. Zero lets through at once what is held. */
     public void lag(String ring, Duration oneWay) {
-        List<String> rings = processes(Role.STORAGE).stream().map(Member::ring).distinct().toList();
+        List<String> rings =
+                processes(Role.STORAGE).stream().map(Member::ring).distinct().toList();
         if (!rings.contains(ring)) {
             throw new ClusterException("there is no ring " + ring + "; the rings are " + String.join(", ", rings));
         }

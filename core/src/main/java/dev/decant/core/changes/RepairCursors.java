@@ -39,9 +39,12 @@ public final class RepairCursors {
     }
 
     public CompletableFuture<Void> advance(String placement, String node, Mark mark) {
-        byte[] value = Wire.out().number(mark.log()).number(mark.position()).seal();
         return ports.ledger()
-                .write(sheetOf(placement), List.of(new Line(node, ports.loop().wallMicros(), value)));
+                .write(sheetOf(placement), List.of(new Line(node, ports.loop().wallMicros(), encode(mark))));
+    }
+
+    private static byte[] encode(Mark mark) {
+        return Wire.out().number(mark.log()).number(mark.position()).seal();
     }
 
     private static Sheet sheetOf(String placement) {
