@@ -2,6 +2,7 @@ package dev.decant.bulk;
 
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import dev.decant.core.port.ChangeLog;
 import dev.decant.bulk.BulkNode.Load;
 import dev.decant.bulk.BulkNode.Shelf;
 import dev.decant.bulk.BulkNode.Size;
@@ -54,6 +55,11 @@ public final class BulkClient implements Bulk, AutoCloseable {
         this.loop = loop;
         this.placements = placements;
         this.beforeCall = beforeCall;
+    }
+
+    /** It shares this client's connections and threads. */
+    public ChangeLog changeLog() {
+        return new BulkChangeLog(this);
     }
 
     @Override
@@ -163,7 +169,7 @@ public final class BulkClient implements Bulk, AutoCloseable {
         return Reach.of(ring(from.placement()), from, ring(to.placement()), to, span, bytes);
     }
 
-    private Ring ring(String placement) {
+    Ring ring(String placement) {
         BulkRing config = placements
                 .apply(placement)
                 .orElseThrow(() -> new Unavailable("the ring of placement " + placement + " has no bulk service"));
@@ -174,7 +180,7 @@ public final class BulkClient implements Bulk, AutoCloseable {
         });
     }
 
-    private <T> CompletableFuture<T> call(Supplier<T> work) {
+    <T> CompletableFuture<T> call(Supplier<T> work) {
         CompletableFuture<T> result = new CompletableFuture<>();
         Consumer<RuntimeException> fail = e -> loop.execute(() -> result.completeExceptionally(forThePort(e)));
         try {

@@ -1,5 +1,6 @@
 package dev.decant.bulk;
 
+import dev.decant.core.port.ChangeLog.Mark;
 import dev.decant.bulk.wire.Address;
 import dev.decant.bulk.wire.Parcel;
 import dev.decant.core.port.Bulk.Disk;
@@ -64,6 +65,12 @@ public interface BulkNode {
     /** This node's share of a storage's size, so that the shares of a site's nodes add up to one copy. */
     record Size(String storageId, long bytes) {}
 
+    /** Part of a change log, after which {@code unread} entries remained. */
+    record ChangePage(List<LoggedChange> changes, Mark next, long unread) {}
+
+    /** In the place of a storage's id. */
+    String EVERY_STORAGE = "";
+
     /** This site's nodes of the ring, this one included. */
     List<Address> neighbours();
 
@@ -89,6 +96,12 @@ public interface BulkNode {
 
     /** Puts the next piece of a shipment's part into the parcel. */
     void fetch(String shipmentId, String part, long offset, Parcel into);
+
+    /** Where this node's change log ends now. */
+    Mark mark(String keyspace);
+
+    /** One page, or none if the mark is unknown. The contract is {@link dev.decant.core.port.ChangeLog}'s. */
+    List<ChangePage> changes(String keyspace, String storageId, Mark from, int limit);
 
     /** Gives back, soon, the space of rows that this storage's purge hides. */
     void reclaim(Shelf shelf);

@@ -42,9 +42,18 @@ final class Ring {
         return new Replicas(shelf, layout, nodes, executor);
     }
 
+    /** Up or down. */
+    List<Address> members() {
+        return nodes.askAny(known(), BulkNode::neighbours);
+    }
+
+    <T> T ask(Address node, Function<BulkNode, T> call) {
+        return nodes.ask(node, call);
+    }
+
     /** The answers of the nodes that gave one, which is at least one. */
     <T> Answers<T> askAll(Function<BulkNode, T> call) {
-        List<CompletableFuture<T>> calls = nodes.askAny(known(), BulkNode::neighbours).stream()
+        List<CompletableFuture<T>> calls = members().stream()
                 .map(node -> supplyAsync(() -> nodes.ask(node, call), executor))
                 .toList();
         List<T> answers = new ArrayList<>();

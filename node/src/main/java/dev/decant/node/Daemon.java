@@ -1,5 +1,10 @@
 package dev.decant.node;
 
+import org.apache.cassandra.exceptions.StartupException;
+import java.util.Set;
+import dev.decant.node.bulk.ChangeRecorder;
+import dev.decant.node.bulk.WriteHook;
+import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.bulk.LogSegments;
 import dev.decant.node.catchup.Disk;
 import dev.decant.node.catchup.ReadGate;
@@ -26,19 +31,22 @@ final class Daemon extends CassandraDaemon {
 
     private final NodeConfig config;
     private final Disk disk;
+    private final ChangeLogFolder changeLog;
     private final ReadGate gate = new ReadGate();
     private DiskFailurePolicy configuredPolicy;
     private Witnesses witnesses;
+    private ChangeRecorder changes;
 
-    private Daemon(NodeConfig config, Disk disk) {
+    private Daemon(NodeConfig config, Disk disk, ChangeLogFolder changeLog) {
         super(true);
+        this.changeLog = changeLog;
         this.config = config;
         this.disk = disk;
     }
 
     /** Replays the commit log and joins gossip. The node takes writes, but answers neither reads nor clients. */
-    static Daemon joinRing(NodeConfig config, Disk disk) {
-        Daemon daemon = new Daemon(config, disk);
+    static Daemon joinRing(NodeConfig config, Disk disk, ChangeLogFolder changeLog) {
+        Daemon daemon = new Daemon(config, disk, changeLog);
         daemon.activate();
         DatabaseDescriptor.setDiskFailurePolicy(daemon.configuredPolicy);
         // Past this count, hints for a site that is cut off would make the node refuse its own site's writes.
@@ -50,6 +58,7 @@ final class Daemon extends CassandraDaemon {
     /** Cassandra's last step before it reads the disk or listens. */
     @Override
     public void runStartupChecks() {
+        markRemoteWrites();
         gate.shut();
         becomeWitness();
         HintPacing.install();
@@ -64,6 +73,25 @@ final class Daemon extends CassandraDaemon {
             // The same on every disk, so that an emptied node is still itself to drivers, and still gets its hints.
             String name = DatabaseDescriptor.getClusterName() + FBUtilities.getBroadcastAddressAndPort();
             SystemKeyspace.persistLocalMetadata(() -> UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)));
+        }
+    }
+
+    /** Cassandra's last step before it opens the tables and replays the commit log. */
+    @Override
+    public void scrubDataDirectories() throws StartupException {
+        super.scrubDataDirectories();
+        changes = ChangeRecorder.start(changeLog);
+    }
+
+    ChangeRecorder changes() {
+        return changes;
+    }
+
+    private void markRemoteWrites() {
+        try {
+            WriteHook.markWritesOf(Set.copyOf(Peers.resolve(config.distant())));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.Properties;
  * @param distant those of its nodes in all other sites
  * @param bulkPort where the node takes bulk calls from its own site
  * @param secret what callers of the bulk port must show
+ * @param changeLogBytes the most that the change log may take
  * @param founding whether this is the ring's very first start, the only one at which an empty disk lacks nothing
  */
 public record NodeConfig(
@@ -26,21 +27,34 @@ public record NodeConfig(
         List<String> distant,
         int bulkPort,
         String secret,
+        long changeLogBytes,
         boolean founding) {
+    private static final long DEFAULT_CHANGE_LOG_PERCENT = 2;
+    private static final long MAX_DEFAULT_CHANGE_LOG_BYTES = 32L << 30;
     static NodeConfig read(Path folder, boolean founding) throws IOException {
         Properties file = new Properties();
         try (Reader reader = Files.newBufferedReader(folder.resolve("node.properties"))) {
             file.load(reader);
         }
+        Path dataDir = Files.createDirectories(Path.of(file.getProperty("data.dir")));
         return new NodeConfig(
                 folder,
-                Files.createDirectories(Path.of(file.getProperty("data.dir"))),
+                dataDir,
                 Files.createDirectories(Path.of(file.getProperty("run.dir"))),
                 list(file.getProperty("neighbours")),
                 list(file.getProperty("distant")),
                 Integer.parseInt(file.getProperty("bulk.port")),
                 file.getProperty("secret"),
+                changeLogBytes(file.getProperty("change.log.mib"), dataDir),
                 founding);
+    }
+
+    private static long changeLogBytes(String mebibytes, Path dataDir) throws IOException {
+        if (mebibytes != null) {
+            return Math.max(1, Long.parseLong(mebibytes)) << 20;
+        }
+        long share = Files.getFileStore(dataDir).getTotalSpace() / 100 * DEFAULT_CHANGE_LOG_PERCENT;
+        return Math.min(share, MAX_DEFAULT_CHANGE_LOG_BYTES);
     }
 
     private static List<String> list(String commaSeparated) {

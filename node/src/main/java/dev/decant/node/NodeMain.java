@@ -1,5 +1,7 @@
 package dev.decant.node;
 
+import dev.decant.node.changes.ChangeLogFolder.History;
+import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.bulk.BulkService;
 import dev.decant.node.catchup.CatchUp;
 import dev.decant.node.catchup.Disk;
@@ -34,10 +36,11 @@ public final class NodeMain {
         Compatibility.require(Compatibility.cassandraVersion(), config.dataDir());
         TimeSlices.favourRequests();
         Pulse pulse = Pulse.of(config.dataDir(), config.runDir());
-        Disk disk = config.founding() && isEmpty(config.dataDir()) ? Disk.INTACT : pulse.judge();
+        boolean isFounding = config.founding() && isEmpty(config.dataDir());
+        Disk disk = isFounding ? Disk.INTACT : pulse.judge();
         Compatibility.mark(config.dataDir());
         Preparation.prepare(config, disk);
-        Daemon daemon = Daemon.joinRing(config, disk);
+        Daemon daemon = Daemon.joinRing(config, disk, openChangeLog(config, isFounding, disk));
 
         List<InetAddressAndPort> neighbours = Peers.resolve(config.neighbours());
         List<InetAddressAndPort> distant = Peers.resolve(config.distant());
@@ -51,8 +54,18 @@ public final class NodeMain {
         if (config.founding()) {
             daemon.awaitAlive(distant, FOR_EVER);
         }
-        BulkService.start(config.bulkPort(), config.secret());
+        BulkService.start(config.bulkPort(), config.secret(), daemon.changes());
         daemon.openToClients();
+    }
+
+    private static ChangeLogFolder openChangeLog(NodeConfig config, boolean isFounding, Disk disk) throws IOException {
+        History history =
+                switch (disk) {
+                    case INTACT -> isFounding ? History.FOUNDING : History.UNTOUCHED;
+                    case UNPROVEN -> History.REBOOTED;
+                    case DAMAGED -> History.ALTERED;
+                };
+        return new ChangeLogFolder(config.dataDir().resolve("changes"), config.changeLogBytes(), history);
     }
 
     private static boolean isEmpty(Path folder) throws IOException {

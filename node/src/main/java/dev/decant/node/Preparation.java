@@ -1,5 +1,6 @@
 package dev.decant.node;
 
+import dev.decant.node.bulk.WriteHook;
 import dev.decant.node.catchup.Disk;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
@@ -36,6 +37,7 @@ final class Preparation {
                 "cassandra-rackdc.properties",
                 folder.resolve("cassandra-rackdc.properties").toUri().toString());
         System.setProperty("cassandra.triggers_dir", folder.toString());
+        System.setProperty("cassandra.storage_hook", WriteHook.class.getName());
         System.setProperty("cassandra-foreground", "true");
         System.setProperty("cassandra.start_native_transport", "false");
         // Tokens are assigned beforehand and nothing bootstraps, so there is no change of the ring to wait out.

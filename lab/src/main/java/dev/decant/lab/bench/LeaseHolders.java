@@ -36,7 +36,7 @@ final class LeaseHolders implements AutoCloseable {
     private final LocalCluster cluster;
     private final List<SiteStore> sites;
     private final List<Holder> holders = new ArrayList<>();
-    private final Bulk noBulk = new BulkClient(Runnable::run, placement -> Optional.empty(), () -> {});
+    private final BulkClient noBulk = new BulkClient(Runnable::run, placement -> Optional.empty(), () -> {});
     private final ScheduledExecutorService rotation = Executors.newSingleThreadScheduledExecutor();
 
     LeaseHolders(LocalCluster cluster) {
@@ -61,7 +61,7 @@ final class LeaseHolders implements AutoCloseable {
     private ServerRole newRole(SiteStore site, Ledger ledger, String name) {
         UdpDoorbell doorbell = new UdpDoorbell(site.loop(), InetAddress.getLoopbackAddress());
         Ports ports = new Ports(
-                site.loop(), ledger, site.store().rows(), noBulk, null, doorbell, (event, subject, detail) -> {});
+                site.loop(), ledger, site.store().rows(), noBulk, noBulk.changeLog(), doorbell, (event, subject, detail) -> {});
         Placements placements = new Placements(ports, Limits.STANDARD, List.of(), added -> {});
         Duration lease = Durations.parse(cluster.file().lease());
         return new ServerRole(

@@ -113,6 +113,13 @@ class CassandraStoreIT {
     }
 
     @Nested
+    class Changes extends ChangeLogContract {
+        Changes() {
+            super(store);
+        }
+    }
+
+    @Nested
     class Restarts extends RestartCases {
         Restarts() {
             super(store);

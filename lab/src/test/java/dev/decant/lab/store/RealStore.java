@@ -61,7 +61,7 @@ final class RealStore implements Subject, AutoCloseable {
             stores.add(store);
             BulkClient bulk = new BulkClient(loop, store::bulkRing, () -> {});
             bulks.add(bulk);
-            ports.add(new Ports(loop, store.ledger(), store.rows(), bulk, null, null, null));
+            ports.add(new Ports(loop, store.ledger(), store.rows(), bulk, bulk.changeLog(), null, null));
         }
         awaitSettling();
     }

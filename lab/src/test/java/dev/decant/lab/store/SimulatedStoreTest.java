@@ -32,6 +32,13 @@ class SimulatedStoreTest {
         }
     }
 
+    @Nested
+    class Changes extends ChangeLogContract {
+        Changes() {
+            super(new Simulated());
+        }
+    }
+
     private static final class Simulated implements Subject {
         private final World world = new World(1, List.of("a", "b"), Map.of("hot", true, "cold", true));
         private final List<Ports> ports = world.sites().stream()

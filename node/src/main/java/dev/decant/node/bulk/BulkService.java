@@ -1,5 +1,6 @@
 package dev.decant.node.bulk;
 
+import dev.decant.core.port.ChangeLog.Mark;
 import dev.decant.bulk.BulkNode;
 import dev.decant.bulk.Layout;
 import dev.decant.bulk.Nodes;
@@ -36,6 +37,7 @@ public final class BulkService implements BulkNode {
     private static final Duration POLL = Duration.ofMillis(50);
 
     private final Site site;
+    private final ChangeRecorder changes;
     private final Dialer dialer;
     private final Courier courier;
     private final Loader loader;
@@ -47,7 +49,8 @@ public final class BulkService implements BulkNode {
     private final Background writers = new Background("bulk-write", FBUtilities.getAvailableProcessors());
     private final Background takers = new Background("bulk-take", 2 * FBUtilities.getAvailableProcessors());
 
-    private BulkService(int port, Access access) {
+    private BulkService(int port, Access access, ChangeRecorder changes) {
+        this.changes = changes;
         site = new Site(port);
         dialer = new Dialer(access, () -> {});
         Nodes nodes = new Nodes(address -> dialer.dial(BulkNode.class, address));
@@ -59,7 +62,7 @@ public final class BulkService implements BulkNode {
      * Listens where the node listens for CQL, and with the same TLS. Only once the node has caught up: until then it
      * may lack rows that it acknowledged, and a comparison would take that for proof that the source has none.
      */
-    public static void start(int port, String secret) throws IOException {
+    public static void start(int port, String secret, ChangeRecorder changes) throws IOException {
         EncryptionOptions encryption = DatabaseDescriptor.getNativeProtocolEncryptionOptions();
         Optional<SSLContext> tls =
                 encryption.getEnabled() ? Optional.of(SSLFactory.createSSLContext(encryption, true)) : Optional.empty();
@@ -67,7 +70,7 @@ public final class BulkService implements BulkNode {
         InetSocketAddress address = new InetSocketAddress(DatabaseDescriptor.getRpcAddress(), port);
         PatientCompaction.useForAll();
         LogSegments.tend();
-        new Listener(address, access, BulkNode.class, new BulkService(port, access));
+        new Listener(address, access, BulkNode.class, new BulkService(port, access, changes));
     }
 
     @Override
@@ -131,6 +134,17 @@ public final class BulkService implements BulkNode {
     @Override
     public void fetch(String shipmentId, String part, long offset, Parcel into) {
         Disks.unchecked(() -> courier.give(shipmentId, part, offset, into));
+    }
+
+    @Override
+    public Mark mark(String keyspace) {
+        return changes.mark(RowTable.of(keyspace).store());
+    }
+
+    @Override
+    public List<ChangePage> changes(String keyspace, String storageId, Mark from, int limit) {
+        return changes.read(RowTable.of(keyspace).store(), storageId, from, limit).stream()
+                .toList();
     }
 
     @Override

@@ -1,5 +1,12 @@
 package dev.decant.node.bulk;
 
+import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.db.partitions.PartitionUpdate;
+import org.apache.cassandra.db.ClusteringPrefix;
+import java.util.ArrayList;
+import dev.decant.core.port.ChangeLog.Source;
+import dev.decant.bulk.LoggedChange;
 import dev.decant.bulk.Spans;
 import dev.decant.core.port.Unavailable;
 import dev.decant.core.row.Span;
@@ -29,6 +36,9 @@ import org.apache.cassandra.utils.btree.BTree;
 
 /** A placement's table on this node: {@code (storage, shard), hash, key -> cell}. Only this class knows the columns. */
 record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
+    private static final String NAME = "rows";
+    private static final int STORAGE_ID_DIGITS = 32;
+
     /** A read in progress keeps flushed memtables from being freed, so a long scan is many short reads. */
     private static final int BYTES_A_READ = 4 << 20;
 
@@ -43,11 +53,46 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
     }
 
     static RowTable of(String keyspace) {
-        ColumnFamilyStore store = ColumnFamilyStore.getIfExists(keyspace, "rows");
+        ColumnFamilyStore store = ColumnFamilyStore.getIfExists(keyspace, NAME);
         if (store == null) {
             throw new Unavailable("it has no table " + keyspace + ".rows");
         }
         return new RowTable(store, store.metadata().getColumn(ByteBufferUtil.bytes("cell")));
+    }
+
+    static boolean isOne(TableMetadata table) {
+        return table.name.equals(NAME)
+                && table.partitionKeyColumns().size() == 2
+                && table.clusteringColumns().size() == 2;
+    }
+
+    /** None for a partition that no storage can have. */
+    static List<LoggedChange> changes(ByteBuffer partitionKey, List<Span> spans, Source source) {
+        String storageId = storageId(partitionKey);
+        if (storageId.length() != STORAGE_ID_DIGITS) {
+            return List.of();
+        }
+        int shard = ByteBufferUtil.toInt(CompositeType.extractComponent(partitionKey, 1));
+        return spans.stream()
+                .map(span -> LoggedChange.of(storageId, shard, span, source))
+                .toList();
+    }
+
+    static List<Span> hashesOf(PartitionUpdate update) {
+        List<Span> hashes = new ArrayList<>();
+        for (Row row : update) {
+            long hash = hash(row.clustering());
+            hashes.add(new Span(hash, hash + 1));
+        }
+        return hashes;
+    }
+
+    /** From the least hash in any partition to the greatest. Reads pass over a file by the same bounds. */
+    static Span hashesOf(SSTableReader file) {
+        Slice bounds = file.getSSTableMetadata().coveredClustering;
+        return new Span(
+                bounds.start().isEmpty() ? Span.ALL.from() : hash(bounds.start()),
+                bounds.end().isEmpty() ? Span.ALL.to() : hash(bounds.end()) + 1);
     }
 
     DecoratedKey partition(Storage storage, int shard) {
@@ -118,7 +163,7 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
         return span.to();
     }
 
-    private static <V> long hash(Clustering<V> clustering) {
+    private static <V> long hash(ClusteringPrefix<V> clustering) {
         return clustering.accessor().toLong(clustering.get(0));
     }
 }

@@ -1,0 +1,74 @@
+package dev.decant.bulk;
+
+import dev.decant.bulk.BulkNode.ChangePage;
+import dev.decant.bulk.wire.Address;
+import dev.decant.core.port.ChangeLog;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The {@link ChangeLog} port, over the nodes' bulk ports. A node's name is the address of that port. */
+record BulkChangeLog(BulkClient client) implements ChangeLog {
+
+    @Override
+    public boolean covers(String placement) {
+        return client.serves(placement);
+    }
+
+    @Override
+    public CompletableFuture<List<String>> nodes(String placement) {
+        return client.call(() -> client.ring(placement).members().stream()
+                .map(Address::toString)
+                .sorted()
+                .toList());
+    }
+
+    @Override
+    public CompletableFuture<Map<String, List<Integer>>> replicas(Storage storage) {
+        return client.call(() -> {
+            Map<String, List<Integer>> shards = new TreeMap<>();
+            for (Span rest = Span.ALL; !rest.isEmpty(); ) {
+                Layout layout =
+                        client.ring(storage.placement()).locate(storage, rest).layout();
+                for (Span shard : Spans.byShard(List.of(rest.endingAt(layout.end())), storage)) {
+                    for (Address node : layout.at(shard.from()).holders().replicas()) {
+                        shards.computeIfAbsent(node.toString(), first -> new ArrayList<>())
+                                .add(storage.shardOf(shard.from()));
+                    }
+                }
+                rest = rest.startingAt(layout.end());
+            }
+            return shards;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Mark> mark(String placement, String node) {
+        return client.call(() -> {
+            Ring ring = client.ring(placement);
+            return ring.ask(Address.parse(node), reached -> reached.mark(ring.keyspace()));
+        });
+    }
+
+    @Override
+    public CompletableFuture<Optional<Excerpt>> read(
+            String placement, String node, Optional<String> storage, Mark from, int limit) {
+        return client.call(() -> {
+            Ring ring = client.ring(placement);
+            List<ChangePage> known = ring.ask(
+                    Address.parse(node),
+                    reached -> reached.changes(ring.keyspace(), storage.orElse(BulkNode.EVERY_STORAGE), from, limit));
+            return known.stream().findAny().map(page -> excerpt(placement, page));
+        });
+    }
+
+    private static Excerpt excerpt(String placement, ChangePage page) {
+        return new Excerpt(
+                page.changes().stream().map(change -> change.in(placement)).toList(), page.next(), page.unread() == 0);
+    }
+}

@@ -1,0 +1,34 @@
+package dev.decant.bulk;
+
+import dev.decant.core.port.ChangeLog.Change;
+import dev.decant.core.port.ChangeLog.Source;
+import dev.decant.core.row.ShardId;
+import dev.decant.core.row.Span;
+
+/** A {@link Change} as a node stores and sends it. A node knows no placements. */
+public record LoggedChange(String storageId, int shard, Span span, int sourceCode) {
+    private static final int LOCAL_WRITE = 1;
+    private static final int REMOTE_WRITE = 2;
+    private static final int FILE = 3;
+
+    public static LoggedChange of(String storageId, int shard, Span span, Source source) {
+        int code =
+                switch (source) {
+                    case LOCAL_WRITE -> LOCAL_WRITE;
+                    case REMOTE_WRITE -> REMOTE_WRITE;
+                    case FILE -> FILE;
+                };
+        return new LoggedChange(storageId, shard, span, code);
+    }
+
+    Change in(String placement) {
+        Source source =
+                switch (sourceCode) {
+                    case LOCAL_WRITE -> Source.LOCAL_WRITE;
+                    case REMOTE_WRITE -> Source.REMOTE_WRITE;
+                    case FILE -> Source.FILE;
+                    default -> throw new IllegalArgumentException("not a source of changes: " + sourceCode);
+                };
+        return new Change(new ShardId(placement, storageId, shard), span, source);
+    }
+}

@@ -1,0 +1,136 @@
+package dev.decant.node.bulk;
+
+import com.google.common.collect.Streams;
+import dev.decant.bulk.LoggedChange;
+import dev.decant.core.port.ChangeLog.Source;
+import dev.decant.core.row.Span;
+import dev.decant.node.changes.ChangeLogFolder;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.lifecycle.SSTableSet;
+import org.apache.cassandra.io.sstable.KeyReader;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.notifications.INotification;
+import org.apache.cassandra.notifications.INotificationConsumer;
+import org.apache.cassandra.notifications.SSTableAddedNotification;
+import org.apache.cassandra.notifications.SSTableListChangedNotification;
+import org.apache.cassandra.utils.concurrent.Refs;
+
+/**
+ * Logs the rows that reach this node in files. An SSTable is <em>covered</em> once the log has all its rows: that of a
+ * flush at once, that of a compaction if its inputs were, and any other when each of its partitions has been logged.
+ */
+final class SSTableChanges implements INotificationConsumer {
+    private static final Duration POLL = Duration.ofMillis(1);
+    private static final Duration LONGEST_WAIT_FOR_NOTICE = Duration.ofSeconds(30);
+
+    private final ChangeLogFolder folder;
+    private final Set<ColumnFamilyStore> watched = ConcurrentHashMap.newKeySet();
+    private final Set<String> covered = new HashSet<>();
+
+    /** Before any flush or compaction of this run, or its output would pass for a file that brought new rows. */
+    SSTableChanges(ChangeLogFolder folder, List<ColumnFamilyStore> stores) {
+        this.folder = folder;
+        synchronized (this) {
+            watched.addAll(stores);
+            stores.forEach(store -> store.getTracker().subscribe(this));
+            covered.addAll(folder.coveredAtStart().orElseGet(this::present));
+            stores.forEach(store -> uncovered(store).forEach(this::log));
+            cover(List.of());
+        }
+    }
+
+    /** For a table that was made after the start. */
+    void watch(ColumnFamilyStore store) {
+        if (!watched.contains(store) && watched.add(store)) {
+            store.getTracker().subscribe(this);
+            logUncovered(store);
+        }
+    }
+
+    @Override
+    public synchronized void handleNotification(INotification notification, Object sender) {
+        if (notification instanceof SSTableAddedNotification addition) {
+            if (addition.memtable().isEmpty()) {
+                addition.added.forEach(this::log);
+            }
+            cover(Streams.stream(addition.added).toList());
+        } else if (notification instanceof SSTableListChangedNotification rewrite) {
+            if (!rewrite.removed.stream().allMatch(this::isCovered)) {
+                rewrite.added.forEach(this::log);
+            }
+            cover(rewrite.added);
+        }
+    }
+
+    /**
+     * Returns once every SSTable that reads could see at the call is covered. Cassandra shows a file to reads before it
+     * gives notice of it, and only the notice tells a flush or a compaction from new rows.
+     */
+    void awaitCovered(ColumnFamilyStore store) {
+        long start = System.nanoTime();
+        while (!uncovered(store).isEmpty()) {
+            if (System.nanoTime() - start > LONGEST_WAIT_FOR_NOTICE.toNanos()) {
+                logUncovered(store);
+                return;
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+
+    private synchronized void logUncovered(ColumnFamilyStore store) {
+        List<SSTableReader> files = uncovered(store);
+        files.forEach(this::log);
+        cover(files);
+    }
+
+    /** The canonical set has a running compaction's inputs, and not its unfinished output. */
+    private synchronized List<SSTableReader> uncovered(ColumnFamilyStore store) {
+        return Streams.stream(store.getSSTables(SSTableSet.CANONICAL))
+                .filter(file -> !isCovered(file))
+                .toList();
+    }
+
+    private boolean isCovered(SSTableReader file) {
+        return covered.contains(name(file));
+    }
+
+    private void cover(Collection<SSTableReader> files) {
+        files.forEach(file -> covered.add(name(file)));
+        covered.retainAll(present());
+        folder.cover(covered);
+    }
+
+    /** With the inputs of a compaction that has ended, until it has given notice. */
+    private Set<String> present() {
+        return watched.stream()
+                .flatMap(store -> Streams.stream(store.getTracker().getView().allKnownSSTables()))
+                .map(SSTableChanges::name)
+                .collect(Collectors.toSet());
+    }
+
+    private void log(SSTableReader file) {
+        try (Refs<SSTableReader> held = Refs.ref(List.of(file));
+                KeyReader keys = file.keyReader()) {
+            Span span = RowTable.hashesOf(file);
+            for (; !keys.isExhausted(); keys.advance()) {
+                List<LoggedChange> changes = RowTable.changes(keys.key(), List.of(span), Source.FILE);
+                folder.log().append(file.getKeyspaceName(), changes);
+            }
+        } catch (IOException | RuntimeException e) {
+            folder.log().discard(e);
+        }
+    }
+
+    private static String name(SSTableReader file) {
+        return file.descriptor.directory.name() + "/" + file.descriptor.id;
+    }
+}

@@ -1,0 +1,99 @@
+package dev.decant.node.bulk;
+
+import dev.decant.core.port.ChangeLog.Source;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.EnumSet;
+import java.util.Set;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.DecoratedKey;
+import org.apache.cassandra.db.Slices;
+import org.apache.cassandra.db.StorageHook;
+import org.apache.cassandra.db.filter.ClusteringIndexFilter;
+import org.apache.cassandra.db.filter.ColumnFilter;
+import org.apache.cassandra.db.partitions.PartitionUpdate;
+import org.apache.cassandra.db.rows.UnfilteredRowIterator;
+import org.apache.cassandra.db.rows.UnfilteredRowIteratorWithLowerBound;
+import org.apache.cassandra.io.sstable.SSTableReadsListener;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.net.Message;
+import org.apache.cassandra.net.MessagingService;
+import org.apache.cassandra.net.Verb;
+import org.apache.cassandra.schema.TableId;
+
+/** Tells the {@link ChangeRecorder} of every write to a memtable. Cassandra makes it, as {@code cassandra.storage_hook}. */
+public final class WriteHook implements StorageHook {
+    private static final Set<Verb> WRITES = EnumSet.of(Verb.MUTATION_REQ, Verb.HINT_REQ, Verb.READ_REPAIR_REQ);
+    private static final ThreadLocal<Source> SOURCE = ThreadLocal.withInitial(() -> Source.LOCAL_WRITE);
+
+    private static volatile ChangeRecorder recorder;
+
+    static void reportTo(ChangeRecorder started) {
+        if (!(StorageHook.instance instanceof WriteHook)) {
+            throw new IllegalStateException("Cassandra has not installed the hook that feeds the change log");
+        }
+        recorder = started;
+    }
+
+    /**
+     * Handles the writes that these nodes coordinate, and tells the hook so through the thread. A write that Cassandra
+     * applies on any other thread counts as local. Call it before any other filter is added, so that it runs last.
+     */
+    public static void markWritesOf(Set<InetAddressAndPort> otherSites) {
+        MessagingService.instance().inboundSink.add(message -> {
+            // A write that a neighbour forwards is answered to its coordinator.
+            boolean isRemote = WRITES.contains(message.verb()) && otherSites.contains(message.respondTo());
+            if (isRemote) {
+                handleAsRemote(message);
+            }
+            return !isRemote;
+        });
+    }
+
+    private static <T> void handleAsRemote(Message<T> message) {
+        SOURCE.set(Source.REMOTE_WRITE);
+        try {
+            message.verb().<T>handler().doVerb(message);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            SOURCE.set(Source.LOCAL_WRITE);
+        }
+    }
+
+    @Override
+    public void reportWrite(TableId table, PartitionUpdate update) {
+        if (RowTable.isOne(update.metadata())) {
+            recorder.written(update, SOURCE.get());
+        }
+    }
+
+    // The rest is what Cassandra does without a hook.
+
+    @Override
+    public void reportRead(TableId table, DecoratedKey key) {}
+
+    @Override
+    public UnfilteredRowIteratorWithLowerBound makeRowIteratorWithLowerBound(
+            ColumnFamilyStore store,
+            SSTableReader file,
+            DecoratedKey key,
+            ClusteringIndexFilter filter,
+            ColumnFilter columns,
+            SSTableReadsListener listener) {
+        return new UnfilteredRowIteratorWithLowerBound(key, file, filter, columns, listener);
+    }
+
+    @Override
+    public UnfilteredRowIterator makeRowIterator(
+            ColumnFamilyStore store,
+            SSTableReader file,
+            DecoratedKey key,
+            Slices slices,
+            ColumnFilter columns,
+            boolean reversed,
+            SSTableReadsListener listener) {
+        return file.rowIterator(key, slices, columns, reversed, listener);
+    }
+}

@@ -1,0 +1,117 @@
+package dev.decant.node.changes;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import dev.decant.core.port.Unavailable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The change log, and what a start needs in order to continue it.
+ *
+ * <p>A kill loses the entries that were still in memory. Their rows are either in the commit log, whose replay logs them
+ * again, or in an SSTable. So the file {@code covered} names the SSTables whose rows had all been logged, and the
+ * position that the log had then reached. A start logs every SSTable that it does not name.
+ *
+ * <p>The file {@code synced} says that the node stopped in good order, so that a reboot has lost nothing.
+ */
+public final class ChangeLogFolder {
+    private static final Logger LOG = LoggerFactory.getLogger(ChangeLogFolder.class);
+
+    /** What became of the disk since the node last ran. */
+    public enum History {
+        FOUNDING,
+        UNTOUCHED,
+        /** Whatever was not synced may be gone. */
+        REBOOTED,
+        ALTERED
+    }
+
+    private final Path folder;
+    private final Path covered;
+    private final Path synced;
+    private NodeChangeLog log;
+    private Optional<Set<String>> coveredAtStart = Optional.empty();
+
+    public ChangeLogFolder(Path folder, long maxBytes, History history) throws IOException {
+        this.folder = Files.createDirectories(folder);
+        this.covered = folder.resolve("covered");
+        this.synced = folder.resolve("synced");
+        boolean wasSynced = Files.deleteIfExists(synced);
+        // Before anything is logged, or the note could outlive a loss of power in this run.
+        sync(folder);
+        if (history == History.UNTOUCHED || (history == History.REBOOTED && wasSynced)) {
+            resume(maxBytes);
+        }
+        if (log == null) {
+            Files.deleteIfExists(covered);
+            log = NodeChangeLog.create(folder, maxBytes, history == History.FOUNDING);
+        }
+    }
+
+    private void resume(long maxBytes) {
+        try {
+            List<String> lines = Files.readAllLines(covered);
+            long position = Long.parseLong(lines.isEmpty() ? "" : lines.get(0));
+            NodeChangeLog.resume(folder, maxBytes, position).ifPresent(resumed -> {
+                log = resumed;
+                coveredAtStart = Optional.of(Set.copyOf(lines.subList(1, lines.size())));
+            });
+        } catch (IOException | NumberFormatException e) {
+            LOG.warn("The change log cannot be continued: {}", e.toString());
+        }
+    }
+
+    public NodeChangeLog log() {
+        return log;
+    }
+
+    /** Empty if the log is new. It then owes nothing for what is on the disk, since no mark is older. */
+    public Optional<Set<String>> coveredAtStart() {
+        return coveredAtStart;
+    }
+
+    /** Call it once every row of these SSTables has been appended to the log. */
+    public synchronized void cover(Collection<String> sstables) {
+        try {
+            List<String> lines =
+                    new ArrayList<>(List.of(Long.toString(log.mark().position())));
+            lines.addAll(sstables);
+            Files.move(Files.write(folder.resolve("covered.new"), lines), covered, ATOMIC_MOVE);
+        } catch (IOException | Unavailable e) {
+            // The list that stays may name an SSTable that is gone, and Cassandra may use that name again.
+            log.discard(e);
+        }
+    }
+
+    /** Call it once the node takes no more rows. */
+    public synchronized void syncAtStop() {
+        try (Stream<Path> files = Files.list(folder)) {
+            log.mark();
+            for (Path file : files.toList()) {
+                sync(file);
+            }
+            sync(folder);
+            Files.createFile(synced);
+            sync(folder);
+        } catch (IOException | Unavailable e) {
+            LOG.warn("The change log will not outlive a reboot: {}", e.toString());
+        }
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (FileChannel file = FileChannel.open(path)) {
+            file.force(true);
+        }
+    }
+}
