@@ -2,7 +2,6 @@ package dev.decant.bulk;
 
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
-import dev.decant.core.port.ChangeLog;
 import dev.decant.bulk.BulkNode.Load;
 import dev.decant.bulk.BulkNode.Shelf;
 import dev.decant.bulk.BulkNode.Size;
@@ -12,6 +11,7 @@ import dev.decant.bulk.wire.BadChecksum;
 import dev.decant.bulk.wire.Dialer;
 import dev.decant.bulk.wire.Threads;
 import dev.decant.core.port.Bulk;
+import dev.decant.core.port.ChangeLog;
 import dev.decant.core.port.Unavailable;
 import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;

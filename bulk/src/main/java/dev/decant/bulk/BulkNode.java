@@ -1,9 +1,9 @@
 package dev.decant.bulk;
 
-import dev.decant.core.port.ChangeLog.Mark;
 import dev.decant.bulk.wire.Address;
 import dev.decant.bulk.wire.Parcel;
 import dev.decant.core.port.Bulk.Disk;
+import dev.decant.core.port.ChangeLog.Mark;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;

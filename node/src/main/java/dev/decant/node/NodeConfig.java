@@ -31,6 +31,7 @@ public record NodeConfig(
         boolean founding) {
     private static final long DEFAULT_CHANGE_LOG_PERCENT = 2;
     private static final long MAX_DEFAULT_CHANGE_LOG_BYTES = 32L << 30;
+
     static NodeConfig read(Path folder, boolean founding) throws IOException {
         Properties file = new Properties();
         try (Reader reader = Files.newBufferedReader(folder.resolve("node.properties"))) {

@@ -1,11 +1,11 @@
 package dev.decant.node;
 
-import dev.decant.node.changes.ChangeLogFolder.History;
-import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.bulk.BulkService;
 import dev.decant.node.catchup.CatchUp;
 import dev.decant.node.catchup.Disk;
 import dev.decant.node.catchup.Pulse;
+import dev.decant.node.changes.ChangeLogFolder;
+import dev.decant.node.changes.ChangeLogFolder.History;
 import dev.decant.os.TimeSlices;
 import java.io.IOException;
 import java.nio.file.Files;

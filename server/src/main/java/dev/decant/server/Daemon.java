@@ -118,7 +118,8 @@ public final class Daemon {
                 placement -> config.bulk() ? store.bulkRing(placement) : Optional.empty(),
                 surroundings.beforeBulkCall());
         UdpDoorbell doorbell = new UdpDoorbell(loop, resolve(config.advertisedHost()));
-        Ports ports = new Ports(loop, store.ledger(), store.rows(), bulk, bulk.changeLog(), doorbell, new LoggingWitness(meters));
+        Ports ports = new Ports(
+                loop, store.ledger(), store.rows(), bulk, bulk.changeLog(), doorbell, new LoggingWitness(meters));
         Keyspaces keyspaces = new Keyspaces(loop, store, config.sites());
         Settings settings = new Settings(
                 config.site(),

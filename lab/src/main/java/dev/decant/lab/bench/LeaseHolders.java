@@ -8,7 +8,6 @@ import dev.decant.core.Limits;
 import dev.decant.core.Settings;
 import dev.decant.core.flow.Async;
 import dev.decant.core.plan.Placements;
-import dev.decant.core.port.Bulk;
 import dev.decant.core.port.Ledger;
 import dev.decant.core.port.Line;
 import dev.decant.core.port.Ports;
@@ -61,7 +60,13 @@ final class LeaseHolders implements AutoCloseable {
     private ServerRole newRole(SiteStore site, Ledger ledger, String name) {
         UdpDoorbell doorbell = new UdpDoorbell(site.loop(), InetAddress.getLoopbackAddress());
         Ports ports = new Ports(
-                site.loop(), ledger, site.store().rows(), noBulk, noBulk.changeLog(), doorbell, (event, subject, detail) -> {});
+                site.loop(),
+                ledger,
+                site.store().rows(),
+                noBulk,
+                noBulk.changeLog(),
+                doorbell,
+                (event, subject, detail) -> {});
         Placements placements = new Placements(ports, Limits.STANDARD, List.of(), added -> {});
         Duration lease = Durations.parse(cluster.file().lease());
         return new ServerRole(

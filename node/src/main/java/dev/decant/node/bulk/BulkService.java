@@ -1,6 +1,5 @@
 package dev.decant.node.bulk;
 
-import dev.decant.core.port.ChangeLog.Mark;
 import dev.decant.bulk.BulkNode;
 import dev.decant.bulk.Layout;
 import dev.decant.bulk.Nodes;
@@ -10,6 +9,7 @@ import dev.decant.bulk.wire.Dialer;
 import dev.decant.bulk.wire.Listener;
 import dev.decant.bulk.wire.Parcel;
 import dev.decant.core.port.Bulk.Disk;
+import dev.decant.core.port.ChangeLog.Mark;
 import dev.decant.core.port.Unavailable;
 import dev.decant.core.row.Span;
 import java.io.IOException;

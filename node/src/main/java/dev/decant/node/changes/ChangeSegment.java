@@ -111,8 +111,7 @@ record ChangeSegment(Path folder, long log, long number, long previousEnd, long 
     static boolean matches(ByteBuffer entries, int index, int keyspaceTag, byte[] storageId) {
         int start = index * ENTRY_BYTES;
         return entries.getInt(start + ID_BYTES) == keyspaceTag
-                && Arrays.equals(
-                        entries.array(), start, start + storageId.length, storageId, 0, storageId.length);
+                && Arrays.equals(entries.array(), start, start + storageId.length, storageId, 0, storageId.length);
     }
 
     static LoggedChange decode(ByteBuffer entries, int index) {

@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -81,9 +80,10 @@ public final class NodeChangeLog {
         for (Path file : files()) {
             segments.add(ChangeSegment.of(file));
         }
-                for (int i = 1; i < segments.size(); i++) {
+        for (int i = 1; i < segments.size(); i++) {
             if (!segments.get(i).follows(segments.get(i - 1))) {
-                throw new IOException("entries are missing before " + segments.get(i).file());
+                throw new IOException(
+                        "entries are missing before " + segments.get(i).file());
             }
         }
         if (segments.isEmpty() || last().end() < leastEnd) {

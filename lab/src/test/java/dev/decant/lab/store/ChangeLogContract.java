@@ -1,0 +1,219 @@
+package dev.decant.lab.store;
+
+import static dev.decant.lab.store.Samples.row;
+import static dev.decant.lab.store.Samples.storage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.core.port.ChangeLog;
+import dev.decant.core.port.ChangeLog.Change;
+import dev.decant.core.port.ChangeLog.Excerpt;
+import dev.decant.core.port.ChangeLog.Mark;
+import dev.decant.core.port.ChangeLog.Source;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.ShardId;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What {@link ChangeLog} promises, of any store. */
+abstract class ChangeLogContract {
+    private static final int PAGE = 16;
+
+    final Storage storage = storage("hot", 4);
+    final List<Row> rows = Samples.rows(60, 10);
+
+    private final Subject subject;
+
+    ChangeLogContract(Subject subject) {
+        this.subject = subject;
+    }
+
+    @Test
+    void everyShardHasThreeReplicasAmongTheNodes() {
+        Map<String, List<Integer>> replicas =
+                subject.call(0, ports -> ports.changeLog().replicas(storage));
+
+        assertThat(subject.<List<String>>call(0, ports -> ports.changeLog().nodes("hot")))
+                .isSorted()
+                .containsAll(replicas.keySet());
+        assertThat(replicas.values().stream().flatMap(List::stream).sorted())
+                .containsExactly(0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3);
+    }
+
+    @Test
+    void anAcknowledgedWriteIsInTheLogsOfAQuorumAndNoOtherStorageIs() {
+        Map<String, Mark> marks = marks(0);
+
+        write(0, storage, rows);
+        write(0, storage("hot", 4), rows);
+
+        List<Change> changes = changes(0, marks, Optional.of(storage.id()));
+        assertThat(changes).isSubsetOf(writes(rows, Source.LOCAL_WRITE));
+        assertCoveredByAQuorum(0, marks, rows);
+    }
+
+    @Test
+    void aReadOfAllStoragesKeepsToItsPlacement() {
+        Storage second = storage("hot", 1);
+        Storage elsewhere = storage("cold", 1);
+        Map<String, Mark> marks = marks(0);
+
+        List.of(storage, second, elsewhere).forEach(each -> write(0, each, rows));
+
+        assertThat(changes(0, marks, Optional.empty()))
+                .extracting(change -> change.shard().storage())
+                .contains(storage.id(), second.id())
+                .doesNotContain(elsewhere.id());
+    }
+
+    @Test
+    void whatAQuorumHadAcknowledgedLiesBeforeItsMarks() {
+        write(0, storage, rows);
+
+        Map<String, Mark> marks = marks(0);
+
+        assertThat(logsWith(0, marks, rows)).allMatch(count -> count <= 1);
+    }
+
+    @Test
+    void aWriteOfAnotherSiteIsLoggedAsRemoteOnEveryReplicaThatItReaches() {
+        Map<String, Mark> marks = marks(1);
+
+        write(0, storage, rows);
+        settle(rows);
+
+        assertCoveredByAQuorum(1, marks, rows);
+        assertThat(changes(1, marks, Optional.of(storage.id()))).isSubsetOf(writes(rows, Source.REMOTE_WRITE));
+    }
+
+    @Test
+    void aLoadIsLoggedAndSoIsTheRepairThatCarriesItsRowsToTheOtherSite() {
+        Storage origin = storage("cold", 2);
+        write(0, origin, rows);
+        Map<String, Mark> here = marks(0);
+        Map<String, Mark> there = marks(1);
+
+        load(origin, storage);
+
+        List<Row> loaded = Samples.scan(subject, 0, storage);
+        assertThat(loaded).isNotEmpty();
+        assertThat(changes(0, here, Optional.of(storage.id()))).anyMatch(change -> change.source() == Source.FILE);
+        assertCoveredByAQuorum(0, here, loaded);
+
+        settle(loaded);
+
+        assertCoveredByAQuorum(1, there, loaded);
+        subject.whileCut(() -> assertThat(Samples.scan(subject, 1, storage)).containsAll(loaded));
+    }
+
+    @Test
+    void aKeyThatIsWrittenAgainIsLoggedAgain() {
+        write(0, storage, List.of(row("key", 1, 1)));
+        Map<String, Mark> marks = marks(0);
+
+        write(0, storage, List.of(row("key", 2, 1)));
+
+        assertCoveredByAQuorum(0, marks, List.of(row("key", 2, 1)));
+    }
+
+    @Test
+    void aMarkOfAnotherLogIsUnknown() {
+        marks(0).forEach((node, mark) -> assertThat(read(0, node, new Mark(mark.log() + 1, mark.position())))
+                .isEmpty());
+    }
+
+    Map<String, Mark> marks(int site) {
+        Map<String, Mark> marks = new TreeMap<>();
+        for (String node :
+                subject.<List<String>>call(site, ports -> ports.changeLog().nodes("hot"))) {
+            marks.put(node, subject.call(site, ports -> ports.changeLog().mark("hot", node)));
+        }
+        return marks;
+    }
+
+    /** All of one node's changes to the storage, or empty for "unknown". */
+    Optional<List<Change>> read(int site, String node, Mark from) {
+        return read(site, node, from, Optional.of(storage.id()));
+    }
+
+    private Optional<List<Change>> read(int site, String node, Mark from, Optional<String> only) {
+        List<Change> changes = new ArrayList<>();
+        for (Mark next = from; ; ) {
+            Mark mark = next;
+            Optional<Excerpt> page =
+                    subject.call(site, ports -> ports.changeLog().read("hot", node, only, mark, PAGE));
+            if (page.isEmpty()) {
+                return Optional.empty();
+            }
+            assertThat(page.get().changes()).hasSizeLessThanOrEqualTo(PAGE);
+            changes.addAll(page.get().changes());
+            if (page.get().atEnd()) {
+                return Optional.of(changes);
+            }
+            next = page.get().next();
+            assertThat(next.position()).isGreaterThan(mark.position());
+        }
+    }
+
+    private List<Change> changes(int site, Map<String, Mark> marks, Optional<String> only) {
+        return marks.keySet().stream()
+                .flatMap(node -> read(site, node, marks.get(node), only).orElseThrow().stream())
+                .toList();
+    }
+
+    private void assertCoveredByAQuorum(int site, Map<String, Mark> marks, List<Row> expected) {
+        assertThat(logsWith(site, marks, expected)).allMatch(count -> count >= 2);
+    }
+
+    /** For each row, how many logs cover it. */
+    private List<Long> logsWith(int site, Map<String, Mark> marks, List<Row> expected) {
+        List<List<Change>> logs = marks.keySet().stream()
+                .map(node -> read(site, node, marks.get(node)).orElseThrow())
+                .toList();
+        return expected.stream()
+                .map(row -> logs.stream().filter(log -> covers(log, row)).count())
+                .toList();
+    }
+
+    boolean covers(List<Change> changes, Row row) {
+        long hash = row.key().hash();
+        return changes.stream()
+                .anyMatch(change -> change.shard().equals(ShardId.of(storage, hash))
+                        && change.span().contains(hash));
+    }
+
+    private List<Change> writes(List<Row> written, Source source) {
+        return written.stream()
+                .map(row -> row.key().hash())
+                .map(hash -> new Change(ShardId.of(storage, hash), new Span(hash, hash + 1), source))
+                .toList();
+    }
+
+    void write(int site, Storage into, List<Row> written) {
+        subject.call(site, ports -> ports.rows().write(into, written));
+    }
+
+    void load(Storage from, Storage to) {
+        for (Span rest = Span.ALL; !rest.isEmpty(); ) {
+            Span span = rest;
+            rest = span.startingAt(subject.call(0, ports -> ports.bulk().load(from, to, span, 1 << 20))
+                    .end());
+        }
+    }
+
+    private void settle(List<Row> wanted) {
+        IntStream.range(0, storage.shards()).forEach(shard -> {
+            List<Long> hashes = wanted.stream()
+                    .map(row -> row.key().hash())
+                    .filter(hash -> storage.shardOf(hash) == shard)
+                    .toList();
+            subject.call(0, ports -> ports.rows().settle(new ShardId("hot", storage.id(), shard), hashes));
+        });
+    }
+}
