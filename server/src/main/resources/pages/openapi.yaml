@@ -9,6 +9,9 @@ info:
     A 2xx is done, and durable at a quorum of the answering server's site. A 4xx was refused, and nothing changed.
     After a 5xx, or no answer, a write may take effect now, later or never, and it is safe to send it again.
 
+    Nothing that a request asks for is silently ignored. A query parameter or field that is unknown or repeated gets a `400`, as do a body where none is taken, `If-Match` and `If-Unmodified-Since`, and any other condition on a write.
+    Writes to documents and `POST /v1/tokens` take effect each time that they are sent, and so refuse an `Idempotency-Key`.
+
     Every answer names its site in `Decant-Site` and its request in `X-Request-Id`. A request that sends `Decant-Site` is refused by the servers of any other site.
 security: [{token: []}]
 tags:
@@ -25,11 +28,17 @@ paths:
     parameters:
       - $ref: "#/components/parameters/table"
       - {name: key, in: path, required: true, description: "1 to 1,024 bytes of UTF-8, percent-encoded. A `+` is a plus.", schema: {type: string}}
+      - $ref: "#/components/parameters/tableId"
     get:
       tags: [Documents]
       summary: Get a document, byte for byte
       x-role: reader
+      parameters:
+        - {name: If-None-Match, in: header, description: The ETags that the client has., schema: {type: string}}
       responses:
+        "304":
+          description: The client has the current version.
+          headers: {ETag: {schema: {type: string}}}
         "200":
           description: The document.
           headers: {ETag: {description: "Its version, in quotes.", schema: {type: string}}}
@@ -59,14 +68,15 @@ paths:
     get:
       tags: [Documents]
       summary: Scan a table, or one segment of it
-      description: A key that exists throughout appears exactly once, as fresh as a get. Cursors and segments stay good on any server, through any number of moves.
+      description: A key that exists throughout appears exactly once, as fresh as a get. Cursors and segments stay good on any server, through any number of moves. A cursor is good only for the table that gave it, and for no later one of that name.
       x-role: reader
       parameters:
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
         - {name: segments, in: query, description: Into how many parts to cut the table., schema: {type: integer, minimum: 1, default: 1}}
         - {name: segment, in: query, description: "Which part, from 0.", schema: {type: integer, minimum: 0, default: 0}}
-        - {name: deleted, in: query, description: "Scan the table of this name that was deleted last, while it is retained. Takes an operator.", schema: {type: boolean, default: false}}
+        - $ref: "#/components/parameters/tableId"
+        - {name: deleted, in: query, description: "Scan a deleted table that is still retained: without `tableId`, the latest such. Takes an operator.", schema: {type: boolean, default: false}}
       responses:
         "200":
           description: A page.
@@ -105,7 +115,7 @@ paths:
                   items:
                     type: object
                     required: [op, table, key]
-                    properties: {op: {enum: [get, put, delete]}, table: {type: string}, key: {type: string}, doc: {type: object}}
+                    properties: {op: {enum: [get, put, delete]}, table: {type: string}, tableId: {$ref: "#/components/schemas/TableId"}, key: {type: string}, doc: {type: object, description: Only for a put.}}
       responses:
         "200":
           description: One result for each op, in the same order, with the status and code of the single call.
@@ -164,6 +174,8 @@ paths:
       summary: Create a table
       description: It is usable on a server once that server shows its `primary`. `200` if it is there with that shape already, and `409` if with another.
       x-role: operator
+      parameters:
+        - {name: Idempotency-Key, in: header, description: "Once the table that this key created has been deleted, a repeat gets `409`, and does not create it again.", schema: {type: string}}
       requestBody:
         required: true
         content:
@@ -183,10 +195,39 @@ paths:
       x-role: operator
       parameters:
         - {name: retain, in: query, description: How long its documents can still be exported., schema: {$ref: "#/components/schemas/Duration"}}
+        - {name: id, in: query, description: "With it, no other table of that name is touched, however late the call arrives.", schema: {$ref: "#/components/schemas/TableId"}}
       responses:
         "202":
           description: The deletion has begun.
           content: {application/json: {schema: {type: object, required: [name, retain], properties: {name: {type: string}, retain: {$ref: "#/components/schemas/Duration"}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tables/{table}/deleted:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      tags: [Tables]
+      summary: List the deleted tables of this name that can still be scanned
+      x-role: operator
+      responses:
+        "200":
+          description: The latest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tables]
+                properties:
+                  tables:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, id, deletedAt, deletedBy, retain]
+                      properties:
+                        name: {type: string}
+                        id: {$ref: "#/components/schemas/TableId"}
+                        deletedAt: {type: string, format: date-time}
+                        deletedBy: {type: string}
+                        retain: {$ref: "#/components/schemas/Duration"}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/tables/{table}/moves:
@@ -197,7 +238,8 @@ paths:
       description: The placement or the shards must differ from the primary's. `409` while the server knows of a move of this table that is not yet promoted.
       x-role: operator
       parameters:
-        - {name: Idempotency-Key, in: header, description: "A repeat with the same key gives the same move on any server that knows of it, which in the same site is at once.", schema: {type: string}}
+        - $ref: "#/components/parameters/tableId"
+        - {name: Idempotency-Key, in: header, description: "A repeat with the same key gives the same move on any server that knows of it, which in the same site is at once. With another body it gets `409`.", schema: {type: string}}
       requestBody:
         content:
           application/json:
@@ -616,6 +658,7 @@ components:
 
   parameters:
     table: {name: table, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_.:-]{0,127}$"}}
+    tableId: {name: tableId, in: query, description: "Only the table with this id, and no other of its name.", schema: {$ref: "#/components/schemas/TableId"}}
     id: {name: id, in: path, required: true, schema: {type: string}}
     limit: {name: limit, in: query, description: "A page may be shorter, or empty.", schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     cursor: {name: cursor, in: query, description: From the page before., schema: {type: string}}
@@ -641,6 +684,7 @@ components:
 
   schemas:
     Version: {type: string, description: "Versions of one key compare as plain strings, and the greater wins."}
+    TableId: {type: string, description: Tells a table from others that have had its name. No move changes it.}
     Cursor: {type: [string, "null"], description: Only null ends a listing.}
     Shards: {type: integer, minimum: 1, maximum: 65536, description: A power of two.}
     Duration: {type: string, pattern: "^[0-9.]+(ms|s|m|h|d)$", default: 24h}
@@ -652,9 +696,10 @@ components:
       properties: {id: {type: string}, placement: {type: string}, shards: {$ref: "#/components/schemas/Shards"}}
     Table:
       type: object
-      required: [name, primary, storages, move]
+      required: [name, id, primary, storages, move]
       properties:
         name: {type: string}
+        id: {$ref: "#/components/schemas/TableId"}
         primary: {oneOf: [{$ref: "#/components/schemas/Storage"}, {type: "null"}]}
         storages: {type: array, items: {$ref: "#/components/schemas/Storage"}, description: Those not yet purged.}
         move: {oneOf: [{$ref: "#/components/schemas/Move"}, {type: "null"}], description: The latest one.}
@@ -793,8 +838,10 @@ components:
     Code:
       description: Stable. New ones may be added.
       oneOf:
-        - {pattern: "^invalid-", title: "400", description: "The part that the code names is not well formed: `invalid-table`, `-key`, `-document`, `-body`, `-op`, `-cursor`, `-limit`, `-segment`, `-shards` and so on."}
+        - {pattern: "^invalid-", title: "400", description: "The part that the code names is not well formed: `invalid-table`, `-key`, `-document`, `-body`, `-op`, `-query`, `-cursor`, `-limit`, `-segment`, `-shards` and so on."}
         - {const: malformed-request, title: "400", description: It is not HTTP/1.1.}
+        - {const: unsupported-condition, title: "400", description: "Sites take writes with no consensus, so a condition such as `If-Match` cannot be kept."}
+        - {const: unsupported-header, title: "400", description: The call cannot do what a header asks for.}
         - {const: unknown-placement, title: "400", description: No such placement takes tables.}
         - {const: same-shape, title: "400", description: The table has that placement and shard count already.}
         - {const: bad-plan, title: "400", description: Some lines of the plan must change.}
@@ -813,6 +860,9 @@ components:
         - {const: body-too-slow, title: "408", description: The body did not arrive within a minute.}
         - {const: table-exists, title: "409", description: "It is there, with another shape."}
         - {const: table-not-ready, title: "409", description: It is still being created.}
+        - {const: table-deleted, title: "409", description: The table that this idempotency key created has been deleted.}
+        - {const: idempotency-key-reused, title: "409", description: The key came with another request before.}
+        - {const: already-cancelled, title: "409", description: "The move has been undone, and the table has been ordered elsewhere since."}
         - {const: move-in-progress, title: "409", description: Another move of the table is not promoted yet.}
         - {const: move-superseded, title: "409", description: A later order has taken over.}
         - {const: old-copy-expired, title: "409", description: It is too late to roll back. Start a new move.}

@@ -81,6 +81,16 @@ class CommandLineIT {
         Files.writeString(input, "{\"id\": \"fine\"}\n{\"id\": \"\"}\n");
         assertThat(decant("doc import shop %s --key id", input).exits(FAILED).err())
                 .contains("line 2");
+
+        decant("table delete shop --yes").exits(OK);
+        assertThat(decant("doc export shop --deleted").exits(USAGE).err()).contains("--id");
+        String first =
+                decant("table deleted shop --json").exits(OK).json().at("/1/id").asText();
+        assertThat(decant("doc export shop --deleted --id %s", first)
+                        .exits(OK)
+                        .out()
+                        .lines())
+                .containsExactlyInAnyOrderElementsOf(Files.readAllLines(output));
     }
 
     @Test

@@ -22,6 +22,11 @@ public interface Call<T> {
         }
     }
 
+    /** This call, and then the one that its answer leads to. */
+    default <R> Call<R> flatMap(Function<? super T, Call<R>> next) {
+        return () -> async().thenCompose(answer -> next.apply(answer).async());
+    }
+
     default <R> Call<R> map(Function<? super T, ? extends R> mapper) {
         return () -> async().thenApply(mapper);
     }

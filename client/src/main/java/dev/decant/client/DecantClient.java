@@ -31,8 +31,14 @@ public final class DecantClient {
         return new Builder();
     }
 
+    /** Of whichever table has this name when a call arrives. */
     public Documents documents(String table) {
-        return new Documents(transport, table);
+        return new Documents(transport, table, null);
+    }
+
+    /** Of the table with this {@link Table#id}, and of no later one of its name. */
+    public Documents documents(String table, String tableId) {
+        return new Documents(transport, table, Objects.requireNonNull(tableId));
     }
 
     /** Up to 1,000 gets, puts and deletes in one request. Not atomic: each has its own result, in the same order. */

@@ -24,6 +24,11 @@ public record Document(
         return Json.read(Json.requireOneValue(entry).getBytes(UTF_8), Document.class);
     }
 
+    /** A document that has its key in one of its own fields. The key is null unless that is a string or whole number. */
+    public static Document keyedBy(String field, String json) {
+        return new Document(Json.keyIn(Json.requireOneValue(json), field), null, json);
+    }
+
     /** The form that {@link #parse} reads. */
     public String toEntry() {
         return new String(Json.write(this), UTF_8);

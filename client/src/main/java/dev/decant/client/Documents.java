@@ -11,10 +11,13 @@ import java.util.concurrent.CompletableFuture;
 public final class Documents {
     private final Transport transport;
     private final String table;
+    private final String tableId;
 
     private record Written(String version) {}
 
-    Documents(Transport transport, String table) {
+    /** The id is null for whichever table has the name. */
+    Documents(Transport transport, String table, String tableId) {
+        this.tableId = tableId;
         this.transport = transport;
         this.table = table;
     }
@@ -22,7 +25,7 @@ public final class Documents {
     /** The document, byte for byte; empty if the table has none under this key. A missing table is refused. */
     public Call<Optional<Document>> get(String key) {
         Call<Optional<Document>> found = transport
-                .call(Request.get("tables", table, "docs", key))
+                .call(Request.get("tables", table, "docs", key).query("tableId", tableId))
                 .map(response -> Optional.of(document(key, response)));
         return () -> found.async().exceptionallyCompose(Documents::emptyIfAbsent);
     }
@@ -48,13 +51,16 @@ public final class Documents {
         return listing(segment(segment, segments));
     }
 
-    /** A segment of the table of this name that was deleted last, for as long as it is retained. */
+    /** A segment of a deleted table that is still retained: without an id, the latest such of this name. */
     public Listing<Document> scanDeleted(int segment, int segments) {
         return listing(segment(segment, segments).query("deleted", true));
     }
 
     private Request segment(int segment, int segments) {
-        return Request.get("tables", table, "docs").query("segment", segment).query("segments", segments);
+        return Request.get("tables", table, "docs")
+                .query("tableId", tableId)
+                .query("segment", segment)
+                .query("segments", segments);
     }
 
     private Listing<Document> listing(Request request) {
@@ -62,7 +68,7 @@ public final class Documents {
     }
 
     private Call<String> write(Request request) {
-        return transport.call(request, Written.class).map(Written::version);
+        return transport.call(request.query("tableId", tableId), Written.class).map(Written::version);
     }
 
     private static Document document(String key, HttpResponse<byte[]> response) {

@@ -22,6 +22,8 @@ final class Json {
     private static final int DOCUMENT_BYTES = 1 << 20;
 
     static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    // The shared table of field names gives up when many collide in its hash, as a document's may.
+                    .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(DOCUMENT_BYTES)
                             .maxNumberLength(DOCUMENT_BYTES)
@@ -62,6 +64,26 @@ final class Json {
             return json;
         } catch (IOException e) {
             throw new IllegalArgumentException("a document must be JSON", e);
+        }
+    }
+
+    /** The text of an object's own field, if that is a string or a whole number. Otherwise null. */
+    static String keyIn(String json, String field) {
+        try (JsonParser parser = MAPPER.createParser(json)) {
+            String key = null;
+            boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
+            while (isObject && parser.nextToken() == JsonToken.FIELD_NAME) {
+                JsonToken value = parser.nextToken();
+                if (parser.currentName().equals(field)) {
+                    key = value == JsonToken.VALUE_STRING || value == JsonToken.VALUE_NUMBER_INT
+                            ? parser.getText()
+                            : null;
+                }
+                parser.skipChildren();
+            }
+            return key;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

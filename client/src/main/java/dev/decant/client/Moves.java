@@ -1,5 +1,7 @@
 package dev.decant.client;
 
+import java.util.UUID;
+
 /** Ordering and steering moves. Each call returns once its order is stored, and the move goes on by itself. */
 public final class Moves {
     private final Transport transport;
@@ -8,14 +10,16 @@ public final class Moves {
         this.transport = transport;
     }
 
-    /** However often this call is sent, it starts one move. */
+    /** Moves the table that has this name when the call begins. However often it is sent, it starts one move. */
     public Call<Move> start(String table, MoveRequest move) {
-        return transport.call(order(table, move), Move.class);
+        return start(table, move, UUID.randomUUID().toString());
     }
 
     /** Starts one move for all calls that share the key, even from other processes. */
     public Call<Move> start(String table, MoveRequest move, String idempotencyKey) {
-        return transport.call(order(table, move).idempotencyKey(idempotencyKey), Move.class);
+        return new Tables(transport)
+                .get(table)
+                .flatMap(found -> transport.call(order(found, move).idempotencyKey(idempotencyKey), Move.class));
     }
 
     public Call<Move> get(String table, String id) {
@@ -54,9 +58,10 @@ public final class Moves {
         return transport.call(Request.post("tables", table, "moves", id, verb), Move.class);
     }
 
-    private static Request order(String table, MoveRequest move) {
+    private static Request order(Table table, MoveRequest move) {
         record Order(String placement, Integer shards, String retain, boolean hold) {}
-        return Request.post("tables", table, "moves")
+        return Request.post("tables", table.name(), "moves")
+                .query("tableId", table.id())
                 .body(new Order(move.placement(), move.shards(), Request.spell(move.retain()), move.hold()));
     }
 }

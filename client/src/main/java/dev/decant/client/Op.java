@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 public record Op(
         String op,
         String table,
+        String tableId,
         String key,
         @JsonProperty("doc") @JsonRawValue String json) {
     public Op {
@@ -17,15 +18,20 @@ public record Op(
     }
 
     public static Op get(String table, String key) {
-        return new Op("get", table, key, null);
+        return new Op("get", table, null, key, null);
     }
 
     public static Op put(String table, String key, String json) {
-        return new Op("put", table, key, json);
+        return new Op("put", table, null, key, json);
     }
 
     public static Op delete(String table, String key) {
-        return new Op("delete", table, key, null);
+        return new Op("delete", table, null, key, null);
+    }
+
+    /** The same op, for the table with this {@link Table#id} and no later one of its name. */
+    public Op onlyIn(String id) {
+        return new Op(op, table, id, key, json);
     }
 
     /**

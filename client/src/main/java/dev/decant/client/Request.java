@@ -6,12 +6,11 @@ import static java.util.stream.Collectors.joining;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.UUID;
 
 /**
  * What to send, to whichever server.
  *
- * @param idempotencyKey lets a server know a POST that is sent again; otherwise null
+ * @param idempotencyKey lets a server know a request that is sent again; otherwise null
  */
 record Request(String method, String target, byte[] content, String idempotencyKey) {
     static Request get(String... path) {
@@ -27,7 +26,7 @@ record Request(String method, String target, byte[] content, String idempotencyK
     }
 
     static Request post(String... path) {
-        return of("POST", path).idempotencyKey(UUID.randomUUID().toString());
+        return of("POST", path);
     }
 
     /** Adds a query parameter, unless its value is null. */

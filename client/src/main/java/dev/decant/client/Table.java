@@ -5,8 +5,9 @@ import java.util.List;
 /**
  * A table, as the answering server sees it.
  *
+ * @param id tells it from other tables that have had its name, or will
  * @param primary null until the table is usable on that server
  * @param storages those not yet purged
  * @param move the latest one, or null
  */
-public record Table(String name, Storage primary, List<Storage> storages, Move move) {}
+public record Table(String name, String id, Storage primary, List<Storage> storages, Move move) {}

@@ -1,10 +1,19 @@
 package dev.decant.client;
 
+import dev.decant.client.DecantException.Refused;
+import dev.decant.client.DecantException.Unanswered;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /** Creating, finding and deleting tables. */
 public final class Tables {
     private final Transport transport;
+
+    /** A deleted table, whose documents can be read for as long as it is retained. */
+    public record Deleted(String name, String id, String deletedAt, String deletedBy, String retain) {}
 
     Tables(Transport transport) {
         this.transport = transport;
@@ -12,7 +21,11 @@ public final class Tables {
 
     /** Harmless to repeat with the same shape. The table is usable on a server once it shows a primary there. */
     public Call<Table> create(String name, String placement, int shards) {
-        return transport.call(Request.put("tables", name).body(new Shape(placement, shards)), Table.class);
+        return transport.call(
+                Request.put("tables", name)
+                        .body(new Shape(placement, shards))
+                        .idempotencyKey(UUID.randomUUID().toString()),
+                Table.class);
     }
 
     public Call<Table> get(String name) {
@@ -28,10 +41,30 @@ public final class Tables {
         return new Listing<>(transport, Request.get("tables").query("prefix", prefix), "tables", Table.class);
     }
 
-    /** Deletes the table, but keeps its documents on disk for a while: null for the server's default. */
-    public Call<Void> delete(String name, Duration retain) {
-        return transport
-                .call(Request.delete("tables", name).query("retain", Request.spell(retain)))
-                .map(accepted -> null);
+    /**
+     * Deletes this table and no later one of its name, however late a try arrives. Its documents stay on disk for a
+     * while: null for the server's default.
+     */
+    public Call<Void> delete(Table table, Duration retain) {
+        Request request = Request.delete("tables", table.name())
+                .query("retain", Request.spell(retain))
+                .query("id", Objects.requireNonNull(table.id()));
+        Call<Void> deleted = transport.call(request).map(accepted -> null);
+        return () -> deleted.async().exceptionallyCompose(Tables::doneIfGone);
+    }
+
+    /** The deleted tables of this name that are still retained, the latest first. */
+    public Call<List<Deleted>> listDeleted(String name) {
+        record All(List<Deleted> tables) {}
+        return transport.call(Request.get("tables", name, "deleted"), All.class).map(All::tables);
+    }
+
+    /** A try that went unanswered, and then one that finds the table gone, have done what was asked. */
+    private static CompletableFuture<Void> doneIfGone(Throwable failure) {
+        return failure.getCause() instanceof Unanswered unanswered
+                        && unanswered.getCause() instanceof Refused refused
+                        && refused.code().equals("table-not-found")
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(failure);
     }
 }

@@ -1,5 +1,6 @@
 package dev.decant.client;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -11,11 +12,13 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class DecantClientTest {
     private static final String WRITTEN = "{\"version\": \"v1\"}";
+    private static final String TABLE = "{\"name\": \"reviews\", \"id\": \"t1\"}";
     private static final URI NOBODY = URI.create("http://127.0.0.1:1");
 
     @AutoClose
@@ -117,7 +120,9 @@ class DecantClientTest {
 
     @Test
     void aMoveThatIsSentAgainKeepsItsIdempotencyKey() {
-        server.answers(503, problem("unavailable")).answers(202, "{\"id\": \"m\", \"state\": \"queued\", \"new\": 1}");
+        server.answers(200, TABLE)
+                .answers(503, problem("unavailable"))
+                .answers(202, "{\"id\": \"m\", \"state\": \"queued\", \"new\": 1}");
         MoveRequest request = MoveRequest.to("cold", null).retaining(Duration.ofSeconds(2));
 
         Move move = to(server.url()).build().moves().start("reviews", request).execute();
@@ -125,9 +130,36 @@ class DecantClientTest {
         assertThat(move.state()).isEqualTo(Move.State.QUEUED);
         assertThat(server.heard.get(1).body())
                 .isEqualTo("{\"placement\":\"cold\",\"retain\":\"2000ms\",\"hold\":false}");
-        assertThat(server.heard.get(1).headers().getFirst("Idempotency-Key"))
+        assertThat(server.heard.get(2).headers().getFirst("Idempotency-Key"))
                 .isNotNull()
-                .isEqualTo(server.heard.get(0).headers().getFirst("Idempotency-Key"));
+                .isEqualTo(server.heard.get(1).headers().getFirst("Idempotency-Key"));
+        assertThat(server.heard.get(2).line()).isEqualTo("POST /v1/tables/reviews/moves?tableId=t1");
+    }
+
+    @Test
+    void aDeleteNamesItsTableByIdAndIsDoneIfARetryFindsItGone() {
+        server.answers(200, TABLE).answers(503, problem("unavailable")).answers(404, problem("table-not-found"));
+        Tables tables = to(server.url()).build().tables();
+        Call<Void> delete = tables.delete(tables.get("reviews").execute(), null);
+
+        delete.execute();
+
+        assertThat(server.heard.subList(1, 3)).allMatch(it -> it.line().equals("DELETE /v1/tables/reviews?id=t1"));
+        assertThatExceptionOfType(Refused.class).isThrownBy(delete::execute);
+    }
+
+    @Test
+    void fieldNamesThatCollideInAHashAreReadLikeAnyOthers() {
+        String json = IntStream.range(4096, 8192)
+                .mapToObj(n -> Integer.toBinaryString(n).replace("0", "Ab").replace("1", "BA"))
+                .collect(joining("\":0,\"", "{\"", "\":0,\"id\":7}"));
+        Document document = new Document("k", "v", json);
+        server.answers(200, "{\"docs\": [" + document.toEntry() + "], \"cursor\": null}");
+
+        assertThat(reviews().scan()).containsExactly(document);
+        assertThat(Document.parse(document.toEntry())).isEqualTo(document);
+        assertThat(Document.keyedBy("id", json).key()).isEqualTo("7");
+        assertThat(Op.put("t", "k", json).json()).isEqualTo(json);
     }
 
     @Test

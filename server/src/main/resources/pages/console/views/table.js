@@ -72,7 +72,7 @@ function steering(move) {
   ];
 }
 
-function startButton({ name, primary }, placements) {
+function startButton({ name, id, primary }, placements) {
   const select = (field, values) =>
     h(
       "select",
@@ -97,7 +97,12 @@ function startButton({ name, primary }, placements) {
       h("label.check", h("input", { name: "hold", type: "checkbox" }), "Hold until promoted by hand"),
     ],
     act: ({ placement, shards, retain, hold }) =>
-      post(url`/v1/tables/${name}/moves`, { placement, shards: Number(shards), retain, hold: !!hold }).then(showLatest),
+      post(url`/v1/tables/${name}/moves?tableId=${id}`, {
+        placement,
+        shards: Number(shards),
+        retain,
+        hold: !!hold,
+      }).then(showLatest),
   });
 }
 

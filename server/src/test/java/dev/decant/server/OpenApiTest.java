@@ -16,6 +16,7 @@ import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -37,7 +38,7 @@ class OpenApiTest {
         file.get("paths")
                 .forEachEntry((path, item) -> item.forEachEntry((method, operation) -> {
                     if (operation.has("responses")) {
-                        described.add(method.toUpperCase(Locale.ROOT) + " " + path);
+                        described.add(describe(method, path, queryOf(item, operation), operation.has("requestBody")));
                     }
                 }));
 
@@ -47,10 +48,24 @@ class OpenApiTest {
             groups.removeIf(PageRoutes.class::isInstance);
             groups.add(new HealthRoutes(() -> true, parts.meters()));
             assertThat(new Routes(groups).all())
-                    .extracting(route -> route.method() + " " + route.pattern())
+                    .extracting(route -> describe(
+                            route.method().name(), route.pattern(), route.queryParameters(), route.takesBody()))
                     .containsExactlyInAnyOrderElementsOf(described);
             loop.execute(parts.store()::close);
         }
+    }
+
+    private List<String> queryOf(JsonNode item, JsonNode operation) {
+        return Stream.of(item, operation)
+                .flatMap(it -> it.path("parameters").valueStream())
+                .map(it -> it.has("$ref") ? file.at(it.get("$ref").asText().substring(1)) : it)
+                .filter(it -> it.get("in").asText().equals("query"))
+                .map(it -> it.get("name").asText())
+                .toList();
+    }
+
+    private static String describe(String method, String path, List<String> query, boolean takesBody) {
+        return method.toUpperCase(Locale.ROOT) + " " + path + " " + new TreeSet<>(query) + (takesBody ? " body" : "");
     }
 
     @Test

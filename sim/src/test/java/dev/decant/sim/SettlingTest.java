@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.core.Event;
 import dev.decant.core.Limits;
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.flow.Async;
 import dev.decant.core.port.Line;
 import dev.decant.core.port.Sheet;
@@ -16,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -115,7 +117,7 @@ class SettlingTest {
                 server -> Async.forEach(
                         IntStream.range(0, tables).boxed().toList(),
                         64,
-                        table -> server.tables().create("t" + table, "hot", 16, "test")));
+                        table -> server.tables().create("t" + table, "hot", 16, Optional.empty(), "test")));
         world.runFor(Duration.ofSeconds(30));
     }
 
@@ -132,11 +134,11 @@ class SettlingTest {
     }
 
     private void put(int table, String key) {
-        ask(WEST, server -> server.documents().put("t" + table, Key.of(key), DOCUMENT));
+        ask(WEST, server -> server.documents().put(TableRef.named("t" + table), Key.of(key), DOCUMENT));
     }
 
     private boolean isInEast(int table, String key) {
-        return ask(EAST, server -> server.documents().get("t" + table, Key.of(key)))
+        return ask(EAST, server -> server.documents().get(TableRef.named("t" + table), Key.of(key)))
                 .isPresent();
     }
 

@@ -4,9 +4,12 @@ import dev.decant.cli.terminal.Exit;
 import dev.decant.cli.terminal.Units;
 import dev.decant.client.Document;
 import dev.decant.client.Documents;
+import dev.decant.client.Table;
+import dev.decant.client.Tables;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,8 +31,12 @@ public final class DocVerbs {
         @Parameters(index = "1", paramLabel = "KEY", description = "Up to 1,024 bytes of UTF-8.")
         private String key;
 
-        Documents documents(Session session) {
-            return session.client().documents(table);
+        /** By id, so that a write that arrives late cannot land in the next table of the name. */
+        Documents forWriting(Session session) {
+            return session.client()
+                    .documents(
+                            table,
+                            session.client().tables().get(table).execute().id());
         }
 
         @Override
@@ -42,7 +49,8 @@ public final class DocVerbs {
 
     @Command(description = "Print a document as it was stored; with --json, with its key and version.")
     void get(@Mixin Which which, @Mixin Session session) {
-        Document document = which.documents(session)
+        Document document = session.client()
+                .documents(which.table)
                 .get(which.key)
                 .execute()
                 .orElseThrow(() -> Exit.REFUSED.because("there is no document " + which));
@@ -61,7 +69,7 @@ public final class DocVerbs {
                     String json,
             @Mixin Change change)
             throws IOException {
-        Documents documents = which.documents(change);
+        Documents documents = which.forWriting(change);
         String source = json == null || json.equals("-") ? "@-" : json;
         String text = source.startsWith("@") ? Input.read(Path.of(source.substring(1))) : source;
         if (change.isDryRun()) {
@@ -73,7 +81,7 @@ public final class DocVerbs {
 
     @Command(description = "Delete a document, and print the version of the deletion.")
     void delete(@Mixin Which which, @Mixin Change.Destructive change) {
-        Documents documents = which.documents(change);
+        Documents documents = which.forWriting(change);
         if (change.proceedsTo("delete " + which)) {
             change.show(new Written(which.key, documents.delete(which.key).execute()), Written::version);
         }
@@ -95,13 +103,13 @@ public final class DocVerbs {
                     String keyField,
             @Mixin Change change)
             throws IOException {
-        change.client().tables().get(table).execute();
+        Table target = change.client().tables().get(table).execute();
         try (BufferedReader lines = Input.open(file)) {
             var source = new JsonLines(lines, keyField);
             if (change.isDryRun()) {
                 change.proceedsTo("import " + Units.count(source.check(), "document") + " into " + table);
             } else {
-                Tally.Total total = new Import(change, table).run(source);
+                Tally.Total total = new Import(change, target).run(source);
                 change.show(total, done -> "Imported " + done + ".");
             }
         }
@@ -116,15 +124,36 @@ public final class DocVerbs {
                             defaultValue = "-",
                             description = "Appears only once complete (default: standard output).")
                     Path file,
-            @Option(names = "--deleted", description = "Read the deleted table of this name, while it is retained.")
+            @Option(names = "--deleted", description = "Read a deleted table of this name, while it is retained.")
                     boolean deleted,
+            @Option(
+                            names = "--id",
+                            paramLabel = "ID",
+                            description = "Only the table with this id. See: decant table deleted.")
+                    String id,
             @Mixin Session session)
             throws IOException {
-        var export = new Export(session, table, deleted);
+        var export = new Export(session, table, id == null ? idOf(session, table, deleted) : id, deleted);
         if (file.toString().equals("-")) {
             session.terminal().note("Exported " + export.toStandardOutput() + ".");
         } else {
             session.show(export.to(file), done -> "Exported " + done + ".");
         }
+    }
+
+    private static String idOf(Session session, String table, boolean deleted) {
+        Tables tables = session.client().tables();
+        if (!deleted) {
+            return tables.get(table).execute().id();
+        }
+        List<Tables.Deleted> retained = tables.listDeleted(table).execute();
+        if (retained.isEmpty()) {
+            throw Exit.REFUSED.because("no deleted table " + table + " is retained");
+        }
+        if (retained.size() > 1) {
+            throw Exit.USAGE.because(
+                    "several deleted tables had that name, so give --id. See: decant table deleted " + table);
+        }
+        return retained.get(0).id();
     }
 }

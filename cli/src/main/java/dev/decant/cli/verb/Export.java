@@ -35,9 +35,10 @@ final class Export {
         }
     }
 
-    Export(Session session, String table, boolean deleted) {
+    /** By id, since the segments must all be of one table. */
+    Export(Session session, String table, String id, boolean deleted) {
         this.session = session;
-        this.documents = session.client().documents(table);
+        this.documents = session.client().documents(table, id);
         this.deleted = deleted;
     }
 

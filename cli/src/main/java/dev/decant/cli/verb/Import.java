@@ -9,6 +9,7 @@ import dev.decant.cli.terminal.Terminal;
 import dev.decant.cli.verb.JsonLines.Line;
 import dev.decant.client.DecantClient;
 import dev.decant.client.Op;
+import dev.decant.client.Table;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,10 +30,10 @@ final class Import {
 
     private final DecantClient client;
     private final Terminal terminal;
-    private final String table;
+    private final Table table;
     private final Tally tally = new Tally();
 
-    Import(Session session, String table) {
+    Import(Session session, Table table) {
         this.client = session.client();
         this.terminal = session.terminal();
         this.table = table;
@@ -84,7 +85,7 @@ final class Import {
             return completedFuture(null);
         }
         List<Op> puts = lines.stream()
-                .map(line -> Op.put(table, line.key(), line.json()))
+                .map(line -> Op.put(table.name(), line.key(), line.json()).onlyIn(table.id()))
                 .toList();
         return client.batch(puts).async().thenCompose(results -> {
             List<Line> again = settle(lines, results, attempt == ATTEMPTS);

@@ -1,8 +1,5 @@
 package dev.decant.cli.verb;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.decant.cli.terminal.Exit;
 import dev.decant.client.Document;
 import java.io.BufferedReader;
@@ -11,7 +8,6 @@ import java.io.UncheckedIOException;
 
 /** Documents to import, one on a line: as an export writes them, or bare with their key in a field. */
 final class JsonLines {
-    private static final ObjectMapper JSON = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
     private final BufferedReader lines;
     private final String keyField;
@@ -48,7 +44,7 @@ final class JsonLines {
     private Line parse(String text) {
         try {
             return keyField == null ? entry(text) : bare(text);
-        } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+        } catch (UncheckedIOException | IllegalArgumentException e) {
             throw bad("is not one JSON object");
         }
     }
@@ -65,12 +61,12 @@ final class JsonLines {
         return new Line(number, entry.key(), entry.json());
     }
 
-    private Line bare(String text) throws IOException {
-        JsonNode key = JSON.readTree(text).path(keyField);
-        if (!key.isTextual() && !key.isIntegralNumber()) {
+    private Line bare(String text) {
+        String key = Document.keyedBy(keyField, text).key();
+        if (key == null) {
             throw bad("has no string or whole number in \"" + keyField + "\"");
         }
-        return new Line(number, key.asText(), text);
+        return new Line(number, key, text);
     }
 
     private Exit.Stop bad(String why) {

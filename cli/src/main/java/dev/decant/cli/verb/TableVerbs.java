@@ -90,22 +90,31 @@ public final class TableVerbs {
             @Mixin Watch.IfAsked watch,
             @Mixin Change.Destructive change) {
         var tables = change.client().tables();
-        tables.get(name).execute();
+        Table table = tables.get(name).execute();
         String retained = Units.seconds(retain.toSeconds());
         if (!change.proceedsTo("delete table " + name + ", and erase its documents for good after " + retained)) {
             return;
         }
-        tables.delete(name, retain).execute();
+        tables.delete(table, retain).execute();
         if (watch.isAsked()) {
             watch.until(
                     change.terminal(),
-                    find(change, name),
+                    find(change, name).map(now -> now.filter(it -> it.id().equals(table.id()))),
                     Optional::isEmpty,
                     t -> Reading.of(t.isEmpty() ? "deleted" : "deleting"));
         }
         change.show(
                 Map.of("deleted", name),
                 deleted -> "Deleted " + name + ". Its documents are retained for " + retained + ".");
+    }
+
+    @Command(description = "List the deleted tables of a name that can still be exported, the latest first.")
+    void deleted(@Parameters(paramLabel = "TABLE", description = "The name.") String name, @Mixin Session session) {
+        session.show(session.client().tables().listDeleted(name).execute(), all -> {
+            var columns = Columns.headed("ID", "DELETED AT", "BY", "RETAINED FOR");
+            all.forEach(it -> columns.row(it.id(), it.deletedAt(), it.deletedBy(), it.retain()));
+            return columns;
+        });
     }
 
     private static String rehearseCreation(Session session, String name, Shape shape) {
@@ -148,7 +157,8 @@ public final class TableVerbs {
     }
 
     private static Columns details(Table table) {
-        var columns = new Columns().row("table", table.name()).row("primary", primary(table));
+        var columns =
+                new Columns().row("table", table.name()).row("id", table.id()).row("primary", primary(table));
         for (Storage storage : table.storages()) {
             columns.row(
                     "storage",

@@ -76,8 +76,10 @@ record Errands(Settings settings, Catalog catalog, Moves moves, Header header) {
 
     /** Whether the table is down to one copy, be it through this move's purge or a rollback's. */
     CompletableFuture<Boolean> isPurged(Item item) {
-        return catalog.load(item.move().table())
-                .thenApply(facts -> facts.current()
+        return catalog.load(item.move().table().name())
+                .thenApply(facts -> item.move()
+                        .table()
+                        .in(facts)
                         .map(life -> life.storages(settings.sites()).size() == 1)
                         .orElse(true));
     }

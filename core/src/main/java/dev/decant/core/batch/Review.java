@@ -29,7 +29,7 @@ public record Review(List<Checked> moves, List<Problem> problems) {
         return Async.forEach(
                         plan.moves(),
                         settings.limits().tablesMeasuredAtOnce(),
-                        move -> catalog.load(move.table())
+                        move -> catalog.load(move.table().name())
                                 .thenCompose(facts -> review.check(move, facts, placements, gauge)))
                 .thenCompose(checked -> gauge.space())
                 .thenApply(review::fitInto);
@@ -40,7 +40,7 @@ public record Review(List<Checked> moves, List<Problem> problems) {
     }
 
     private CompletableFuture<Void> check(Plan.Move move, Facts facts, List<String> placements, Gauge gauge) {
-        Optional<Life> life = facts.current().filter(it -> it.primary().isPresent());
+        Optional<Life> life = move.table().in(facts).filter(it -> it.primary().isPresent());
         if (life.isEmpty()) {
             return object(move, "there is no table " + move.table());
         }
@@ -51,10 +51,11 @@ public record Review(List<Checked> moves, List<Problem> problems) {
             return object(move, "placement must be one of: " + String.join(", ", placements));
         }
         if (!life.get().top().reached(Step.PROMOTED)) {
-            return object(move, "table " + move.table() + " is moving already; wait for that move, or cancel it");
+            return object(
+                    move, "table " + move.table().name() + " is moving already; wait for that move, or cancel it");
         }
         return (from.hasShape(placement, shards) ? CompletableFuture.completedFuture(0L) : gauge.size(from))
-                .thenAccept(bytes -> moves.add(new Checked(move, from, placement, shards, bytes)));
+                .thenAccept(bytes -> moves.add(new Checked(move.boundTo(life.get()), from, placement, shards, bytes)));
     }
 
     private CompletableFuture<Void> object(Plan.Move move, String why) {

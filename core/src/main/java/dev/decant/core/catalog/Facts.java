@@ -42,6 +42,13 @@ public record Facts(String table, List<Life> lives) {
         return lives.stream().findFirst().filter(life -> !life.isDeleted());
     }
 
+    /** The deleted tables of this name that can still be read, the latest first. */
+    public Stream<Life> retained() {
+        return lives.stream()
+                .filter(life -> life.top().retains()
+                        && life.retained().flatMap(Life::primary).isPresent());
+    }
+
     public Optional<Life> lifeOf(Rank rank) {
         return lives.stream().filter(life -> life.number() == rank.life()).findFirst();
     }

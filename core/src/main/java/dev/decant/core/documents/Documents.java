@@ -5,6 +5,7 @@ import dev.decant.core.Refusal;
 import dev.decant.core.Safeguard;
 import dev.decant.core.catalog.Catalog;
 import dev.decant.core.catalog.Life;
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.catalog.View;
 import dev.decant.core.flow.Async;
 import dev.decant.core.flow.PageSize;
@@ -33,6 +34,9 @@ public final class Documents {
     /** Bounds the work for one page of a scan, where most rows are deletion markers or most shards are empty. */
     private static final int STORE_PAGES_PER_SCAN = 6;
 
+    /** A page, and the table that it came from, which is the only one that the scan may go on in. */
+    public record Scanned(TableRef table, Page page) {}
+
     /** A write that has its version, in one life of the table. */
     private record Write(int life, Row row) {}
 
@@ -54,46 +58,50 @@ public final class Documents {
     }
 
     /** Empty if there is no such document, or it has been deleted. */
-    public CompletableFuture<Optional<Row>> get(String table, Key key) {
+    public CompletableFuture<Optional<Row>> get(TableRef table, Key key) {
         return stopwatch
                 .time(Lap::reads, guard.run(table, view -> live(view).read(key)))
                 .thenApply(found -> found.filter(row -> !row.isDeletion()));
     }
 
-    public CompletableFuture<Version> put(String table, Key key, byte[] document) {
+    public CompletableFuture<Version> put(TableRef table, Key key, byte[] document) {
         return stopwatch.time(Lap::writes, write(table, key, version -> Row.document(key, version, document)));
     }
 
-    public CompletableFuture<Version> delete(String table, Key key) {
+    public CompletableFuture<Version> delete(TableRef table, Key key) {
         return stopwatch.time(Lap::writes, write(table, key, version -> Row.deletion(key, version)));
     }
 
     /** The first documents of a span. The scan goes on at the page's end, on any server and in any later storage. */
-    public CompletableFuture<Page> scan(String table, Span span, int limit) {
-        return guard.run(table, view -> fill(live(view), span, limit));
+    public CompletableFuture<Scanned> scan(TableRef table, Span span, int limit) {
+        return guard.run(table, view -> scan(table.name(), view, span, limit));
     }
 
-    /** Like {@link #scan}, in the table of that name that was deleted last, for as long as it is retained. */
-    public CompletableFuture<Page> scanDeleted(String table, Span span, int limit) {
+    /** Like {@link #scan}, in a deleted table that is still retained: without an id, the latest such. */
+    public CompletableFuture<Scanned> scanDeleted(TableRef table, Span span, int limit) {
         return retained(table)
-                .thenCompose(view -> fill(live(view), span, limit)
+                .thenCompose(view -> scan(table.name(), view, span, limit)
                         // Nothing is purged before this site knows of the expiry, so a second look shows that the page
                         // is whole.
-                        .thenCompose(page -> retained(table).thenApply(after -> {
+                        .thenCompose(scanned -> retained(scanned.table()).thenApply(after -> {
                             if (!after.equals(view)) {
                                 throw new Unavailable("the facts of deleted table " + table + " changed");
                             }
-                            return page;
+                            return scanned;
                         })));
     }
 
+    private CompletableFuture<Scanned> scan(String table, View view, Span span, int limit) {
+        return fill(live(view), span, limit).thenApply(page -> new Scanned(TableRef.of(table, view.life()), page));
+    }
+
     /** The version is chosen once. A write that took a new one when it repeats could be read, replaced, and return. */
-    private CompletableFuture<Version> write(String table, Key key, Function<Version, Row> row) {
+    private CompletableFuture<Version> write(TableRef table, Key key, Function<Version, Row> row) {
         return guard.run(
                         table,
                         Safeguard.CHECK_AFTER_VERSION_READ.holds(),
                         view -> nextVersion(view, key).thenApply(version -> new Write(view.life(), row.apply(version))))
-                .thenCompose(write -> store(table, write));
+                .thenCompose(write -> store(TableRef.of(table.name(), write.life()), write.row()));
     }
 
     /** Above what is there, so that a slow clock cannot hide this write behind an earlier one. */
@@ -108,14 +116,8 @@ public final class Documents {
         });
     }
 
-    private CompletableFuture<Version> store(String table, Write write) {
-        return guard.run(
-                        table,
-                        view -> view.life() == write.life()
-                                ? live(view)
-                                        .write(write.row())
-                                        .thenApply(written -> write.row().version())
-                                : CompletableFuture.<Version>failedFuture(Refusal.noTable(table)))
+    private CompletableFuture<Version> store(TableRef table, Row row) {
+        return guard.run(table, view -> live(view).write(row).thenApply(written -> row.version()))
                 .exceptionally(failure -> {
                     // By now the row may have been stored, so this is no refusal.
                     Throwable cause = Async.cause(failure);
@@ -124,7 +126,7 @@ public final class Documents {
                             : new CompletionException(cause);
                 })
                 .thenApply(version -> {
-                    trail.note(table, write.row().key());
+                    trail.note(table.name(), row.key());
                     return version;
                 });
     }
@@ -162,14 +164,13 @@ public final class Documents {
         return page.before(Math.max(first + 1, page.rows().get(limit).key().hash()));
     }
 
-    private CompletableFuture<View> retained(String table) {
-        return catalog.load(table)
-                .thenApply(facts -> facts.lives().stream()
-                        .filter(Life::isDeleted)
+    private CompletableFuture<View> retained(TableRef table) {
+        return catalog.load(table.name())
+                .thenApply(facts -> facts.retained()
+                        .filter(life -> table.allows(life.number()))
                         .findFirst()
                         .flatMap(Life::retained)
                         .map(Life::view)
-                        .filter(view -> !view.live().isEmpty())
                         .orElseThrow(() -> new Refusal(
                                 Refusal.Kind.NOT_FOUND,
                                 "table-not-found",

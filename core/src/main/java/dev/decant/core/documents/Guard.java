@@ -2,8 +2,8 @@ package dev.decant.core.documents;
 
 import dev.decant.core.Event;
 import dev.decant.core.Limits;
-import dev.decant.core.Refusal;
 import dev.decant.core.Safeguard;
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.catalog.View;
 import dev.decant.core.flow.Async;
 import dev.decant.core.lease.Lease;
@@ -34,11 +34,11 @@ final class Guard {
         this.witness = witness;
     }
 
-    <T> CompletableFuture<T> run(String table, Function<View, CompletableFuture<T>> calls) {
+    <T> CompletableFuture<T> run(TableRef table, Function<View, CompletableFuture<T>> calls) {
         return run(table, true, calls);
     }
 
-    <T> CompletableFuture<T> run(String table, boolean checked, Function<View, CompletableFuture<T>> calls) {
+    <T> CompletableFuture<T> run(TableRef table, boolean checked, Function<View, CompletableFuture<T>> calls) {
         Request<T> request = new Request<>(table, checked, calls);
         request.attempt();
         return request.answer;
@@ -46,13 +46,13 @@ final class Guard {
 
     private final class Request<T> {
         final CompletableFuture<T> answer = new CompletableFuture<>();
-        final String table;
+        final TableRef table;
         final boolean checked;
         final Function<View, CompletableFuture<T>> calls;
         int attempts;
         boolean foundNoTable;
 
-        Request(String table, boolean checked, Function<View, CompletableFuture<T>> calls) {
+        Request(TableRef table, boolean checked, Function<View, CompletableFuture<T>> calls) {
             this.table = table;
             this.checked = checked;
             this.calls = calls;
@@ -64,20 +64,20 @@ final class Guard {
             } else if (!lease.holds()) {
                 then(lease.renewal(), renewed -> attempt());
             } else {
-                ViewCache.Entry entry = cache.entry(table);
+                ViewCache.Entry entry = cache.entry(table.name());
                 then(entry.view(), view -> use(entry, view));
             }
         }
 
         void use(ViewCache.Entry entry, View view) {
-            if (!view.live().isEmpty()) {
+            if (!view.live().isEmpty() && table.allows(view.life())) {
                 Async.call(() -> calls.apply(view)).whenComplete((result, failure) -> check(entry, result, failure));
             } else if (!foundNoTable) {
                 // The load that this request joined may have begun before the request did. The next one has not.
                 foundNoTable = true;
                 attempt();
             } else {
-                answer.completeExceptionally(Refusal.noTable(table));
+                answer.completeExceptionally(table.notFound());
             }
         }
 
@@ -85,12 +85,12 @@ final class Guard {
             boolean leaseStands = lease.holds() || !Safeguard.CHECK_LEASE_AFTER.holds();
             boolean viewStands = !entry.isStale() || !Safeguard.CHECK_VIEW_AFTER.holds();
             if (checked && !(leaseStands && viewStands)) {
-                witness.saw(Event.REQUEST_REPEATED, table, leaseStands ? "view" : "lease");
+                witness.saw(Event.REQUEST_REPEATED, table.name(), leaseStands ? "view" : "lease");
                 attempt();
             } else if (failure != null) {
                 answer.completeExceptionally(Async.cause(failure));
             } else {
-                usage.count(table);
+                usage.count(table.name());
                 answer.complete(result);
             }
         }

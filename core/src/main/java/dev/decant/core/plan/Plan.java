@@ -3,6 +3,8 @@ package dev.decant.core.plan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.core.Durations;
+import dev.decant.core.catalog.Life;
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.flow.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,16 +31,23 @@ public record Plan(String name, String digest, List<Move> moves, List<Problem> p
     /** One line. What is absent stays as it is. */
     public record Move(
             int line,
-            String table,
+            TableRef table,
             Optional<String> placement,
             Optional<Integer> shards,
             Duration retain,
             boolean hold,
             int priority) {
 
+        /** The same line, for this table alone and no later one of its name. */
+        public Move boundTo(Life life) {
+            return new Move(line, TableRef.of(table.name(), life.number()), placement, shards, retain, hold, priority);
+        }
+
+        /** Only for a line that is bound. */
         public Wire.Out write(Wire.Out out) {
             return out.number(line)
-                    .text(table)
+                    .text(table.name())
+                    .number(table.life().orElseThrow())
                     .optional(placement, Wire.Out::text)
                     .optional(shards, (to, count) -> to.number(count))
                     .number(retain.toMillis())
@@ -49,7 +58,7 @@ public record Plan(String name, String digest, List<Move> moves, List<Problem> p
         public static Move read(Wire.In in) {
             return new Move(
                     in.integer(),
-                    in.text(),
+                    TableRef.of(in.text(), in.integer()),
                     in.optional(Wire.In::text),
                     in.optional(Wire.In::integer),
                     Duration.ofMillis(in.number()),
@@ -59,7 +68,13 @@ public record Plan(String name, String digest, List<Move> moves, List<Problem> p
 
         private String canonical() {
             return "%s %s %s %s %s %s\n"
-                    .formatted(table, placement.orElse("-"), shards.orElse(0), retain.toMillis(), hold, priority);
+                    .formatted(
+                            table.life().isEmpty() ? table.name() : table.name() + " " + table.id(),
+                            placement.orElse("-"),
+                            shards.orElse(0),
+                            retain.toMillis(),
+                            hold,
+                            priority);
         }
     }
 
@@ -108,20 +123,22 @@ public record Plan(String name, String digest, List<Move> moves, List<Problem> p
                 return;
             }
             Move move = move(words.get(0), words.subList(1, words.size()));
-            Integer earlier = lineOfTable.putIfAbsent(move.table(), line);
-            require(earlier == null, "line " + earlier + " moves table " + move.table() + " already");
+            Integer earlier = lineOfTable.putIfAbsent(move.table().name(), line);
+            require(
+                    earlier == null,
+                    "line " + earlier + " moves table " + move.table().name() + " already");
             moves.add(move);
         }
 
         Move move(String table, List<String> words) {
             require(table.matches(NAME), "a line begins with a table's name, which matches " + NAME);
             Map<String, String> terms = new HashMap<>();
-            Set<String> known = new HashSet<>(List.of("placement", "shards", "retain", "hold", "priority"));
+            Set<String> known = new HashSet<>(List.of("placement", "shards", "retain", "hold", "priority", "id"));
             for (String word : words) {
                 String[] parts = word.split("=", 2);
                 require(
                         parts.length == 2 && known.remove(parts[0]),
-                        "after the table write placement=, shards=, retain=, hold= or priority=, each at most once");
+                        "after the table write placement=, shards=, retain=, hold=, priority= or id=, each at most once");
                 terms.put(parts[0], parts[1]);
             }
             require(terms.containsKey("placement") || terms.containsKey("shards"), "give placement=, shards= or both");
@@ -131,7 +148,7 @@ public record Plan(String name, String digest, List<Move> moves, List<Problem> p
             require(priority.matches("-?[0-9]"), "priority must be from -9 to 9");
             return new Move(
                     line,
-                    table,
+                    TableRef.parse(table, Optional.ofNullable(terms.get("id"))),
                     Optional.ofNullable(terms.get("placement")),
                     Optional.ofNullable(terms.get("shards")).map(Parser::shards),
                     Optional.ofNullable(terms.get("retain"))

@@ -16,7 +16,8 @@ public final class Proposal {
 
     void add(Survey.Table table, String placement, int shards, String why) {
         String change = placement.equals(table.primary().placement()) ? "shards=" + shards : "placement=" + placement;
-        lines.add("%-32s %-20s # %s, %s".formatted(table.name(), change, Spelling.bytes(table.bytes()), why));
+        lines.add("%-32s %-20s id=%s # %s, %s"
+                .formatted(table.name(), change, table.ref().id(), Spelling.bytes(table.bytes()), why));
         bytes += table.bytes();
     }
 

@@ -1,5 +1,6 @@
 package dev.decant.core.plan;
 
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.port.Bulk.Disk;
 import dev.decant.core.row.Storage;
 import java.time.Duration;
@@ -17,7 +18,11 @@ public record Survey(
 
     /** @param moving whether it has a move that is not yet promoted */
     public record Table(
-            String name, Storage primary, boolean moving, long bytes, double requestsPerSecond, Duration idle) {}
+            TableRef ref, Storage primary, boolean moving, long bytes, double requestsPerSecond, Duration idle) {
+        public String name() {
+            return ref.name();
+        }
+    }
 
     public List<Table> tablesIn(String placement) {
         return tables.stream()

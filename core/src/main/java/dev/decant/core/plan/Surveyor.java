@@ -6,6 +6,7 @@ import dev.decant.core.catalog.Facts;
 import dev.decant.core.catalog.Indexes;
 import dev.decant.core.catalog.Life;
 import dev.decant.core.catalog.Step;
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.flow.Async;
 import dev.decant.core.flow.Sheets;
 import dev.decant.core.port.Line;
@@ -91,7 +92,7 @@ public final class Surveyor {
         long idle = ports.loop().wallMicros() - readings.lastUsedMicros().getOrDefault(name, ordered);
         return gauge.size(primary)
                 .thenApply(bytes -> new Survey.Table(
-                        name,
+                        TableRef.of(name, life.number()),
                         primary,
                         !life.top().reached(Step.PROMOTED),
                         bytes,

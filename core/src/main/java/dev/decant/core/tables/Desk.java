@@ -1,11 +1,14 @@
 package dev.decant.core.tables;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.decant.core.Refusal;
 import dev.decant.core.Settings;
 import dev.decant.core.catalog.Books;
 import dev.decant.core.catalog.Fact;
 import dev.decant.core.catalog.Facts;
 import dev.decant.core.catalog.Order;
+import dev.decant.core.catalog.Standing;
 import dev.decant.core.catalog.Step;
 import dev.decant.core.flow.Async;
 import dev.decant.core.flow.Crowd;
@@ -14,9 +17,12 @@ import dev.decant.core.port.Unavailable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Where one server takes orders: one at a time for each table, each on fresh facts. */
 public final class Desk {
@@ -69,6 +75,47 @@ public final class Desk {
 
     CompletableFuture<Facts> record(Facts facts, Fact fact) {
         return books.clerk().record(facts.table(), fact).thenApply(recorded -> facts.with(fact));
+    }
+
+    /** An order among the facts, or else among those that were filed and pruned. */
+    CompletableFuture<Optional<Standing>> find(Facts facts, String filedUnder, Predicate<Order> wanted) {
+        Optional<Standing> current =
+                facts.orders().filter(it -> wanted.test(it.order())).findFirst();
+        return current.isPresent()
+                ? CompletableFuture.completedFuture(current)
+                : books.history()
+                        .find(facts.table(), filedUnder)
+                        .thenApply(filed -> filed.filter(it -> isPast(facts, it)));
+    }
+
+    /** An order's file may get here before its facts do, and then it is not over, only unknown. */
+    private static boolean isPast(Facts facts, Standing filed) {
+        return facts.orders().anyMatch(it -> it.rank().isAbove(filed.rank()));
+    }
+
+    /** A request's idempotency key as its order keeps it, or "" for none. Keys of different scopes never meet. */
+    static String digest(String scope, Optional<String> idempotencyKey) {
+        return idempotencyKey
+                .map(key -> UUID.nameUUIDFromBytes((scope + " " + key).getBytes(UTF_8))
+                        .toString())
+                .orElse("");
+    }
+
+    /** The order that an earlier request with this digest gave. Refuses if that one asked for something else. */
+    CompletableFuture<Optional<Standing>> findRepeated(Facts facts, String digest, Predicate<Order> isSame) {
+        if (digest.isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return find(facts, digest, order -> order.origin().idempotencyKey().equals(digest))
+                .thenApply(earlier -> {
+                    if (earlier.isPresent() && !isSame.test(earlier.get().order())) {
+                        throw new Refusal(
+                                Refusal.Kind.CONFLICT,
+                                "idempotency-key-reused",
+                                "this idempotency key came with another request before; use a new key");
+                    }
+                    return earlier;
+                });
     }
 
     Order.Origin origin(String by, String idempotencyKey) {

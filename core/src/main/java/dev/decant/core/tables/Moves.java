@@ -1,7 +1,5 @@
 package dev.decant.core.tables;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.decant.core.Refusal;
 import dev.decant.core.Settings;
 import dev.decant.core.catalog.Books;
@@ -13,6 +11,7 @@ import dev.decant.core.catalog.Order;
 import dev.decant.core.catalog.Rank;
 import dev.decant.core.catalog.Standing;
 import dev.decant.core.catalog.Step;
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.flow.Async;
 import dev.decant.core.port.Line;
 import dev.decant.core.port.Ports;
@@ -21,11 +20,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /** Orders, shows and steers moves. {@code by} names the operator, for the record. */
 public final class Moves {
@@ -44,19 +41,14 @@ public final class Moves {
         this.statuses = new Statuses(ports, settings);
     }
 
-    public CompletableFuture<MoveStatus> start(String table, MoveRequest request, String by) {
-        return desk.change(table, facts -> {
-            Life life = facts.current().orElseThrow(() -> Refusal.noTable(table));
-            String key = request.idempotencyKey()
-                    .map(it -> UUID.nameUUIDFromBytes((life.number() + " " + it).getBytes(UTF_8))
-                            .toString())
-                    .orElse("");
-            CompletableFuture<Optional<Standing>> earlier = key.isEmpty()
-                    ? CompletableFuture.completedFuture(Optional.empty())
-                    : find(facts, key, order -> order.origin().idempotencyKey().equals(key));
-            return earlier.thenCompose(same -> same.isPresent()
-                    ? statuses.ofMove(facts, same.get())
-                    : place(facts, newMove(table, life, request, desk.origin(by, key)), Step.QUEUED));
+    public CompletableFuture<MoveStatus> start(TableRef table, MoveRequest request, String by) {
+        return desk.change(table.name(), facts -> {
+            Life life = table.in(facts).orElseThrow(table::notFound);
+            String key = Desk.digest(String.valueOf(life.number()), request.idempotencyKey());
+            return desk.findRepeated(facts, key, request::gave)
+                    .thenCompose(same -> same.isPresent()
+                            ? statuses.ofMove(facts, same.get())
+                            : place(facts, newMove(table.name(), life, request, desk.origin(by, key)), Step.QUEUED));
         });
     }
 
@@ -77,6 +69,13 @@ public final class Moves {
                     }
                     if (!Statuses.isUndoable(facts, move, back)) {
                         throw conflict("old-copy-expired", "the old copy has expired; start a new move instead");
+                    }
+                    // A repeat that comes late must not undo a move that was ordered after the first cancel.
+                    if (life.orders().stream()
+                            .anyMatch(it ->
+                                    it.rank().isAbove(move.rank()) && it.order().targets(back))) {
+                        throw conflict(
+                                "already-cancelled", "move " + id + " has been undone; cancel the latest move instead");
                     }
                     boolean rollback = !primaryOf(table, life).equals(back);
                     Order order = new Order(
@@ -227,24 +226,9 @@ public final class Moves {
     }
 
     private CompletableFuture<Optional<Standing>> findMove(Facts facts, String id) {
-        return find(facts, id, order -> order.moveId().equals(id))
+        return desk.find(facts, id, order -> order.moveId().equals(id))
                 .thenApply(
                         found -> found.filter(move -> Statuses.from(facts, move).isPresent()));
-    }
-
-    private CompletableFuture<Optional<Standing>> find(Facts facts, String filedUnder, Predicate<Order> wanted) {
-        Optional<Standing> current =
-                facts.orders().filter(it -> wanted.test(it.order())).findFirst();
-        return current.isPresent()
-                ? CompletableFuture.completedFuture(current)
-                : books.history()
-                        .find(facts.table(), filedUnder)
-                        .thenApply(filed -> filed.filter(it -> isPast(facts, it)));
-    }
-
-    /** An order's file may get here before its facts do, and then it is not over, only unknown. */
-    private static boolean isPast(Facts facts, Standing filed) {
-        return facts.orders().anyMatch(it -> it.rank().isAbove(filed.rank()));
     }
 
     private static Refusal notPromoted(Standing move) {

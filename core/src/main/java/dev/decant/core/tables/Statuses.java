@@ -7,6 +7,7 @@ import dev.decant.core.catalog.Facts;
 import dev.decant.core.catalog.Life;
 import dev.decant.core.catalog.Standing;
 import dev.decant.core.catalog.Step;
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.catalog.Tally;
 import dev.decant.core.copy.Checkpoints;
 import dev.decant.core.copy.Checkpoints.Checkpoint;
@@ -41,7 +42,8 @@ final class Statuses {
         CompletableFuture<Optional<MoveStatus>> move = from(facts, life.top()).isPresent()
                 ? ofMove(facts, life.top()).thenApply(Optional::of)
                 : CompletableFuture.completedFuture(Optional.empty());
-        return move.thenApply(latest -> new TableStatus(facts.table(), life.primary(), life.storages(sites), latest));
+        return move.thenApply(latest -> new TableStatus(
+                TableRef.of(facts.table(), life.number()), life.primary(), life.storages(sites), latest));
     }
 
     /** The movers' notes and checkpoints only add detail, so a status does without them if it must. */

@@ -1,5 +1,6 @@
 package dev.decant.core.tables;
 
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.row.Storage;
 import java.util.List;
 import java.util.Optional;
@@ -10,4 +11,5 @@ import java.util.Optional;
  * @param storages those not yet purged
  * @param move the latest
  */
-public record TableStatus(String name, Optional<Storage> primary, List<Storage> storages, Optional<MoveStatus> move) {}
+public record TableStatus(
+        TableRef table, Optional<Storage> primary, List<Storage> storages, Optional<MoveStatus> move) {}

@@ -8,7 +8,9 @@ import dev.decant.core.catalog.Indexes;
 import dev.decant.core.catalog.Life;
 import dev.decant.core.catalog.Order;
 import dev.decant.core.catalog.Rank;
+import dev.decant.core.catalog.Standing;
 import dev.decant.core.catalog.Step;
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.flow.Async;
 import dev.decant.core.port.Line;
 import dev.decant.core.port.Ports;
@@ -23,6 +25,9 @@ public final class Tables {
     /** The table, and whether this call ordered it. */
     public record Created(TableStatus table, boolean isNew) {}
 
+    /** A deleted table that is retained, and the order that deleted it. */
+    public record Deleted(TableRef table, Order deletion) {}
+
     private final Ports ports;
     private final Desk desk;
     private final Statuses statuses;
@@ -33,26 +38,22 @@ public final class Tables {
         this.statuses = new Statuses(ports, settings);
     }
 
-    public CompletableFuture<Created> create(String table, String placement, int shards, String by) {
+    /** With an idempotency key, a repeat that comes after the table was deleted does not create it again. */
+    public CompletableFuture<Created> create(
+            String table, String placement, int shards, Optional<String> idempotencyKey, String by) {
+        String key = Desk.digest("creation", idempotencyKey);
         return desk.change(table, facts -> {
             desk.checkShape(placement, shards);
-            if (facts.current().isPresent()) {
-                return existing(facts, placement, shards);
-            }
-            int life = facts.lives().isEmpty() ? 1 : facts.lives().get(0).number() + 1;
-            Rank rank = Rank.of(life, 1, Rank.newId(ports.loop()));
-            Order order = new Order(
-                    rank,
-                    Order.Kind.CREATION,
-                    Optional.empty(),
-                    Optional.of(rank.newStorage(placement, shards)),
-                    Order.Terms.retaining(Duration.ZERO),
-                    desk.origin(by, ""));
-            // There is nothing to copy, but COPIED must be confirmed: a racing creation may already hold writes.
-            Step first = Safeguard.CREATION_CONFIRMS_COPIED.holds() ? Step.COPIED : Step.PROMOTED;
-            return desk.place(facts, order, first)
-                    .thenCompose(statuses::ofTable)
-                    .thenApply(it -> new Created(it, true));
+            return desk.findRepeated(
+                            facts, key, order -> order.target().orElseThrow().hasShape(placement, shards))
+                    .thenCompose(earlier -> {
+                        if (earlier.isPresent()) {
+                            return repeated(facts, earlier.get());
+                        }
+                        return facts.current().isPresent()
+                                ? existing(facts, placement, shards)
+                                : begin(facts, placement, shards, desk.origin(by, key));
+                    });
         });
     }
 
@@ -76,9 +77,9 @@ public final class Tables {
     }
 
     /** Final for this life of the name. Its storages are kept for {@code retain}, and can be read until then. */
-    public CompletableFuture<Void> delete(String table, Duration retain, String by) {
-        return desk.change(table, facts -> {
-            Life life = facts.current().orElseThrow(() -> Refusal.noTable(table));
+    public CompletableFuture<Void> delete(TableRef table, Duration retain, String by) {
+        return desk.change(table.name(), facts -> {
+            Life life = table.in(facts).orElseThrow(table::notFound);
             Rank rank = Safeguard.DELETION_OUTRANKS.holds()
                     ? Rank.of(life.number(), Rank.FINAL, Rank.newId(ports.loop()))
                     : life.top().rank().next(ports.loop());
@@ -91,6 +92,40 @@ public final class Tables {
                     desk.origin(by, ""));
             return desk.place(facts, order, Step.PROMOTED).thenApply(placed -> null);
         });
+    }
+
+    /** The deleted tables of this name that can still be read, the latest first. */
+    public CompletableFuture<List<Deleted>> listDeleted(String table) {
+        return desk.look(table)
+                .thenApply(facts -> facts.retained()
+                        .map(life -> new Deleted(
+                                TableRef.of(table, life.number()), life.top().order()))
+                        .toList());
+    }
+
+    private CompletableFuture<Created> begin(Facts facts, String placement, int shards, Order.Origin origin) {
+        int life = facts.lives().isEmpty() ? 1 : facts.lives().get(0).number() + 1;
+        Rank rank = Rank.of(life, 1, Rank.newId(ports.loop()));
+        Order order = new Order(
+                rank,
+                Order.Kind.CREATION,
+                Optional.empty(),
+                Optional.of(rank.newStorage(placement, shards)),
+                Order.Terms.retaining(Duration.ZERO),
+                origin);
+        // There is nothing to copy, but COPIED must be confirmed: a racing creation may already hold writes.
+        Step first = Safeguard.CREATION_CONFIRMS_COPIED.holds() ? Step.COPIED : Step.PROMOTED;
+        return desk.place(facts, order, first).thenCompose(statuses::ofTable).thenApply(it -> new Created(it, true));
+    }
+
+    private CompletableFuture<Created> repeated(Facts facts, Standing creation) {
+        if (TableRef.of(facts.table(), creation.rank().life()).in(facts).isEmpty()) {
+            throw new Refusal(
+                    Refusal.Kind.CONFLICT,
+                    "table-deleted",
+                    "the table that this idempotency key created has been deleted; use a new key");
+        }
+        return statuses.ofTable(facts).thenApply(it -> new Created(it, false));
     }
 
     private CompletableFuture<Created> existing(Facts facts, String placement, int shards) {

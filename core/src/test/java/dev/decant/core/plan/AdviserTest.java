@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.core.Refusal;
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.port.Bulk.Disk;
 import dev.decant.core.row.Storage;
 import java.time.Duration;
@@ -87,7 +88,12 @@ class AdviserTest {
 
     private void table(String name, String placement, int shards, long bytes, double rate, int idleDays) {
         tables.add(new Survey.Table(
-                name, new Storage(name, placement, shards), false, bytes, rate, Duration.ofDays(idleDays)));
+                TableRef.of(name, 1),
+                new Storage(name, placement, shards),
+                false,
+                bytes,
+                rate,
+                Duration.ofDays(idleDays)));
     }
 
     private Adviser adviser() {
@@ -98,8 +104,9 @@ class AdviserTest {
     private static List<String> moves(Proposal proposal) {
         Plan plan = Plan.parse(proposal.toText("b", Duration.ZERO));
         assertThat(plan.problems()).isEmpty();
+        assertThat(plan.moves()).allMatch(move -> move.table().life().isPresent());
         return plan.moves().stream()
-                .map(move -> move.table() + " "
+                .map(move -> move.table().name() + " "
                         + move.placement().orElseGet(() -> "" + move.shards().orElseThrow()))
                 .toList();
     }

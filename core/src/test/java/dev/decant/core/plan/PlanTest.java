@@ -2,6 +2,7 @@ package dev.decant.core.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.flow.Wire;
 import java.time.Duration;
 import java.util.Optional;
@@ -10,25 +11,33 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class PlanTest {
+    private static final TableRef REVIEWS = TableRef.of("reviews", 2);
+
     @Test
     void readsEveryWordAndStoresIt() {
         Plan plan = Plan.parse("""
                 # a comment
                 batch spring
 
-                reviews placement=cold shards=256 retain=1h hold=true priority=-3 # why
+                reviews placement=cold shards=256 retain=1h hold=true priority=-3 id=%s # why
                 batch shards=2
-                """);
+                """.formatted(REVIEWS.id()));
 
         assertThat(plan.problems()).isEmpty();
         assertThat(plan.name()).isEqualTo("spring");
         assertThat(plan.moves())
                 .containsExactly(
+                        new Plan.Move(4, REVIEWS, Optional.of("cold"), Optional.of(256), Duration.ofHours(1), true, -3),
                         new Plan.Move(
-                                4, "reviews", Optional.of("cold"), Optional.of(256), Duration.ofHours(1), true, -3),
-                        new Plan.Move(5, "batch", Optional.empty(), Optional.of(2), Duration.ofHours(24), false, 0))
-                .allSatisfy(move -> assertThat(Wire.read(move.write(Wire.out()).seal(), Plan.Move::read))
-                        .isEqualTo(move));
+                                5,
+                                TableRef.named("batch"),
+                                Optional.empty(),
+                                Optional.of(2),
+                                Duration.ofHours(24),
+                                false,
+                                0));
+        Plan.Move bound = plan.moves().get(0);
+        assertThat(Wire.read(bound.write(Wire.out()).seal(), Plan.Move::read)).isEqualTo(bound);
     }
 
     @Test
@@ -46,10 +55,13 @@ class PlanTest {
                 i shards=4 priority=10
                 good placement=cold
                 batch No
+                j shards=4 id=0000000000000001
                 """);
 
-        assertThat(plan.moves()).extracting(Plan.Move::table).containsExactly("good");
-        assertThat(plan.problems()).extracting(Plan.Problem::line).containsExactly(2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12);
+        assertThat(plan.moves()).extracting(move -> move.table().name()).containsExactly("good");
+        assertThat(plan.problems())
+                .extracting(Plan.Problem::line)
+                .containsExactly(2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13);
     }
 
     @Test

@@ -43,6 +43,53 @@ abstract class DocumentCases {
     }
 
     @Test
+    void aReadOfTheVersionThatTheClientHasSendsNoDocument() {
+        String path = doc(sites.create("cached", 1), "k");
+        api.put(path, "{}").expect(200);
+        String old = api.get(path).header("ETag");
+        api.put(path, "{}").expect(200);
+        String tag = api.get(path).header("ETag");
+
+        for (String known : List.of(tag, "W/" + tag, old + ", " + tag, "*")) {
+            Api.Answer answer = api.send("GET", path, new byte[0], "If-None-Match", known);
+            assertThat(answer.status() + " " + answer.header("ETag")).isEqualTo("304 " + tag);
+        }
+        api.send("GET", path, new byte[0], "If-None-Match", old).expect(200);
+        api.delete(path).expect(200);
+        api.send("GET", path, new byte[0], "If-None-Match", tag).expect(404, "document-not-found");
+    }
+
+    @Test
+    void noCallIgnoresWhatItCannotDo() {
+        String table = sites.create("strict", 1);
+        byte[] empty = "{}".getBytes(UTF_8);
+        for (OpenApi.Operation call : api.reference().operations()) {
+            String path = call.pathWith(table);
+            api.send(call.method(), path + "?ttl=1h", new byte[0]).expect(400, "invalid-query");
+            api.send(call.method(), path, new byte[0], "If-Match", "\"1\"").expect(400, "unsupported-condition");
+            if (!call.role().isEmpty()) {
+                boolean isDocument =
+                        call.method().equals("PUT") && call.pattern().endsWith("{key}");
+                api.send(call.method(), path, (isDocument ? "[]" : "{\"ttl\":1}").getBytes(UTF_8))
+                        .expect(400);
+            }
+        }
+        api.send("PUT", doc(table, "k"), empty, "If-None-Match", "*").expect(400, "unsupported-condition");
+        api.send("PUT", doc(table, "k"), empty, "Idempotency-Key", "1").expect(400, "unsupported-header");
+        api.get("/v1/tables/strict/docs?prefix=a").expect(400, "invalid-query");
+        api.get("/v1/tables/strict/docs?limit=1&limit=2").expect(400, "invalid-query");
+        api.delete("/v1/tables/strict?retain").expect(400, "invalid-retain");
+        api.post("/v1/plans", "{'kind':'rebalance','to':'cold'}").expect(400, "invalid-body");
+        assertThat(api.batch(List.of(
+                        "{'op':'put','table':'strict','key':'k','doc':{},'ifVersion':'1'}",
+                        "{'op':'put','table':'strict','key':'k','key':'j','doc':{}}",
+                        op("delete", table, "k", "{}"))))
+                .extracting(it -> it.get("status") + " " + it.get("code").asText())
+                .containsOnly("400 invalid-op");
+        assertThat(Sites.scan(api, table)).isEmpty();
+    }
+
+    @Test
     void anyKeyIsItsOwnKey() {
         String table = sites.create("keys:a.b", 2);
         List<String> keys = List.of(

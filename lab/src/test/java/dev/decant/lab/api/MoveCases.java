@@ -34,6 +34,8 @@ abstract class MoveCases {
                         .get("id"))
                 .isEqualTo(move.get("id"));
         api.post("/v1/tables/held/moves", wanted).expect(409, "move-in-progress");
+        api.post("/v1/tables/held/moves", wanted.replace("32", "64"), "Idempotency-Key", "once")
+                .expect(409, "idempotency-key-reused");
 
         JsonNode held = sites.awaitState(move, "consistent");
         assertThat(held.get("waitingFor").asText()).contains("promote");
@@ -143,6 +145,43 @@ abstract class MoveCases {
 
         sites.create(table, 4);
         sites.all().forEach(server -> assertThat(Sites.scan(server, table)).isEmpty());
+    }
+
+    @Test
+    void whatNamesATableByIdTouchesNoLaterOneOfItsName() {
+        String table = sites.create("reused", 2);
+        String path = "/v1/tables/reused";
+        Map<String, String> first = sites.fill(table, 20);
+        String id = api.get(path).json().get("id").asText();
+        String cursor = api.get(path + "/docs?limit=5").json().get("cursor").asText();
+        sites.awaitState(
+                api.post(path + "/moves?tableId=" + id, "{'shards':4,'retain':'0s'}")
+                        .expect(202),
+                "purged");
+        sites.all()
+                .forEach(server ->
+                        assertThat(server.get(path).json().get("id").asText()).isEqualTo(id));
+        api.delete(path + "?retain=1h&id=" + id).expect(202);
+        sites.create(table, 1);
+        Map<String, String> second = sites.fill(table, 10);
+
+        api.delete(path + "?retain=0s&id=" + id).expect(404, "table-not-found");
+        api.delete(path + "?retain=0s&id=").expect(400, "invalid-table-id");
+        api.delete("/v1/tables/other?id=" + id).expect(400, "invalid-table-id");
+        api.post(path + "/moves?tableId=" + id, "{'shards':8}").expect(404, "table-not-found");
+        api.get(path + "/docs?cursor=" + cursor).expect(404, "table-not-found");
+        api.get(path + "/docs?tableId=" + id).expect(404, "table-not-found");
+        api.put(doc(table, "late") + "?tableId=" + id, "{}").expect(404, "table-not-found");
+        assertThat(api.batch(List.of("{'op':'put','table':'reused','tableId':'" + id + "','key':'late','doc':{}}")))
+                .allMatch(it -> it.get("status").asInt() == 404);
+        assertThat(Sites.scan(api, table)).isEqualTo(second);
+
+        api.delete(path + "?retain=0s&id=" + api.get(path).json().get("id").asText())
+                .expect(202);
+        assertThat(api.get(path + "/deleted").expect(200).findValuesAsText("id"))
+                .containsExactly(id);
+        assertThat(Sites.versionsOf(api.all(path + "/docs?limit=7&deleted=true&tableId=" + id, "docs")))
+                .isEqualTo(first);
     }
 
     @Test

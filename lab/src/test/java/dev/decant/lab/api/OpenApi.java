@@ -64,6 +64,10 @@ final class OpenApi {
     private void check(Api.Answer answer, JsonNode response) {
         JsonNode described =
                 response.has("$ref") ? file.at(response.get("$ref").asText().substring(1)) : response;
+        if (!described.isMissingNode() && !described.has("content")) {
+            assertThat(answer.text()).isEmpty();
+            return;
+        }
         String type = answer.header("Content-Type").split(";")[0];
         JsonNode schema = described.path("content").path(type).get("schema");
         assertThat(schema)

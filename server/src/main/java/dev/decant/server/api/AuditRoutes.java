@@ -18,7 +18,7 @@ public record AuditRoutes(AuditLog audit) implements RouteGroup {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/audit", Role.OPERATOR, this::list);
+        routes.get("/v1/audit", Role.OPERATOR, this::list).withQuery("table", "limit", "cursor");
     }
 
     private CompletableFuture<Reply> list(Call call) {

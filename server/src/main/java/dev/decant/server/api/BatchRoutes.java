@@ -39,7 +39,7 @@ public record BatchRoutes(Batches batches, Plans plans) implements RouteGroup {
         static PlannedMove of(Review.Checked it) {
             return new PlannedMove(
                     it.move().line(),
-                    it.move().table(),
+                    it.move().table().name(),
                     new Shape(it.from().placement(), it.from().shards()),
                     new Shape(it.placement(), it.shards()),
                     it.bytes());
@@ -77,9 +77,12 @@ public record BatchRoutes(Batches batches, Plans plans) implements RouteGroup {
         routes.post("/v1/batches", Role.OPERATOR, this::submit).withBodyUpTo(PLAN_BYTES, "body-too-large");
         routes.get("/v1/batches", Role.READER, this::list);
         routes.get("/v1/batches/{name}", Role.READER, answer(200, batches::status));
-        routes.post("/v1/batches/{name}/pause", Role.OPERATOR, answer(202, batches::pause));
-        routes.post("/v1/batches/{name}/resume", Role.OPERATOR, answer(202, batches::resume));
-        routes.post("/v1/batches/{name}/cancel", Role.OPERATOR, answer(202, batches::cancel));
+        routes.post("/v1/batches/{name}/pause", Role.OPERATOR, answer(202, batches::pause))
+                .withoutBody();
+        routes.post("/v1/batches/{name}/resume", Role.OPERATOR, answer(202, batches::resume))
+                .withoutBody();
+        routes.post("/v1/batches/{name}/cancel", Role.OPERATOR, answer(202, batches::cancel))
+                .withoutBody();
     }
 
     private static Route.Handler answer(int status, Function<String, CompletableFuture<Batch>> action) {

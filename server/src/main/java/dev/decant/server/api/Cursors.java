@@ -26,7 +26,7 @@ record Cursors(String listing) {
     }
 
     Optional<String> open(Call call) {
-        return call.query("cursor").map(this::open);
+        return call.query("cursor").filter(cursor -> !cursor.isEmpty()).map(this::open);
     }
 
     String open(String cursor) {

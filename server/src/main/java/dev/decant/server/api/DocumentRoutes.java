@@ -15,6 +15,7 @@ import dev.decant.server.json.RawJson;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Gets, puts and deletes of one document. */
 public record DocumentRoutes(Documents documents, BodyParser parser) implements RouteGroup {
@@ -24,28 +25,44 @@ public record DocumentRoutes(Documents documents, BodyParser parser) implements 
 
     @Override
     public void addTo(Routes routes) {
-        routes.get(PATH, Role.READER, this::get).in(Lane.DOCUMENT);
+        routes.get(PATH, Role.READER, this::get).withQuery(Inputs.TABLE_ID).in(Lane.DOCUMENT);
         routes.put(PATH, Role.WRITER, this::put)
+                .withQuery(Inputs.TABLE_ID)
+                .actingOnEveryRepeat()
                 .in(Lane.DOCUMENT)
                 .withBodyUpTo(Inputs.DOCUMENT_BYTES, Inputs.DOCUMENT_TOO_LARGE);
-        routes.delete(PATH, Role.WRITER, this::delete).in(Lane.DOCUMENT);
+        routes.delete(PATH, Role.WRITER, this::delete)
+                .withQuery(Inputs.TABLE_ID)
+                .actingOnEveryRepeat()
+                .in(Lane.DOCUMENT);
     }
 
     private CompletableFuture<Reply> get(Call call) {
         return documents
-                .get(call.table(), Inputs.key(call.path("key")))
+                .get(Inputs.table(call), Inputs.key(call.path("key")))
                 .thenApply(row -> row.isPresent() ? found(call, row.get()) : NOT_FOUND.reply());
     }
 
     private static Reply found(Call call, Row row) {
+        String tag = "\"" + row.version() + "\"";
+        if (call.header("If-None-Match").filter(known -> lists(known, tag)).isPresent()) {
+            return Reply.notModified().with(HttpHeaderNames.ETAG, tag);
+        }
         call.hold(row.bytes());
-        return Reply.ok(Unpooled.wrappedBuffer(row.document())).with(HttpHeaderNames.ETAG, "\"" + row.version() + "\"");
+        return Reply.ok(Unpooled.wrappedBuffer(row.document())).with(HttpHeaderNames.ETAG, tag);
+    }
+
+    /** Weak tags count too (RFC 9110, 13.1.2), since a proxy that compresses answers weakens them. */
+    private static boolean lists(String tags, String tag) {
+        return Stream.of(tags.split(","))
+                .map(String::strip)
+                .anyMatch(it -> it.equals("*") || it.equals(tag) || it.equals("W/" + tag));
     }
 
     private CompletableFuture<Reply> put(Call call) {
         Key key = Inputs.key(call.path("key"));
         return parser.parse(call.body(), DocumentRoutes::check)
-                .thenCompose(checked -> documents.put(call.table(), key, call.body()))
+                .thenCompose(checked -> documents.put(Inputs.table(call), key, call.body()))
                 .thenApply(DocumentRoutes::written);
     }
 
@@ -55,7 +72,9 @@ public record DocumentRoutes(Documents documents, BodyParser parser) implements 
     }
 
     private CompletableFuture<Reply> delete(Call call) {
-        return documents.delete(call.table(), Inputs.key(call.path("key"))).thenApply(DocumentRoutes::written);
+        return documents
+                .delete(Inputs.table(call), Inputs.key(call.path("key")))
+                .thenApply(DocumentRoutes::written);
     }
 
     private static Reply written(Version version) {

@@ -2,11 +2,13 @@ package dev.decant.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.row.Key;
 import dev.decant.server.http.Call;
 import dev.decant.server.http.Problem;
 import dev.decant.server.json.RawJson;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** The rules for what clients send, which single calls and batches share. */
@@ -14,6 +16,7 @@ final class Inputs {
     static final int KEY_BYTES = 1024;
     static final int DOCUMENT_BYTES = 1 << 20;
     static final String DOCUMENT_TOO_LARGE = "document-too-large";
+    static final String TABLE_ID = "tableId";
     static final Duration USUAL_RETAIN = Duration.ofHours(24);
 
     private static final int LARGEST_PAGE = 1000;
@@ -51,6 +54,15 @@ final class Inputs {
         } catch (IllegalArgumentException e) {
             throw Problem.invalid(code, e.getMessage());
         }
+    }
+
+    /** The path's table, and only the one with the query's {@code tableId} if there is one. */
+    static TableRef table(Call call) {
+        return table(call.table(), call.query(TABLE_ID));
+    }
+
+    static TableRef table(String name, Optional<String> id) {
+        return orInvalid("invalid-table-id", () -> TableRef.parse(name, id));
     }
 
     static int limit(Call call) {

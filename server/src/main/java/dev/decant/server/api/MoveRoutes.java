@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -33,14 +34,23 @@ public record MoveRoutes(Moves moves) implements RouteGroup {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/moves", Role.READER, this::list).checkingPrefixItself();
-        routes.post("/v1/tables/{table}/moves", Role.OPERATOR, answer(202, this::start));
+        routes.get("/v1/moves", Role.READER, this::list)
+                .withQuery("state", "prefix", "limit", "cursor")
+                .checkingPrefixItself();
+        routes.post("/v1/tables/{table}/moves", Role.OPERATOR, answer(202, this::start))
+                .withQuery(Inputs.TABLE_ID);
         routes.get(ONE, Role.READER, answer(200, call -> moves.status(call.table(), call.path("id"))));
-        routes.post(ONE + "/cancel", Role.OPERATOR, answer(202, this::cancel));
-        routes.post(ONE + "/promote", Role.OPERATOR, answer(202, call -> moves.promote(call.table(), call.path("id"))));
-        routes.post(ONE + "/expire", Role.OPERATOR, answer(202, call -> moves.expire(call.table(), call.path("id"))));
-        routes.post(ONE + "/pause", Role.OPERATOR, answer(202, call -> moves.pause(call.table(), call.path("id"))));
-        routes.post(ONE + "/resume", Role.OPERATOR, answer(202, call -> moves.resume(call.table(), call.path("id"))));
+        routes.post(ONE + "/cancel", Role.OPERATOR, answer(202, this::cancel)).withoutBody();
+        steer(routes, "promote", moves::promote);
+        steer(routes, "expire", moves::expire);
+        steer(routes, "pause", moves::pause);
+        steer(routes, "resume", moves::resume);
+    }
+
+    private static void steer(
+            Routes routes, String verb, BiFunction<String, String, CompletableFuture<MoveStatus>> action) {
+        routes.post(ONE + "/" + verb, Role.OPERATOR, answer(202, call -> action.apply(call.table(), call.path("id"))))
+                .withoutBody();
     }
 
     private static Route.Handler answer(int status, Function<Call, CompletableFuture<MoveStatus>> action) {
@@ -58,8 +68,8 @@ public record MoveRoutes(Moves moves) implements RouteGroup {
                 Optional.ofNullable(wanted.placement()),
                 Optional.ofNullable(wanted.shards()),
                 terms,
-                call.header("Idempotency-Key").filter(key -> !key.isEmpty()));
-        return moves.start(call.table(), request, call.grant().actor());
+                call.idempotencyKey());
+        return moves.start(Inputs.table(call), request, call.grant().actor());
     }
 
     private CompletableFuture<MoveStatus> cancel(Call call) {
@@ -67,7 +77,7 @@ public record MoveRoutes(Moves moves) implements RouteGroup {
     }
 
     private CompletableFuture<Reply> list(Call call) {
-        Optional<String> state = call.query("state");
+        Optional<String> state = call.query("state").filter(it -> !it.isEmpty());
         if (state.isPresent() && !STATES.contains(state.get())) {
             throw Problem.invalid("invalid-state", "state must be one of " + String.join(", ", STATES));
         }

@@ -2,6 +2,7 @@ package dev.decant.server.api;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.row.Key;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.Call;
@@ -9,14 +10,19 @@ import dev.decant.server.http.Problem;
 import dev.decant.server.json.RawJson;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /** One entry of a batch. An invalid one has only a problem. */
-record Op(Kind kind, String table, Key key, RawJson document, Problem problem) {
+record Op(Kind kind, TableRef table, Key key, RawJson document, Problem problem) {
     static final int MOST = 1000;
     static final String TOO_MANY = "batch-too-large";
 
     private static final int LONGEST_NAME_BYTES = 6 * Inputs.KEY_BYTES + 2;
+
+    private static final List<String> FIELDS = List.of("op", "table", "tableId", "key", "doc");
 
     enum Kind {
         GET,
@@ -74,6 +80,9 @@ record Op(Kind kind, String table, Key key, RawJson document, Problem problem) {
         private String table;
         private String key;
         private RawJson doc;
+        private String tableId;
+        private final Set<String> seen = new HashSet<>();
+        private boolean hasOtherField;
 
         void read(byte[] body, JsonParser json) throws IOException {
             if (!json.hasToken(JsonToken.START_OBJECT)) {
@@ -83,12 +92,17 @@ record Op(Kind kind, String table, Key key, RawJson document, Problem problem) {
             while (json.nextToken() == JsonToken.FIELD_NAME) {
                 String name = json.currentName();
                 json.nextToken();
+                if (!FIELDS.contains(name) || !seen.add(name)) {
+                    hasOtherField = true;
+                    json.skipChildren();
+                    continue;
+                }
                 switch (name) {
                     case "op" -> op = text(body, json);
                     case "table" -> table = text(body, json);
                     case "key" -> key = text(body, json);
-                    case "doc" -> doc = RawJson.skip(body, json);
-                    default -> json.skipChildren();
+                    case "tableId" -> tableId = text(body, json);
+                    default -> doc = json.hasToken(JsonToken.VALUE_NULL) ? null : RawJson.skip(body, json);
                 }
             }
         }
@@ -107,9 +121,17 @@ record Op(Kind kind, String table, Key key, RawJson document, Problem problem) {
                         case "delete" -> Kind.DELETE;
                         default -> throw Problem.invalid("invalid-op", "\"op\" must be \"get\", \"put\" or \"delete\"");
                     };
+            if (hasOtherField || (doc != null && kind != Kind.PUT)) {
+                throw Problem.invalid(
+                        "invalid-op", "an op takes only op, table, tableId, key and, for a put, doc: each once");
+            }
             call.require(kind == Kind.GET ? Role.READER : Role.WRITER);
             return new Op(
-                    kind, call.table(table), Inputs.key(key), kind == Kind.PUT ? Inputs.document(doc) : null, null);
+                    kind,
+                    Inputs.table(call.table(table), Optional.ofNullable(tableId)),
+                    Inputs.key(key),
+                    kind == Kind.PUT ? Inputs.document(doc) : null,
+                    null);
         }
     }
 }

@@ -17,6 +17,7 @@ public record OpsRoutes(Loop loop, Documents documents, BodyParser parser) imple
     @Override
     public void addTo(Routes routes) {
         routes.post("/v1/batch", Role.READER, this::batch)
+                .actingOnEveryRepeat()
                 .in(Lane.MANY_DOCUMENTS)
                 .withBodyUpTo(BODY_BYTES, Op.TOO_MANY)
                 .checkingPrefixItself();

@@ -41,21 +41,23 @@ public record PlanRoutes(Plans plans) implements RouteGroup {
 
     private static Function<Adviser, Proposal> advice(Goal goal) {
         Optional<String> to = Optional.ofNullable(goal.to());
-        if ("rebalance".equals(goal.kind())) {
+        boolean bare = to.isEmpty() && goal.placement() == null && goal.idle() == null;
+        if ("rebalance".equals(goal.kind()) && bare) {
             return Adviser::rebalance;
         }
-        if ("split-hot".equals(goal.kind())) {
+        if ("split-hot".equals(goal.kind()) && bare) {
             return Adviser::splitHot;
         }
-        if ("archive".equals(goal.kind()) && goal.idle() != null) {
+        if ("archive".equals(goal.kind()) && goal.idle() != null && goal.placement() == null) {
             return adviser -> adviser.archive(goal.idle(), to);
         }
-        if ("drain".equals(goal.kind()) && goal.placement() != null) {
+        if ("drain".equals(goal.kind()) && goal.placement() != null && goal.idle() == null) {
             return adviser -> adviser.drain(goal.placement(), to);
         }
         throw Problem.invalid(
                 "invalid-body",
-                "\"kind\" must be rebalance, split-hot, archive with \"idle\", or drain with \"placement\"");
+                "\"kind\" must be rebalance or split-hot alone, archive with \"idle\", or drain with \"placement\";"
+                        + " the last two also take \"to\"");
     }
 
     private CompletableFuture<Reply> pace(Call call) {

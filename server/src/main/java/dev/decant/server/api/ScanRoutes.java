@@ -1,5 +1,6 @@
 package dev.decant.server.api;
 
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.documents.Documents;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Page;
@@ -15,7 +16,7 @@ import dev.decant.server.http.Routes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Scans. A cursor is a span of hashes, and names no storage, so it is good on any server through any move. */
+/** Scans. A cursor is one table's span of hashes. It names no storage, so it is good on any server through any move. */
 public final class ScanRoutes implements RouteGroup {
     private final Documents documents;
     private final ScanTurns turns = new ScanTurns();
@@ -26,23 +27,28 @@ public final class ScanRoutes implements RouteGroup {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/tables/{table}/docs", Role.READER, this::scan).in(Lane.MANY_DOCUMENTS);
+        routes.get("/v1/tables/{table}/docs", Role.READER, this::scan)
+                .withQuery("limit", "cursor", "segment", "segments", "deleted", Inputs.TABLE_ID)
+                .in(Lane.MANY_DOCUMENTS);
     }
 
     private CompletableFuture<Reply> scan(Call call) {
         int limit = Inputs.limit(call);
         Cursors cursors = new Cursors("docs of " + call.table());
         Span segment = segmentOf(call);
-        Position start = cursors.open(call).map(Position::parse).orElse(new Position(segment, ""));
+        TableRef asked = Inputs.table(call);
+        Position start =
+                cursors.open(call).map(text -> Position.parse(asked, text)).orElse(new Position(asked, segment, ""));
         if (call.query("segments").isPresent() && !start.liesIn(segment)) {
             throw Problem.invalid("invalid-cursor", "pass a cursor with the segment and segments that it came from");
         }
-        return read(call, start.span(), limit).thenApply(page -> {
+        return read(call, start, limit).thenApply(scanned -> {
+            Page page = scanned.page();
             List<Row> rows = start.unseen(page);
             List<Row> shown = rows.subList(0, Math.min(limit, rows.size()));
             Position next = rows.size() > limit
-                    ? start.after(shown.get(limit - 1).key())
-                    : new Position(start.span().startingAt(page.end()), "");
+                    ? start.after(scanned.table(), shown.get(limit - 1).key())
+                    : new Position(scanned.table(), start.span().startingAt(page.end()), "");
             Answer answer = render(shown, next.span().isEmpty() ? null : cursors.seal(next.toString()));
             call.hold(answer.size());
             return Reply.ok(answer.take());
@@ -50,16 +56,16 @@ public final class ScanRoutes implements RouteGroup {
     }
 
     /** Whoever deleted a table took it from its readers, so only an operator sees what is retained. */
-    private CompletableFuture<Page> read(Call call, Span span, int limit) {
+    private CompletableFuture<Documents.Scanned> read(Call call, Position at, int limit) {
         String deleted = call.query("deleted").orElse("false");
         if (deleted.equals("false")) {
-            return turns.take(call.table(), () -> documents.scan(call.table(), span, limit));
+            return turns.take(call.table(), () -> documents.scan(at.table(), at.span(), limit));
         }
         if (!deleted.equals("true")) {
             throw Problem.invalid("invalid-deleted", "deleted must be true or false");
         }
         call.require(Role.OPERATOR);
-        return turns.take(call.table(), () -> documents.scanDeleted(call.table(), span, limit));
+        return turns.take(call.table(), () -> documents.scanDeleted(at.table(), at.span(), limit));
     }
 
     private static Span segmentOf(Call call) {
@@ -79,13 +85,14 @@ public final class ScanRoutes implements RouteGroup {
     }
 
     /** What is left to scan. {@code lastKey} is empty, unless a page had to end among keys of one hash. */
-    record Position(Span span, String lastKey) {
-        static Position parse(String text) {
+    record Position(TableRef table, Span span, String lastKey) {
+        static Position parse(TableRef asked, String text) {
             try {
-                String[] parts = text.split(" ", 3);
-                Span span = new Span(Long.parseLong(parts[0], 16), Long.parseLong(parts[1], 16));
-                if (!span.isEmpty()) {
-                    return new Position(span, parts[2]);
+                String[] parts = text.split(" ", 4);
+                int life = Integer.parseInt(parts[0], 16);
+                Span span = new Span(Long.parseLong(parts[1], 16), Long.parseLong(parts[2], 16));
+                if (!span.isEmpty() && asked.allows(life)) {
+                    return new Position(TableRef.of(asked.name(), life), span, parts[3]);
                 }
             } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
                 throw Cursors.refusal();
@@ -104,13 +111,13 @@ public final class ScanRoutes implements RouteGroup {
                     .toList();
         }
 
-        Position after(Key key) {
-            return new Position(span.startingAt(key.hash()), key.text());
+        Position after(TableRef scanned, Key key) {
+            return new Position(scanned, span.startingAt(key.hash()), key.text());
         }
 
         @Override
         public String toString() {
-            return Long.toHexString(span.from()) + " " + Long.toHexString(span.to()) + " " + lastKey;
+            return "%x %x %x %s".formatted(table.life().orElseThrow(), span.from(), span.to(), lastKey);
         }
     }
 }

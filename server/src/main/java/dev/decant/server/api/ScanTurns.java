@@ -1,5 +1,6 @@
 package dev.decant.server.api;
 
+import dev.decant.core.documents.Documents.Scanned;
 import dev.decant.core.flow.Async;
 import dev.decant.core.flow.Gate;
 import dev.decant.core.port.Unavailable;
@@ -18,7 +19,7 @@ final class ScanTurns {
 
     private final Map<String, Table> beingScanned = new HashMap<>();
 
-    CompletableFuture<Page> take(String name, Supplier<CompletableFuture<Page>> scan) {
+    CompletableFuture<Scanned> take(String name, Supplier<CompletableFuture<Scanned>> scan) {
         Table table = beingScanned.computeIfAbsent(name, first -> new Table());
         table.scans++;
         return table.take(scan).whenComplete((page, failure) -> {
@@ -35,15 +36,16 @@ final class ScanTurns {
         private int scans;
 
         /** Those that waited behind a failure share it, or each would sit out its own timeout in turn. */
-        CompletableFuture<Page> take(Supplier<CompletableFuture<Page>> scan) {
+        CompletableFuture<Scanned> take(Supplier<CompletableFuture<Scanned>> scan) {
             Unavailable known = lastFailure;
             return gate.pass(() -> lastFailure == known
                     ? scan.get().whenComplete(this::learn)
                     : CompletableFuture.failedFuture(lastFailure));
         }
 
-        private void learn(Page page, Throwable failure) {
+        private void learn(Scanned scanned, Throwable failure) {
             if (failure == null) {
+                Page page = scanned.page();
                 small = page.bytes() <= (long) SMALL_BYTES * page.rows().size();
             } else if (Async.cause(failure) instanceof Unavailable unavailable) {
                 lastFailure = unavailable;

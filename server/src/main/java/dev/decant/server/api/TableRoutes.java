@@ -1,6 +1,7 @@
 package dev.decant.server.api;
 
 import dev.decant.core.Durations;
+import dev.decant.core.catalog.Order;
 import dev.decant.core.row.Storage;
 import dev.decant.core.tables.TableStatus;
 import dev.decant.core.tables.Tables;
@@ -10,7 +11,9 @@ import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Creating, showing and deleting tables. */
@@ -25,21 +28,37 @@ public record TableRoutes(Tables tables) implements RouteGroup {
         }
     }
 
-    record TableJson(String name, Storage primary, List<Storage> storages, MoveJson move) {
+    record TableJson(String name, String id, Storage primary, List<Storage> storages, MoveJson move) {
         static TableJson of(TableStatus table) {
             MoveJson move = table.move().map(MoveJson::of).orElse(null);
-            return new TableJson(table.name(), table.primary().orElse(null), table.storages(), move);
+            return new TableJson(
+                    table.table().name(), table.table().id(), table.primary().orElse(null), table.storages(), move);
         }
     }
 
     record Deleted(String name, Duration retain) {}
 
+    record Retained(String name, String id, Instant deletedAt, String deletedBy, Duration retain) {
+        static Retained of(Tables.Deleted it) {
+            Order.Origin origin = it.deletion().origin();
+            return new Retained(
+                    it.table().name(),
+                    it.table().id(),
+                    Instant.ofEpochMilli(origin.micros() / 1000),
+                    origin.by(),
+                    it.deletion().terms().retain());
+        }
+    }
+
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/tables", Role.READER, this::list).checkingPrefixItself();
+        routes.get("/v1/tables", Role.READER, this::list)
+                .withQuery("prefix", "limit", "cursor")
+                .checkingPrefixItself();
         routes.get("/v1/tables/{table}", Role.READER, this::describe);
         routes.put("/v1/tables/{table}", Role.OPERATOR, this::create);
-        routes.delete("/v1/tables/{table}", Role.OPERATOR, this::delete);
+        routes.delete("/v1/tables/{table}", Role.OPERATOR, this::delete).withQuery("retain", "id");
+        routes.get("/v1/tables/{table}/deleted", Role.OPERATOR, this::listDeleted);
     }
 
     private CompletableFuture<Reply> list(Call call) {
@@ -50,12 +69,19 @@ public record TableRoutes(Tables tables) implements RouteGroup {
         return tables.describe(call.table()).thenApply(table -> Reply.json(200, TableJson.of(table)));
     }
 
+    private CompletableFuture<Reply> listDeleted(Call call) {
+        return tables.listDeleted(call.table())
+                .thenApply(all -> Reply.json(
+                        200, Map.of("tables", all.stream().map(Retained::of).toList())));
+    }
+
     private CompletableFuture<Reply> create(Call call) {
         Shape shape = call.body(Shape.class);
         return tables.create(
                         call.table(),
                         shape.placement(),
                         shape.shards(),
+                        call.idempotencyKey(),
                         call.grant().actor())
                 .thenApply(created -> Reply.json(created.isNew() ? 202 : 200, TableJson.of(created.table())));
     }
@@ -64,7 +90,10 @@ public record TableRoutes(Tables tables) implements RouteGroup {
         Duration retain = Inputs.orInvalid(
                 "invalid-retain",
                 () -> call.query("retain").map(Durations::parse).orElse(Inputs.USUAL_RETAIN));
-        return tables.delete(call.table(), retain, call.grant().actor())
+        return tables.delete(
+                        Inputs.table(call.table(), call.query("id")),
+                        retain,
+                        call.grant().actor())
                 .thenApply(deleted -> Reply.json(202, new Deleted(call.table(), retain)));
     }
 }

@@ -33,7 +33,7 @@ public record TokenRoutes(Tokens tokens) implements RouteGroup {
 
     @Override
     public void addTo(Routes routes) {
-        routes.post("/v1/tokens", Role.OPERATOR, this::issue);
+        routes.post("/v1/tokens", Role.OPERATOR, this::issue).actingOnEveryRepeat();
         routes.get("/v1/tokens", Role.OPERATOR, this::list);
         routes.delete("/v1/tokens/{id}", Role.OPERATOR, this::revoke);
     }

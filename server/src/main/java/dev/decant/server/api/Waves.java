@@ -109,7 +109,7 @@ final class Waves {
         int bytesLeft = WAVE_BYTES;
         while (results.size() < ops.size() && names.size() < OPS && getsLeft > 0 && bytesLeft > 0) {
             Op op = ops.get(results.size());
-            if (op.problem() == null && !names.add(new Name(op.table(), op.key()))) {
+            if (op.problem() == null && !names.add(new Name(op.table().name(), op.key()))) {
                 break;
             }
             getsLeft -= op.kind() == Op.Kind.GET ? 1 : 0;

@@ -4,11 +4,14 @@ import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
 import dev.decant.server.json.Json;
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A request as its handler sees it. What is wrong with it is thrown as a {@link Problem}. */
 public final class Call {
+    static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+
     private final Exchange exchange;
     private final Grant grant;
     private final byte[] body;
@@ -59,8 +62,14 @@ public final class Call {
         return (int) value;
     }
 
+    /** Several lines of one header count as one, with commas between. */
     public Optional<String> header(String name) {
-        return Optional.ofNullable(exchange.head().headers().get(name));
+        HttpHeaders headers = exchange.head().headers();
+        return headers.contains(name) ? Optional.of(String.join(",", headers.getAll(name))) : Optional.empty();
+    }
+
+    public Optional<String> idempotencyKey() {
+        return header(IDEMPOTENCY_KEY).filter(key -> !key.isEmpty());
     }
 
     public byte[] body() {

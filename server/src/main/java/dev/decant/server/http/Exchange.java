@@ -161,6 +161,9 @@ final class Exchange {
 
     private CompletableFuture<Reply> answer(Call call) {
         route.requireRoomFor(received);
+        if (listener.routes().isKnown(route)) {
+            Unsupported.refuse(route, target, head.headers(), call.body());
+        }
         return route.isOperatorAction()
                 ? listener.gate().answerOnRecord(this, call)
                 : route.handler().answer(call);
@@ -225,8 +228,10 @@ final class Exchange {
                     ? connection.send(new DefaultLastHttpContent(reply.body()))
                     : connection.close();
         }
-        HttpHeaders headers = stamp(reply.headers())
-                .addInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().readableBytes());
+        HttpHeaders headers = stamp(reply.headers());
+        if (reply.status() != HttpResponseStatus.NOT_MODIFIED.code()) {
+            headers.addInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().readableBytes());
+        }
         return connection.send(new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1,
                 HttpResponseStatus.valueOf(reply.status()),

@@ -31,6 +31,10 @@ public record Reply(int status, HttpHeaders headers, ByteBuf body) {
         return of(200, HttpHeaderValues.APPLICATION_JSON, json);
     }
 
+    public static Reply notModified() {
+        return new Reply(304, HEADERS.newHeaders(), Unpooled.EMPTY_BUFFER);
+    }
+
     public Reply with(CharSequence header, CharSequence value) {
         headers.add(header, value);
         return this;

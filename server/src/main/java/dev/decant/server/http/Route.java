@@ -35,6 +35,9 @@ public final class Route {
     private String tooLargeCode = "body-too-large";
     private boolean checksPrefixItself;
     private Lane lane = Lane.CONTROL;
+    private List<String> queryParameters = List.of();
+    private boolean takesBody;
+    private boolean actsOnEveryRepeat;
 
     Route(HttpMethod method, String pattern, Role role, Handler handler) {
         this.method = method;
@@ -43,11 +46,30 @@ public final class Route {
         this.takesRest = pattern.endsWith("+}");
         this.role = role;
         this.handler = handler;
+        this.takesBody = method.equals(HttpMethod.PUT) || method.equals(HttpMethod.POST);
     }
 
     public Route withBodyUpTo(int bytes, String codeIfLarger) {
         bodyBytes = bytes;
         tooLargeCode = codeIfLarger;
+        return this;
+    }
+
+    /** For a POST whose path says it all. */
+    public Route withoutBody() {
+        takesBody = false;
+        return this;
+    }
+
+    /** The query parameters that the handler reads. Any other is refused. */
+    public Route withQuery(String... names) {
+        queryParameters = List.of(names);
+        return this;
+    }
+
+    /** Refuses an idempotency key, which the handler could not keep. */
+    public Route actingOnEveryRepeat() {
+        actsOnEveryRepeat = true;
         return this;
     }
 
@@ -69,6 +91,18 @@ public final class Route {
     /** As the OpenAPI file and the metrics spell it. */
     public String pattern() {
         return pattern;
+    }
+
+    public List<String> queryParameters() {
+        return queryParameters;
+    }
+
+    public boolean takesBody() {
+        return takesBody;
+    }
+
+    boolean actsOnEveryRepeat() {
+        return actsOnEveryRepeat;
     }
 
     boolean matches(List<String> path) {

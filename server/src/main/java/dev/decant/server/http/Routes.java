@@ -60,6 +60,10 @@ public final class Routes {
         return unknown;
     }
 
+    boolean isKnown(Route route) {
+        return route != unknown;
+    }
+
     private CompletableFuture<Reply> refuseUnknown(Call call) {
         String allowed = routes.stream()
                 .filter(route -> route.matches(call.target().segments()))

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A request's path and query, split but not decoded. A path is never normalized: {@code ..} is a key like any other,
@@ -26,14 +27,22 @@ record Target(String path, List<String> segments, String query) {
         return new Target(path, segments, mark < 0 ? "" : uri.substring(mark + 1));
     }
 
-    /** An empty value counts as none. */
+    /** One with no value counts as empty, not as absent: a script's unset variable must not widen a request. */
     Optional<String> parameter(String name) {
-        for (String pair : query.split("&")) {
-            if (pair.startsWith(name + "=") && pair.length() > name.length() + 1) {
-                return Optional.of(decode(pair.substring(name.length() + 1), name));
-            }
-        }
-        return Optional.empty();
+        return pairs().filter(pair -> pair[0].equals(name))
+                .findFirst()
+                .map(pair -> pair.length == 1 ? "" : decode(pair[1], name));
+    }
+
+    /** As they were sent, with any repeats. */
+    List<String> parameterNames() {
+        return pairs().map(pair -> pair[0]).toList();
+    }
+
+    private Stream<String[]> pairs() {
+        return query.isEmpty()
+                ? Stream.empty()
+                : Stream.of(query.split("&")).filter(pair -> !pair.isEmpty()).map(pair -> pair.split("=", 2));
     }
 
     /** Each character of {@code encoded} is one byte from the wire. */

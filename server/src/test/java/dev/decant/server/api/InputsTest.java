@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Page;
 import dev.decant.core.row.Row;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class InputsTest {
+    private static final TableRef TABLE = TableRef.of("t", 1);
     private static final Cursors CURSORS = new Cursors("docs of reviews");
 
     /** Each character stands for one byte. */
@@ -111,8 +113,8 @@ class InputsTest {
 
     @Property
     void aDamagedCursorIsRefused(@ForAll @IntRange(max = 100) int at, @ForAll char damage) {
-        char[] cursor =
-                CURSORS.seal(new Position(Span.slice(3, 7), "a key").toString()).toCharArray();
+        char[] cursor = CURSORS.seal(new Position(TABLE, Span.slice(3, 7), "a key").toString())
+                .toCharArray();
         if (cursor[at % cursor.length] != damage) {
             cursor[at % cursor.length] = damage;
             assertThatThrownBy(() -> CURSORS.open(new String(cursor))).isInstanceOf(Problem.class);
@@ -122,7 +124,9 @@ class InputsTest {
     @Property
     void aForgedCursorIsAPositionOrARefusal(@ForAll String forged) {
         try {
-            assertThat(Position.parse(CURSORS.open(CURSORS.seal(forged))).span().isEmpty())
+            assertThat(Position.parse(TABLE, CURSORS.open(CURSORS.seal(forged)))
+                            .span()
+                            .isEmpty())
                     .isFalse();
         } catch (Problem problem) {
             assertThat(problem.code()).isEqualTo("invalid-cursor");
@@ -140,10 +144,11 @@ class InputsTest {
         Row first = Row.deletion(new Key(5, "a b"), new Version(1, 1));
         Row second = Row.deletion(new Key(5, "c"), new Version(1, 1));
         Page page = new Page(List.of(first, second), 6);
-        Position start = new Position(Span.ALL.startingAt(5), "");
+        Position start = new Position(TABLE, Span.ALL.startingAt(5), "");
 
         assertThat(start.unseen(page)).containsExactly(first, second);
-        assertThat(Position.parse(start.after(first.key()).toString()).unseen(page))
+        assertThat(Position.parse(TABLE, start.after(TABLE, first.key()).toString())
+                        .unseen(page))
                 .containsExactly(second);
     }
 }

@@ -28,6 +28,7 @@ import java.util.Optional;
 public final class Auditor {
     public static final String GHOST_PROMOTION = "ghost-promotion";
 
+    static final String DELETED_TABLE_EXPORTED = "deleted-table-exported";
     private static final String FACTS = Catalog.sheetOf("").name();
 
     /** A view that has passed, while a site's floors and the storages' purges stood at these counts. */
@@ -66,7 +67,7 @@ public final class Auditor {
     }
 
     public static List<String> rarePaths() {
-        List<String> paths = new ArrayList<>(List.of(GHOST_PROMOTION));
+        List<String> paths = new ArrayList<>(List.of(GHOST_PROMOTION, DELETED_TABLE_EXPORTED));
         for (Event event : Event.values()) {
             // Damage is left to the stories, as it stops a move until an operator acts.
             if (event != Event.INVARIANT_BROKEN && event != Event.FACT_UNREADABLE && event != Event.CORRUPT_ROW) {

@@ -3,6 +3,8 @@ package dev.decant.sim.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.core.Refusal;
+import dev.decant.core.catalog.TableRef;
+import dev.decant.core.documents.Documents;
 import dev.decant.core.flow.Async;
 import dev.decant.core.repair.Repairs;
 import dev.decant.core.role.ServerRole;
@@ -50,33 +52,62 @@ public final class Client {
 
     public CompletableFuture<Version> put(Member<ServerRole> server, String table, Key key, String document) {
         History.Write write = auditor.history(table).put(server.site(), key, document);
-        return write(server, table, write, role -> role.documents().put(table, key, document.getBytes(UTF_8)));
+        return write(
+                server,
+                table,
+                write,
+                role -> role.documents().put(TableRef.named(table), key, document.getBytes(UTF_8)));
     }
 
     public CompletableFuture<Version> delete(Member<ServerRole> server, String table, Key key) {
         History.Write write = auditor.history(table).delete(server.site(), key);
-        return write(server, table, write, role -> role.documents().delete(table, key));
+        return write(server, table, write, role -> role.documents().delete(TableRef.named(table), key));
     }
 
     public CompletableFuture<Optional<Row>> get(Member<ServerRole> server, String table, Key key) {
         Request get = new Request(server, table, auditor.history(table).start(server.site()), "get " + key.text());
         return get.send(
-                role -> role.documents().get(table, key), (row, life) -> get.history.read(get.start, life, key, row));
+                role -> role.documents().get(TableRef.named(table), key),
+                (row, life) -> get.history.read(get.start, life, key, row));
     }
 
     public CompletableFuture<Page> scan(Member<ServerRole> server, String table, Span span, int limit) {
         Request scan = new Request(server, table, auditor.history(table).start(server.site()), "scan");
         return scan.send(
-                role -> role.documents().scan(table, span, limit),
+                role -> role.documents()
+                        .scan(TableRef.named(table), span, limit)
+                        .thenApply(Documents.Scanned::page),
                 (page, life) -> scan.history.scanned(scan.start, life, span, page));
     }
 
+    /** A page of a deleted table. It may be refused, as the table may have expired, but it may not be wrong. */
+    private CompletableFuture<Page> export(Member<ServerRole> server, TableRef table, Span span, int limit) {
+        History history = auditor.history(table.name());
+        History.Start start = history.start(server.site());
+        return server.ask(role -> role.documents().scanDeleted(table, span, limit))
+                .thenApply(scanned -> {
+                    int life = table.life().orElse(scanned.table().life().orElseThrow());
+                    world.trace().note(server, () -> "    " + scanned.table() + ": export -> " + scanned.page());
+                    world.check(() -> history.exported(start, life, span, scanned.page()));
+                    auditor.paths().merge(Auditor.DELETED_TABLE_EXPORTED, 1L, Long::sum);
+                    return scanned.page();
+                });
+    }
+
     public CompletableFuture<List<Row>> scanAll(Member<ServerRole> server, String table) {
+        return allPages(span -> scan(server, table, span, 100));
+    }
+
+    public CompletableFuture<List<Row>> exportAll(Member<ServerRole> server, TableRef table) {
+        return allPages(span -> export(server, table, span, 2));
+    }
+
+    private static CompletableFuture<List<Row>> allPages(Function<Span, CompletableFuture<Page>> pages) {
         List<Row> rows = new ArrayList<>();
         Span[] rest = {Span.ALL};
         return Async.repeatWhile(
                         () -> !rest[0].isEmpty(),
-                        () -> scan(server, table, rest[0], 100).thenAccept(page -> {
+                        () -> pages.apply(rest[0]).thenAccept(page -> {
                             rows.addAll(page.rows());
                             rest[0] = rest[0].startingAt(page.end());
                         }))

@@ -109,6 +109,10 @@ public final class History {
 
     public void read(Start start, int life, Key key, Optional<Row> answer) {
         served(start, life);
+        judge(start, life, key, answer);
+    }
+
+    private void judge(Start start, int life, Key key, Optional<Row> answer) {
         Floor floor = register(life, key, start.site).before(start.tick);
         Version version = answer.isPresent() ? verify(answer.get(), life, key) : leastAbsence(key, floor);
         if (version == null || version.compareTo(floor.version()) < 0) {
@@ -119,6 +123,15 @@ public final class History {
 
     /** A page is a read of every key that it covers, also of those that it leaves out. */
     public void scanned(Start start, int life, Span asked, Page page) {
+        answersIn(life, asked, page).forEach((key, answer) -> read(start, life, key, answer));
+    }
+
+    /** A deleted table owes its readers all that it did before, although a later one may have its name by now. */
+    public void exported(Start start, int life, Span asked, Page page) {
+        answersIn(life, asked, page).forEach((key, answer) -> judge(start, life, key, answer));
+    }
+
+    private Map<Key, Optional<Row>> answersIn(int life, Span asked, Page page) {
         if (page.end() <= asked.from() || page.end() > asked.to()) {
             throw new Violation("scan", "a page of %s for %s ends at %d", table, asked, page.end());
         }
@@ -135,7 +148,7 @@ public final class History {
             answers.put(row.key(), Optional.of(row));
             previous = row.key();
         }
-        answers.forEach((key, answer) -> read(start, life, key, answer));
+        return answers;
     }
 
     /** A repair is done: what any site had acknowledged when it began, every site must now return. */

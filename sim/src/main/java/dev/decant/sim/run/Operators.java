@@ -2,6 +2,8 @@ package dev.decant.sim.run;
 
 import dev.decant.core.Event;
 import dev.decant.core.catalog.Order;
+import dev.decant.core.catalog.TableRef;
+import dev.decant.core.flow.Async;
 import dev.decant.core.role.ServerRole;
 import dev.decant.core.tables.MoveRequest;
 import dev.decant.core.tables.MoveStatus;
@@ -97,7 +99,7 @@ final class Operators {
         order(
                 "move " + table,
                 server,
-                role -> role.moves().start(table, request, BY).thenAccept(move -> {
+                role -> role.moves().start(TableRef.named(table), request, BY).thenAccept(move -> {
                     if (key.isPresent()) {
                         world.timeline()
                                 .after(
@@ -113,7 +115,7 @@ final class Operators {
                 "repeat " + first.id(),
                 dice.pick(deployment.serversOf(site)),
                 role -> role.moves()
-                        .start(first.table(), request, BY)
+                        .start(TableRef.named(first.table()), request, BY)
                         .thenAccept(again -> world.check(() -> Orders.expectSameMove(first.order(), again.order()))));
     }
 
@@ -138,7 +140,10 @@ final class Operators {
             cancel(table);
         } else if (dice.chance(deletions)) {
             Duration retain = dice.pick(retains);
-            order("delete " + table, role -> role.tables().delete(table, retain, BY));
+            order("delete " + table, role -> role.tables().delete(TableRef.named(table), retain, BY));
+            for (int left = 4; left > 0; left--) {
+                world.timeline().after(dice.between(Duration.ofMillis(1), Duration.ofSeconds(6)), () -> export(table));
+            }
         } else if (dice.chance(pauses)) {
             steer(table, "pause", 0, (role, id) -> role.moves().pause(table, id));
         } else if (dice.chance(10 * pauses)) {
@@ -157,10 +162,21 @@ final class Operators {
         }
     }
 
+    /** Any of the name's retained tables, while it expires or the name is used again. */
+    private void export(String table) {
+        Member<ServerRole> server = anyServer();
+        order(
+                "export " + table,
+                server,
+                role -> role.tables()
+                        .listDeleted(table)
+                        .thenCompose(retained -> Async.map(retained, it -> client.exportAll(server, it.table()))));
+    }
+
     private void create(String table) {
         String placement = dice.pick(world.placements());
         int shards = shards();
-        order("create " + table, role -> role.tables().create(table, placement, shards, BY));
+        order("create " + table, role -> role.tables().create(table, placement, shards, Optional.empty(), BY));
     }
 
     private interface Steering {

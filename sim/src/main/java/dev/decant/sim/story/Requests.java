@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.core.Refusal;
 import dev.decant.core.catalog.Order;
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.flow.Async;
 import dev.decant.core.role.ServerRole;
 import dev.decant.core.row.CorruptRow;
@@ -28,7 +29,7 @@ import java.util.stream.Collectors;
 final class Requests {
     static final Set<String> VERBS = Set.of(
             "put", "get", "delete", "scan", "create", "drop", "table", "move", "cancel", "promote", "expire", "hold",
-            "status", "repair");
+            "status", "repair", "export");
 
     private static final String BY = "operator";
 
@@ -57,13 +58,8 @@ final class Requests {
                 stage.client()
                         .get(server, TABLE, Key.of(words.word(1)))
                         .thenApply(row -> row.map(Requests::documentOf).orElse("not found"));
-            case "scan" ->
-                stage.client()
-                        .scanAll(server, TABLE)
-                        .thenApply(rows -> rows.stream()
-                                .map(row -> row.key().text() + "=" + documentOf(row))
-                                .sorted()
-                                .collect(Collectors.joining(" ")));
+            case "scan" -> stage.client().scanAll(server, TABLE).thenApply(Requests::listing);
+            case "export" -> stage.client().exportAll(server, tableIn(words)).thenApply(Requests::listing);
             case "repair" -> stage.client().repair(server).thenApply(done -> "done");
             case "status" -> status(server, words.word(1)).thenApply(Requests::describe);
             default -> server.ask(role -> operate(words, role));
@@ -73,14 +69,15 @@ final class Requests {
     private CompletableFuture<String> operate(Words words, ServerRole role) {
         Duration retain = words.duration("retain", Duration.ZERO);
         return switch (words.verb()) {
-            case "create" -> ok(role.tables().create(TABLE, placementIn(words), shardsIn(words), BY));
-            case "drop" -> ok(role.tables().delete(TABLE, retain, BY));
+            case "create" ->
+                ok(role.tables().create(TABLE, placementIn(words), shardsIn(words), words.option("key"), BY));
+            case "drop" -> ok(role.tables().delete(tableIn(words), retain, BY));
             case "table" -> role.tables().describe(TABLE).thenApply(Requests::describe);
             case "move" -> {
                 Order.Terms terms = new Order.Terms(retain, words.has("held"), 0, "");
                 MoveRequest request = new MoveRequest(
                         Optional.of(placementIn(words)), Optional.of(shardsIn(words)), terms, words.option("key"));
-                yield named(words, role.moves().start(TABLE, request, BY));
+                yield named(words, role.moves().start(tableIn(words), request, BY));
             }
             case "cancel" -> named(words, role.moves().cancel(TABLE, moveIds.get(words.word(1)), BY));
             case "promote" -> ok(role.moves().promote(TABLE, moveIds.get(words.word(1))));
@@ -97,12 +94,24 @@ final class Requests {
         return request.thenApply(answer -> "ok");
     }
 
+    /** With "life N", only the Nth table to have had the name, as if by its id. */
+    private static TableRef tableIn(Words words) {
+        return words.has("life") ? TableRef.of(TABLE, words.number("life", 0)) : TableRef.named(TABLE);
+    }
+
     private static String placementIn(Words words) {
         return words.word(1).split("/")[0];
     }
 
     private static int shardsIn(Words words) {
         return Integer.parseInt(words.word(1).split("/")[1]);
+    }
+
+    private static String listing(List<Row> rows) {
+        return rows.stream()
+                .map(row -> row.key().text() + "=" + documentOf(row))
+                .sorted()
+                .collect(Collectors.joining(" "));
     }
 
     private static String documentOf(Row row) {

@@ -12,6 +12,7 @@ import dev.decant.core.batch.Batch;
 import dev.decant.core.batch.Batch.Counts;
 import dev.decant.core.batch.Batch.State;
 import dev.decant.core.catalog.Step;
+import dev.decant.core.catalog.TableRef;
 import dev.decant.core.flow.Async;
 import dev.decant.core.plan.Adviser;
 import dev.decant.core.plan.Plan;
@@ -83,7 +84,7 @@ class BatchTest {
                 bugs.add(detail);
             }
         });
-        names().forEach(name -> ask(EAST, server -> server.tables().create(name, "hot", 1, "test")));
+        names().forEach(name -> ask(EAST, server -> server.tables().create(name, "hot", 1, Optional.empty(), "test")));
         world.runFor(Duration.ofSeconds(5));
         names().forEach(name -> fill(name, 1));
     }
@@ -189,13 +190,28 @@ class BatchTest {
     void higherPriorityGoesFirstAndALostTableIsReported() {
         start(1);
         apply(EAST, allToCold().replace("t11 ", "t11 priority=1 "));
-        ask(EAST, server -> server.tables().delete("t10", Duration.ZERO, "test"));
+        ask(EAST, server -> server.tables().delete(TableRef.named("t10"), Duration.ZERO, "test"));
         awaitPurged(TABLES - 1);
 
         assertThat(movesOrdered.subList(0, 3)).contains("t11");
         assertThat(status(EAST).progress().problems())
                 .extracting(Plan.Problem::line)
                 .containsExactly(12);
+    }
+
+    @Test
+    void aLineLeavesALaterTableOfItsNameAlone() {
+        start(1);
+        apply(EAST, allToCold());
+        ask(EAST, server -> server.tables().delete(TableRef.named("t11"), Duration.ZERO, "test"));
+        ask(EAST, server -> server.tables().create("t11", "hot", 1, Optional.empty(), "test"));
+        awaitPurged(TABLES - 1);
+
+        assertThat(status(EAST).progress().problems())
+                .singleElement()
+                .matches(problem ->
+                        problem.message().contains(TableRef.of("t11", 1).id()));
+        assertThat(tablesOn("hot")).isEqualTo(1);
     }
 
     @Test
@@ -221,12 +237,12 @@ class BatchTest {
     void archivesWhatNoSiteUsesThenDrainsAndRemovesThePlacement() {
         start(1);
         world.runFor(Duration.ofMinutes(2));
-        ask(WEST, server -> server.documents().get("t3", Key.of("0")));
+        ask(WEST, server -> server.documents().get(TableRef.named("t3"), Key.of("0")));
         world.runFor(Duration.ofSeconds(10));
 
         Plan archive = propose(adviser -> adviser.archive(Duration.ofMinutes(1), Optional.empty()));
         assertThat(archive.moves())
-                .extracting(Plan.Move::table)
+                .extracting(move -> move.table().name())
                 .hasSize(TABLES - 1)
                 .doesNotContain("t3");
         assertThat(propose(adviser -> adviser.drain("hot", Optional.empty())).moves())
@@ -238,7 +254,7 @@ class BatchTest {
         awaitPurged(TABLES);
         ask(EAST, server -> server.plans().remove("hot"));
         world.runFor(Duration.ofSeconds(5));
-        assertThatThrownBy(() -> ask(WEST, server -> server.tables().create("new", "hot", 1, "test")))
+        assertThatThrownBy(() -> ask(WEST, server -> server.tables().create("new", "hot", 1, Optional.empty(), "test")))
                 .isInstanceOf(CompletionException.class)
                 .hasMessageContaining("placement must be one of: cold");
     }
@@ -254,7 +270,9 @@ class BatchTest {
     private void fill(String table, int documents) {
         List<Key> keys =
                 IntStream.range(0, documents).mapToObj(n -> Key.of("" + n)).toList();
-        ask(EAST, server -> Async.forEach(keys, 16, key -> server.documents().put(table, key, DOCUMENT)));
+        ask(
+                EAST,
+                server -> Async.forEach(keys, 16, key -> server.documents().put(TableRef.named(table), key, DOCUMENT)));
     }
 
     private Plan propose(Function<Adviser, Proposal> advice) {
