@@ -47,7 +47,8 @@ class ListenerTest {
     private void addRoutes(Routes routes) {
         routes.put("/echo", Role.WRITER, call -> completedFuture(Reply.of(200, "text/plain", call.body())))
                 .withBodyUpTo(100_000, "too-much");
-        routes.get("/name/{key+}", Role.READER, call -> completedFuture(Reply.json(200, call.path("key"))));
+        routes.get("/name/{key+}", Role.READER, call -> completedFuture(Reply.json(200, call.path("key"))))
+                .withQuery("q");
         routes.get("/wait", Role.READER, call -> {
                     waiting.release();
                     return release.thenApplyAsync(released -> Reply.json(200, "done"), loop);
