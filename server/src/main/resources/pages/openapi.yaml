@@ -483,7 +483,7 @@ paths:
     put:
       tags: [Batches]
       summary: Add a placement
-      description: Makes its keyspace. Needs every site.
+      description: Makes its keyspace, on a ring that the servers' configuration names. Needs every site.
       x-role: operator
       requestBody:
         content:
@@ -494,7 +494,6 @@ paths:
               properties:
                 ring: {type: string}
                 profile: {enum: [hot, cold]}
-                contactPoints: {type: object, additionalProperties: {type: array, items: {type: string}}, description: "HOST:PORT by site, for a new ring."}
       responses:
         "202":
           description: Every server can use it.
@@ -692,8 +691,8 @@ components:
     State: {enum: [queued, created, mirroring, copied, consistent, promoted, expired, dropped, purged, superseded]}
     Storage:
       type: object
-      required: [id, placement, shards]
-      properties: {id: {type: string}, placement: {type: string}, shards: {$ref: "#/components/schemas/Shards"}}
+      required: [id, placement, ring, shards]
+      properties: {id: {type: string}, placement: {type: string}, ring: {type: string}, shards: {$ref: "#/components/schemas/Shards"}}
     Table:
       type: object
       required: [name, id, primary, storages, move]

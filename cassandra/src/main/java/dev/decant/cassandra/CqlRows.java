@@ -9,6 +9,7 @@ import dev.decant.core.port.Rows;
 import dev.decant.core.port.Unavailable;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Page;
+import dev.decant.core.row.PlacementName;
 import dev.decant.core.row.Row;
 import dev.decant.core.row.ShardId;
 import dev.decant.core.row.Span;
@@ -39,14 +40,12 @@ final class CqlRows implements Rows {
     private record Table(Keyspace keyspace, ReadRoom room, SharedReads reads, SharedWrites writes, Scans scans) {}
 
     private final Loop loop;
-    private final Function<String, Placement> placements;
-    private final Function<Placement, Keyspace> keyspaces;
-    private final Map<Placement, Table> tables = new HashMap<>();
+    private final Map<String, Ring> rings;
+    private final Map<String, Table> tables = new HashMap<>();
 
-    CqlRows(Loop loop, Function<String, Placement> placements, Function<Placement, Keyspace> keyspaces) {
+    CqlRows(Loop loop, Map<String, Ring> rings) {
         this.loop = loop;
-        this.placements = placements;
-        this.keyspaces = keyspaces;
+        this.rings = rings;
     }
 
     @Override
@@ -134,15 +133,20 @@ final class CqlRows implements Rows {
     }
 
     private <T> CompletableFuture<T> in(String name, Function<Table, CompletableFuture<T>> call) {
-        Placement placement = placements.apply(name);
-        if (placement == null) {
-            return CompletableFuture.failedFuture(new Unavailable("this process knows no placement named " + name));
+        Table table = tables.get(name);
+        if (table == null) {
+            String ring = PlacementName.parse(name).ring();
+            if (!rings.containsKey(ring)) {
+                return CompletableFuture.failedFuture(
+                        new Unavailable("this process's configuration names no ring " + ring));
+            }
+            table = open(new Keyspace(Schema.keyspaceOf(name), rings.get(ring), loop));
+            tables.put(name, table);
         }
-        return call.apply(tables.computeIfAbsent(placement, this::open));
+        return call.apply(table);
     }
 
-    private Table open(Placement placement) {
-        Keyspace keyspace = keyspaces.apply(placement);
+    private Table open(Keyspace keyspace) {
         return new Table(
                 keyspace,
                 new ReadRoom(loop),

@@ -40,11 +40,6 @@ public record RingConfig(List<String> contactPoints, String username, String pas
         return new RingConfig(contactPoints, null, null, null, null);
     }
 
-    /** Another ring, with the same credentials. */
-    public RingConfig at(List<String> otherContactPoints) {
-        return new RingConfig(otherContactPoints, username, password, tls, bulk);
-    }
-
     List<InetSocketAddress> addresses() {
         return contactPoints.stream().map(RingConfig::address).toList();
     }

@@ -6,6 +6,7 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
+import dev.decant.core.row.PlacementName;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -76,6 +77,11 @@ public final class Schema {
     /** The keyspace that only this site has. */
     public static String catalogOf(String site) {
         return CATALOG + "_" + site.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
+    }
+
+    /** The keyspace of a placement, given by either of its names. */
+    public static String keyspaceOf(String placement) {
+        return "decant_" + PlacementName.shorten(placement).replace('-', '_');
     }
 
     /** What {@link #create} would run on each ring. */
@@ -160,12 +166,12 @@ public final class Schema {
             replicas.forEach(
                     (site, count) -> parts.add(new Part(catalogOf(site), Map.of(site, count), "lines", LINES, LEDGER)));
         }
-        for (Placement placement : new TreeMap<>(config.placements()).values()) {
+        new TreeMap<>(config.placements()).forEach((name, placement) -> {
             if (placement.ring().equals(ring)) {
                 String options = placement.profile() == Placement.Profile.HOT ? HOT : COLD;
-                parts.add(new Part(placement.keyspace(), replicas, "rows", ROWS, options));
+                parts.add(new Part(keyspaceOf(name), replicas, "rows", ROWS, options));
             }
-        }
+        });
         return parts;
     }
 }

@@ -5,37 +5,44 @@ import dev.decant.bulk.wire.Access;
 import dev.decant.core.port.Ledger;
 import dev.decant.core.port.Loop;
 import dev.decant.core.port.Rows;
+import dev.decant.core.row.PlacementName;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
-/** The ports over Cassandra, for one process. Once open, it is confined to the process's {@link Loop}. */
+/**
+ * The ports over Cassandra, for one process. Once open, it is confined to the process's {@link Loop}. It connects to the
+ * rings of its configuration and to no others, so nothing that is stored or sent can draw their credentials elsewhere.
+ */
 public final class Store {
     private final Map<String, Ring> rings = new LinkedHashMap<>();
-    private final Map<String, Access> bulkAccess = new ConcurrentHashMap<>();
-    private final Loop loop;
-    private final Wiring wiring;
+    private final Map<String, Access> bulkAccess = new HashMap<>();
     private final Ledger ledger;
     private final Rows rows;
-    private volatile StoreConfig config;
+    private final StoreConfig config;
     private volatile Runnable onNodeRestart = () -> {};
 
     private Store(StoreConfig config, Loop loop, Wiring wiring) {
-        this.loop = loop;
-        this.wiring = wiring;
-        extend(config);
+        this.config = config;
+        config.rings().forEach((name, ring) -> {
+            rings.put(name, new Ring(name, config, loop, wiring, () -> onNodeRestart.run()));
+            if (ring.bulk() != null) {
+                bulkAccess.put(
+                        name,
+                        new Access(
+                                ring.bulk().secret(),
+                                Optional.ofNullable(ring.tls()).map(Sessions::context)));
+            }
+        });
         Ring catalog = rings.get(config.catalogRing());
         CatalogFormat format = new CatalogFormat(catalog);
         ledger = new CqlLedger(
                 loop,
                 new Keyspace(Schema.CATALOG, catalog, loop, format::check),
                 new Keyspace(Schema.catalogOf(config.site()), catalog, loop, format::check));
-        rows = new CqlRows(
-                loop,
-                name -> placements().get(name),
-                placement -> new Keyspace(placement.keyspace(), rings.get(placement.ring()), loop));
+        rows = new CqlRows(loop, rings);
     }
 
     /** Does not wait for any ring: calls to one fail until it answers. Any thread may open a store. */
@@ -52,36 +59,15 @@ public final class Store {
     }
 
     /** What a {@link dev.decant.bulk.BulkClient} needs to know of a placement. Any thread may ask. */
-    public Optional<BulkRing> bulkRing(String name) {
-        return Optional.ofNullable(placements().get(name))
-                .filter(placement -> bulkAccess.containsKey(placement.ring()))
-                .map(placement -> new BulkRing(
-                        placement.keyspace(),
-                        config.rings().get(placement.ring()).bulkAddresses(),
-                        bulkAccess.get(placement.ring())));
-    }
-
-    public Map<String, Placement> placements() {
-        return config.placements();
+    public Optional<BulkRing> bulkRing(String placement) {
+        String ring = PlacementName.parse(placement).ring();
+        return Optional.ofNullable(bulkAccess.get(ring))
+                .map(access -> new BulkRing(
+                        Schema.keyspaceOf(placement), config.rings().get(ring).bulkAddresses(), access));
     }
 
     public StoreConfig config() {
         return config;
-    }
-
-    /** Takes on more rings and placements, from the next call. Those that it has must stay as they are. */
-    public void extend(StoreConfig larger) {
-        larger.rings().forEach((name, ring) -> {
-            rings.computeIfAbsent(name, first -> new Ring(name, larger, loop, wiring, () -> onNodeRestart.run()));
-            if (ring.bulk() != null) {
-                bulkAccess.computeIfAbsent(
-                        name,
-                        first -> new Access(
-                                ring.bulk().secret(),
-                                Optional.ofNullable(ring.tls()).map(Sessions::context)));
-            }
-        });
-        config = larger;
     }
 
     /** The listener runs on the loop when a node of this site is back from a restart, or stays away. */

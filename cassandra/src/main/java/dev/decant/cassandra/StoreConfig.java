@@ -1,6 +1,6 @@
 package dev.decant.cassandra;
 
-import java.util.LinkedHashMap;
+import dev.decant.core.row.PlacementName;
 import java.util.Map;
 
 /**
@@ -16,20 +16,26 @@ public record StoreConfig(
             throw new IllegalArgumentException("storage needs a site, rings, a catalogRing and placements");
         }
         requireRing(rings, catalogRing);
-        placements.values().forEach(placement -> requireRing(rings, placement.ring()));
+        rings.keySet().forEach(name -> requireName("ring", name, "[\\w.-]{1,64}"));
+        placements.forEach((name, placement) -> {
+            requireName("placement", name, Placement.NAME);
+            requireRing(rings, placement.ring());
+        });
     }
 
     public StoreConfig withPlacements(Map<String, Placement> others) {
         return new StoreConfig(site, rings, catalogRing, others);
     }
 
-    /** With one more placement, and its ring. */
-    public StoreConfig with(String name, Placement placement, RingConfig ring) {
-        Map<String, RingConfig> moreRings = new LinkedHashMap<>(rings);
-        moreRings.put(placement.ring(), ring);
-        Map<String, Placement> more = new LinkedHashMap<>(placements);
-        more.put(name, placement);
-        return new StoreConfig(site, moreRings, catalogRing, more);
+    /** The {@linkplain PlacementName full name} of one of the placements. */
+    public String fullName(String placement) {
+        return new PlacementName(placement, placements.get(placement).ring()).fullName();
+    }
+
+    private static void requireName(String kind, String name, String pattern) {
+        if (!name.matches(pattern)) {
+            throw new IllegalArgumentException("a " + kind + "'s name matches " + pattern + ", and not: " + name);
+        }
     }
 
     private static void requireRing(Map<String, RingConfig> rings, String name) {

@@ -1,7 +1,6 @@
 package dev.decant.client;
 
 import java.util.List;
-import java.util.Map;
 
 /** The places where tables can live. */
 public final class Placements {
@@ -27,15 +26,13 @@ public final class Placements {
     }
 
     /**
-     * Adds a placement while the cluster runs.
+     * Adds a placement while the cluster runs, on a ring that the servers' configuration names.
      *
      * @param profile {@code hot} or {@code cold}
-     * @param contactPoints {@code HOST:PORT} by site, for a ring that Decant does not know yet; otherwise null
      */
-    public Call<Placement> add(String name, String ring, String profile, Map<String, List<String>> contactPoints) {
-        record Spec(String ring, String profile, Map<String, List<String>> contactPoints) {}
-        return transport.call(
-                Request.put("placements", name).body(new Spec(ring, profile, contactPoints)), Placement.class);
+    public Call<Placement> add(String name, String ring, String profile) {
+        record Spec(String ring, String profile) {}
+        return transport.call(Request.put("placements", name).body(new Spec(ring, profile)), Placement.class);
     }
 
     /** Refused until the placement is drained and purged. */

@@ -126,7 +126,7 @@ public final class Daemon {
                 config.sites(),
                 config.name(),
                 config.lease(),
-                new Placements(ports, Limits.STANDARD, keyspaces.configured(), keyspaces::connect),
+                new Placements(ports, Limits.STANDARD, keyspaces.configured()),
                 Limits.STANDARD);
         Tokens tokens = new Tokens(loop, store.ledger(), config.bootstrapTokenSha256());
         Gate gate = new Gate(loop, config.site(), config.name(), tokens, new AuditLog(loop, store.ledger()));

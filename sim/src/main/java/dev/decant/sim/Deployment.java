@@ -106,9 +106,9 @@ public final class Deployment {
 
     private Settings settings(Machine machine, Ports ports) {
         List<Placement> configured = world.placements().stream()
-                .map(name -> new Placement(name, name, name.equals("cold"), List.of(), false))
+                .map(name -> new Placement(name, name.equals("cold"), false))
                 .toList();
-        Placements placements = new Placements(ports, shape.limits(), configured, added -> {});
+        Placements placements = new Placements(ports, shape.limits(), configured);
         String site = world.sites().get(machine.site());
         return new Settings(site, world.sites(), machine.toString(), shape.lease(), placements, shape.limits());
     }

@@ -1,13 +1,10 @@
 package dev.decant.cli.verb;
 
-import static java.util.stream.Collectors.toMap;
-
 import dev.decant.cli.terminal.Columns;
 import dev.decant.cli.terminal.Exit;
 import dev.decant.cli.terminal.Units;
 import dev.decant.client.Placements.Placement;
 import java.util.List;
-import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,7 +29,8 @@ public final class PlacementVerbs {
                             names = "--ring",
                             paramLabel = "RING",
                             required = true,
-                            description = "The Cassandra cluster that holds it.")
+                            description =
+                                    "The Cassandra cluster that holds it, as the servers' configuration names it.")
                     String ring,
             @Option(
                             names = "--profile",
@@ -40,21 +38,11 @@ public final class PlacementVerbs {
                             defaultValue = "hot",
                             description = "Tuned for speed (default) or for size.")
                     String profile,
-            @Option(
-                            names = "--contact",
-                            paramLabel = "SITE=HOST:PORT,...",
-                            description = "For a new ring: its nodes in a site. Repeat for each site.")
-                    Map<String, String> contacts,
             @Mixin Change change) {
         var placements = change.client().placements();
-        Map<String, List<String>> contactPoints = contacts == null
-                ? null
-                : contacts.entrySet().stream()
-                        .collect(toMap(
-                                Map.Entry::getKey,
-                                site -> List.of(site.getValue().split(","))));
+
         if (change.proceedsTo("add the " + profile + " placement " + name + " on ring " + ring)) {
-            change.show(placements.add(name, ring, profile, contactPoints).execute(), added -> summary(List.of(added)));
+            change.show(placements.add(name, ring, profile).execute(), added -> summary(List.of(added)));
         }
     }
 

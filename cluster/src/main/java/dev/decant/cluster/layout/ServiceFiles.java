@@ -61,7 +61,7 @@ public record ServiceFiles(Topology topology, Credentials credentials, Service s
 
     private static Placement placement(String name, String ring) {
         Placement.Profile profile = name.startsWith("cold") ? Placement.Profile.COLD : Placement.Profile.HOT;
-        return new Placement(ring, "decant_" + name.replace('-', '_'), profile);
+        return new Placement(ring, profile);
     }
 
     private RingConfig reach(Ring ring, Path folder) {

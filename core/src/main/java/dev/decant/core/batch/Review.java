@@ -7,6 +7,7 @@ import dev.decant.core.catalog.Life;
 import dev.decant.core.catalog.Step;
 import dev.decant.core.flow.Async;
 import dev.decant.core.plan.Gauge;
+import dev.decant.core.plan.Placements;
 import dev.decant.core.plan.Plan;
 import dev.decant.core.plan.Plan.Problem;
 import dev.decant.core.plan.Space;
@@ -25,7 +26,7 @@ public record Review(List<Checked> moves, List<Problem> problems) {
 
     static CompletableFuture<Review> of(Plan plan, Settings settings, Catalog catalog, Gauge gauge) {
         Review review = new Review(new ArrayList<>(), new ArrayList<>(plan.problems()));
-        List<String> placements = settings.placements().open();
+        Placements placements = settings.placements();
         return Async.forEach(
                         plan.moves(),
                         settings.limits().tablesMeasuredAtOnce(),
@@ -39,17 +40,18 @@ public record Review(List<Checked> moves, List<Problem> problems) {
         return moves.stream().mapToLong(Checked::bytes).sum();
     }
 
-    private CompletableFuture<Void> check(Plan.Move move, Facts facts, List<String> placements, Gauge gauge) {
+    private CompletableFuture<Void> check(Plan.Move move, Facts facts, Placements placements, Gauge gauge) {
         Optional<Life> life = move.table().in(facts).filter(it -> it.primary().isPresent());
         if (life.isEmpty()) {
             return object(move, "there is no table " + move.table());
         }
         Storage from = life.get().primary().orElseThrow();
-        String placement = move.placement().orElse(from.placement());
-        int shards = move.shards().orElse(from.shards());
-        if (!placements.contains(placement)) {
-            return object(move, "placement must be one of: " + String.join(", ", placements));
+        Optional<String> open = placements.resolve(move.placement().orElse(from.placement()));
+        if (open.isEmpty()) {
+            return object(move, placements.choices());
         }
+        String placement = open.get();
+        int shards = move.shards().orElse(from.shards());
         if (!life.get().top().reached(Step.PROMOTED)) {
             return object(
                     move, "table " + move.table().name() + " is moving already; wait for that move, or cancel it");

@@ -4,10 +4,9 @@ import dev.decant.core.Limits;
 import dev.decant.core.Settings;
 import dev.decant.core.catalog.Order;
 import dev.decant.core.plan.Gauge;
-import dev.decant.core.plan.Placement;
-import dev.decant.core.plan.Placements;
 import dev.decant.core.plan.Space;
 import dev.decant.core.port.Unavailable;
+import dev.decant.core.row.PlacementName;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,7 +40,7 @@ final class Admission {
     private record Place(Ticket ticket, Lane lane) {}
 
     private final Limits limits;
-    private final Placements placements;
+
     private final Gauge gauge;
     private final Door door;
     private final Consumer<String> wake;
@@ -51,7 +50,7 @@ final class Admission {
     Admission(Settings settings, Gauge gauge, Door door, Consumer<String> wake) {
         this.door = door;
         this.limits = settings.limits();
-        this.placements = settings.placements();
+
         this.gauge = gauge;
         this.wake = wake;
     }
@@ -132,8 +131,7 @@ final class Admission {
     private Place newPlace(String table, Order order, long bytes) {
         vacate(table);
         String placement = order.target().orElseThrow().placement();
-        Way way = new Way(
-                placements.find(placement).map(Placement::ring).orElse(placement), bytes >= limits.largeTableBytes());
+        Way way = new Way(PlacementName.parse(placement).ring(), bytes >= limits.largeTableBytes());
         Lane lane = lanes.computeIfAbsent(
                 way, first -> new Lane(way.large() ? limits.largeMovesAtOnce() : limits.movesAtOnce()));
         Place place = new Place(new Ticket(table, placement, order.terms().priority(), order.moveId(), bytes), lane);

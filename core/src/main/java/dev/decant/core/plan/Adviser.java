@@ -7,6 +7,7 @@ import dev.decant.core.Refusal;
 import dev.decant.core.plan.Survey.Table;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +86,7 @@ public final class Adviser {
     public Proposal archive(Duration idle, Optional<String> to) {
         List<String> targets = to.map(this::requireOpen).map(List::of).orElseGet(() -> open(Placement::cold));
         Predicate<Table> archived = table -> targets.contains(table.primary().placement())
-                || placement(table.primary().placement()).cold();
+                || placementOf(table).cold();
         for (Table table : largestFirst(archived.negate().and(it -> it.idle().compareTo(idle) >= 0))) {
             proposeAny(table, targets, "idle for " + Spelling.roughly(table.idle()));
         }
@@ -95,14 +96,14 @@ public final class Adviser {
     /** To placements of the same profile, where there are any. */
     public Proposal drain(String name, Optional<String> to) {
         Placement drained = placement(name);
-        if (to.equals(Optional.of(name))) {
+        if (to.map(this::placement).equals(Optional.of(drained))) {
             throw new Refusal(Refusal.Kind.INVALID, "invalid-placement", "a placement cannot be drained into itself");
         }
         List<String> alike = open(it -> !it.equals(drained) && it.cold() == drained.cold());
         List<String> targets = to.map(this::requireOpen)
                 .map(List::of)
                 .orElseGet(() -> alike.isEmpty() ? open(it -> !it.equals(drained)) : alike);
-        for (Table table : largestFirst(it -> it.primary().placement().equals(name))) {
+        for (Table table : largestFirst(it -> placementOf(it).isCalled(name))) {
             proposeAny(table, targets, "from " + name);
         }
         return proposal;
@@ -159,13 +160,21 @@ public final class Adviser {
         if (placement(name).closed()) {
             throw new Refusal(Refusal.Kind.INVALID, "invalid-placement", "placement " + name + " has been removed");
         }
-        return name;
+        return placement(name).name();
+    }
+
+    private Placement placementOf(Table table) {
+        String name = table.primary().placement();
+        return survey.placements().stream()
+                .filter(it -> it.name().equals(name))
+                .findFirst()
+                .orElse(new Placement(name, false, true));
     }
 
     private Placement placement(String name) {
         return survey.placements().stream()
-                .filter(placement -> placement.name().equals(name))
-                .findFirst()
+                .filter(placement -> placement.isCalled(name))
+                .min(Comparator.comparing(Placement::closed))
                 .orElseThrow(() -> new Refusal(
                         Refusal.Kind.INVALID,
                         "invalid-placement",

@@ -1,36 +1,37 @@
 package dev.decant.core.plan;
 
 import dev.decant.core.flow.Wire;
-import java.util.List;
+import dev.decant.core.row.PlacementName;
 
 /**
  * Where storages can be kept.
  *
+ * @param name the {@linkplain PlacementName full name}, as storages hold it
  * @param cold whether it trades the speed of reads for disk space
- * @param contactPoints of a ring that the configuration files do not name; otherwise empty
  * @param closed it takes no new storages. It is never forgotten, as an order that raced its closing may still name it
  */
-public record Placement(String name, String ring, boolean cold, List<Contact> contactPoints, boolean closed) {
-    /** One node of the ring. */
-    public record Contact(String site, String address) {}
+public record Placement(String name, boolean cold, boolean closed) {
+    public String shortName() {
+        return PlacementName.shorten(name);
+    }
+
+    public String ring() {
+        return PlacementName.parse(name).ring();
+    }
+
+    public boolean isCalled(String given) {
+        return PlacementName.parse(name).isCalled(given);
+    }
 
     Placement close() {
-        return new Placement(name, ring, cold, contactPoints, true);
+        return new Placement(name, cold, true);
     }
 
     byte[] toBytes() {
-        return Wire.out()
-                .text(ring)
-                .flag(cold)
-                .list(contactPoints, (out, contact) -> out.text(contact.site()).text(contact.address()))
-                .flag(closed)
-                .seal();
+        return Wire.out().flag(cold).flag(closed).seal();
     }
 
     static Placement of(String name, byte[] bytes) {
-        return Wire.read(
-                bytes,
-                in -> new Placement(
-                        name, in.text(), in.flag(), in.list(it -> new Contact(it.text(), it.text())), in.flag()));
+        return Wire.read(bytes, in -> new Placement(name, in.flag(), in.flag()));
     }
 }

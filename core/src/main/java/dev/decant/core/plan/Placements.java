@@ -1,5 +1,7 @@
 package dev.decant.core.plan;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.decant.core.Limits;
 import dev.decant.core.Refusal;
 import dev.decant.core.flow.Async;
@@ -8,37 +10,43 @@ import dev.decant.core.flow.Sheets;
 import dev.decant.core.port.Line;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Sheet;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /**
- * The placements of the configuration file, and those that operators have added or closed since. Safety does not rest
- * on this: a process that has not heard of a placement fails its calls there, so it confirms nothing.
+ * The placements of the configuration file, and those that operators have added or closed since. This only decides
+ * where new storages may go. Safety does not rest on it, as a storage itself says where it lies.
  */
 public final class Placements {
     private static final Sheet SHEET = Sheet.everywhere("placements");
 
     private final Ports ports;
     private final Limits limits;
-    private final Consumer<Placement> connect;
     private final Routine polling;
-    private final Map<String, Placement> known = new TreeMap<>();
-    private final Map<String, Long> stamps = new HashMap<>();
-    private List<String> open;
+    private final Map<String, Placement> configured = new TreeMap<>();
+    private final Map<String, Line> stored = new TreeMap<>();
+    private Map<String, Placement> known;
     private boolean loaded;
 
-    /** @param connect makes the ports reach a placement that was added */
-    public Placements(Ports ports, Limits limits, List<Placement> configured, Consumer<Placement> connect) {
+    public Placements(Ports ports, Limits limits, List<Placement> configured) {
         this.ports = ports;
         this.limits = limits;
-        this.connect = connect;
         this.polling = new Routine(ports, limits::placementPoll, this::refresh);
-        configured.forEach(this::learn);
+        configured.forEach(it -> this.configured.put(it.name(), it));
+        known = merge();
+    }
+
+    /** The second one fetches a change that was lost on its way from another site. */
+    public List<Routine> routines() {
+        return List.of(polling, new Routine(ports, limits::slowPoll, this::settle));
     }
 
     public Routine routine() {
@@ -53,47 +61,76 @@ public final class Placements {
         return List.copyOf(known.values());
     }
 
+    /** Full names, as everywhere but in what operators send and see. */
     public List<String> names() {
         return List.copyOf(known.keySet());
     }
 
-    public Optional<Placement> find(String name) {
-        return Optional.ofNullable(known.get(name));
-    }
-
     /** The names of those that take new storages. */
     public List<String> open() {
-        return open;
+        return opened().map(Placement::name).toList();
     }
 
-    /** Refuses to give a name another meaning, since storages that lie under the old one would be lost from sight. */
+    /** The full name of the open placement that an operator means. */
+    public Optional<String> resolve(String given) {
+        return opened().filter(it -> it.isCalled(given)).map(Placement::name).findFirst();
+    }
+
+    /** What to tell an operator whose name does not {@link #resolve}. */
+    public String choices() {
+        return "placement must be one of: " + opened().map(Placement::shortName).collect(joining(", "));
+    }
+
+    /** Refuses a short name that is in use on another ring, and another profile for a keyspace that has been made. */
     public CompletableFuture<Void> requireCompatible(Placement wanted) {
-        return settle().thenRun(() -> find(wanted.name())
-                .filter(it -> !it.ring().equals(wanted.ring()) || it.cold() != wanted.cold())
+        return settle().thenRun(() -> known.values().stream()
+                .filter(it -> it.name().equals(wanted.name())
+                        ? it.cold() != wanted.cold()
+                        : it.shortName().equals(wanted.shortName()) && !it.closed())
+                .findFirst()
                 .ifPresent(it -> {
                     throw new Refusal(
                             Refusal.Kind.CONFLICT,
                             "placement-exists",
                             "placement %s is, or was, a %s one on ring %s: choose another name"
-                                    .formatted(it.name(), it.cold() ? "cold" : "hot", it.ring()));
+                                    .formatted(it.shortName(), it.cold() ? "cold" : "hot", it.ring()));
                 }));
     }
 
-    /** Needs every site, and is done when every process has had time to hear of it. */
+    /**
+     * Needs every site, and is done when every process has had time to hear of it. The checks only tell the operator
+     * about a rival, if there is one by then.
+     */
     public CompletableFuture<Void> add(Placement placement) {
-        return write(placement)
-                .thenCompose(written -> settle())
+        return requireCompatible(placement)
+                .thenCompose(settled -> write(List.of(placement)))
                 .thenCompose(everywhere ->
-                        Async.sleep(ports.loop(), limits.placementPoll().multipliedBy(2)));
+                        Async.sleep(ports.loop(), limits.placementPoll().multipliedBy(2)))
+                .thenCompose(heard -> requireCompatible(placement));
     }
 
-    public CompletableFuture<Placement> close(Placement placement) {
-        return write(placement.close()).thenCompose(written -> settle()).thenApply(settled -> placement.close());
+    /** Closes all that are so called, or one that had lost the name would get it. */
+    public CompletableFuture<Void> close(String given) {
+        return settle().thenCompose(settled -> write(known.values().stream()
+                .filter(it -> it.isCalled(given))
+                .map(Placement::close)
+                .toList()));
     }
 
-    private CompletableFuture<Void> write(Placement placement) {
-        long stamp = stamps.getOrDefault(placement.name(), 0L) + 1;
-        return ports.ledger().write(SHEET, List.of(new Line(placement.name(), stamp, placement.toBytes())));
+    /** Only after {@link #settle}, so that the stamp is above that of every change that was acknowledged anywhere. */
+    private CompletableFuture<Void> write(List<Placement> changed) {
+        List<Line> lines = changed.stream()
+                .map(it -> new Line(it.name(), stampOf(it.name()) + 1, it.toBytes()))
+                .toList();
+        return ports.ledger().write(SHEET, lines).thenCompose(written -> settle());
+    }
+
+    private long stampOf(String name) {
+        return stored.containsKey(name) ? stored.get(name).stamp() : 0;
+    }
+
+    private Stream<Placement> opened() {
+        return known.values().stream().filter(it -> !it.closed());
     }
 
     private CompletableFuture<Void> refresh() {
@@ -105,25 +142,19 @@ public final class Placements {
                 .thenAccept(this::learn);
     }
 
+    /** Reads may end out of order, so this keeps the line that the store would. */
     private void learn(List<Line> lines) {
-        for (Line line : lines) {
-            if (line.stamp() > stamps.getOrDefault(line.key(), 0L)) {
-                Placement placement = Placement.of(line.key(), line.value());
-                if (!known.containsKey(placement.name())) {
-                    connect.accept(placement);
-                }
-                stamps.put(line.key(), line.stamp());
-                learn(placement);
-            }
-        }
+        lines.forEach(line -> stored.merge(line.key(), line, BinaryOperator.maxBy(Line.PRECEDENCE)));
+        known = merge();
         loaded = true;
     }
 
-    private void learn(Placement placement) {
-        known.put(placement.name(), placement);
-        open = known.values().stream()
-                .filter(it -> !it.closed())
-                .map(Placement::name)
-                .toList();
+    /** Of open ones with one short name, a configured one has it, or else the first by name. The rest count as closed. */
+    private Map<String, Placement> merge() {
+        Map<String, Placement> all = new LinkedHashMap<>(configured);
+        stored.forEach((name, line) -> all.put(name, Placement.of(name, line.value())));
+        Set<String> taken = new HashSet<>();
+        all.replaceAll((name, it) -> it.closed() || taken.add(it.shortName()) ? it : it.close());
+        return new TreeMap<>(all);
     }
 }

@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -35,21 +37,28 @@ public record Plans(Loop loop, Surveyor surveyor, Placements placements, RateCap
 
     /** Closes a placement that holds nothing any more. */
     public CompletableFuture<Placement> remove(String name) {
-        Placement placement = placements
-                .find(name)
-                .orElseThrow(() -> new Refusal(
-                        Refusal.Kind.NOT_FOUND, "placement-not-found", "the placements are " + placements.open()));
-        return surveyor.fresh().thenCompose(survey -> {
-            int storages = survey.storages().getOrDefault(name, 0);
-            if (storages > 0) {
-                int tables = survey.tablesIn(name).size();
-                throw new Refusal(
-                        Refusal.Kind.CONFLICT,
-                        "placement-not-empty",
-                        "%s holds %d tables and %d other copies: drain it, and wait until those are purged"
-                                .formatted(name, tables, storages - tables));
-            }
-            return placements.close(placement);
-        });
+        List<Placement> meant = placements.all().stream()
+                .filter(it -> it.isCalled(name))
+                .sorted(Comparator.comparing(Placement::closed))
+                .toList();
+        if (meant.isEmpty()) {
+            throw new Refusal(Refusal.Kind.NOT_FOUND, "placement-not-found", placements.choices());
+        }
+        return surveyor.fresh()
+                .thenAccept(survey -> meant.forEach(it -> requireEmpty(it.name(), survey)))
+                .thenCompose(empty -> placements.close(name))
+                .thenApply(closed -> meant.get(0).close());
+    }
+
+    private static void requireEmpty(String name, Survey survey) {
+        int storages = survey.storages().getOrDefault(name, 0);
+        if (storages > 0) {
+            int tables = survey.tablesIn(name).size();
+            throw new Refusal(
+                    Refusal.Kind.CONFLICT,
+                    "placement-not-empty",
+                    "%s holds %d tables and %d other copies: drain it, and wait until those are purged"
+                            .formatted(name, tables, storages - tables));
+        }
     }
 }

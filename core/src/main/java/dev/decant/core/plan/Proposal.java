@@ -1,5 +1,6 @@
 package dev.decant.core.plan;
 
+import dev.decant.core.row.PlacementName;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,9 @@ public final class Proposal {
     }
 
     void add(Survey.Table table, String placement, int shards, String why) {
-        String change = placement.equals(table.primary().placement()) ? "shards=" + shards : "placement=" + placement;
+        String change = placement.equals(table.primary().placement())
+                ? "shards=" + shards
+                : "placement=" + PlacementName.shorten(placement);
         lines.add("%-32s %-20s id=%s # %s, %s"
                 .formatted(table.name(), change, table.ref().id(), Spelling.bytes(table.bytes()), why));
         bytes += table.bytes();

@@ -1,6 +1,7 @@
 package dev.decant.core.plan;
 
 import dev.decant.core.port.Bulk.Disk;
+import dev.decant.core.row.PlacementName;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,6 @@ public final class Space {
     /** Compaction needs room, and tables go on growing. */
     private static final double SPARE = 0.15;
 
-    private final Map<String, String> ringOf = new HashMap<>();
     private final Map<String, Long> used = new HashMap<>();
     private final Map<String, Long> free = new HashMap<>();
     private final Map<String, Long> promised = new HashMap<>();
@@ -25,7 +25,7 @@ public final class Space {
     /** Placements on one ring each have their own used bytes, and the same free ones. */
     public Space(List<Placement> placements, Map<String, Disk> disks) {
         for (Placement placement : placements) {
-            ringOf.put(placement.name(), placement.ring());
+
             Optional.ofNullable(disks.get(placement.name())).ifPresent(disk -> {
                 used.merge(placement.ring(), disk.usedBytes(), Long::sum);
                 free.put(placement.ring(), disk.freeBytes());
@@ -35,13 +35,13 @@ public final class Space {
 
     /** All the disk of the placement's ring, used or free. */
     Optional<Long> capacity(String placement) {
-        String ring = ringOf.get(placement);
+        String ring = PlacementName.parse(placement).ring();
         return Optional.ofNullable(free.get(ring)).map(bytes -> bytes + used.get(ring));
     }
 
     /** In a table's logical bytes. */
     public long room(String placement) {
-        String ring = ringOf.get(placement);
+        String ring = PlacementName.parse(placement).ring();
         return capacity(placement)
                 .map(all -> (free.get(ring) - (long) (SPARE * all)) / DISK_BYTES_PER_BYTE)
                 .map(room -> Math.max(0, room - promised.getOrDefault(ring, 0L)))
@@ -54,10 +54,14 @@ public final class Space {
         return bytes <= room
                 ? Optional.empty()
                 : Optional.of("it would overfill %s: the table has %s, and ring %s has room for %s more"
-                        .formatted(placement, Spelling.bytes(bytes), ringOf.get(placement), Spelling.bytes(room)));
+                        .formatted(
+                                placement,
+                                Spelling.bytes(bytes),
+                                PlacementName.parse(placement).ring(),
+                                Spelling.bytes(room)));
     }
 
     public void promise(String placement, long bytes) {
-        promised.merge(ringOf.get(placement), bytes, Long::sum);
+        promised.merge(PlacementName.parse(placement).ring(), bytes, Long::sum);
     }
 }

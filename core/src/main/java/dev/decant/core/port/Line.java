@@ -1,9 +1,14 @@
 package dev.decant.core.port;
 
 import java.util.Arrays;
+import java.util.Comparator;
 
 /** One entry of a {@link Sheet}. Keys are ASCII. Of two lines with one key, the greater stamp wins, then the value. */
 public record Line(String key, long stamp, byte[] value) {
+    /** Of two lines with one key, the store keeps the one that is last in this order. */
+    public static final Comparator<Line> PRECEDENCE =
+            Comparator.comparingLong(Line::stamp).thenComparing(Line::value, Arrays::compareUnsigned);
+
     @Override
     public boolean equals(Object other) {
         return other instanceof Line line

@@ -76,7 +76,7 @@ public final class MoverRole {
                 new ContinuousRepair(ports, settings, forRepairs, crew, routine, urgent, governor.repairPace());
 
         routines.add(crew.routine());
-        routines.add(settings.placements().routine());
+        routines.addAll(settings.placements().routines());
         routines.addAll(cap.routines());
         routines.addAll(handshake.routines());
         routines.addAll(new Lookout(ports, limits, mover, books.news(), crew).routines());

@@ -1,6 +1,10 @@
 package dev.decant.core.row;
 
-/** One copy of one table. Its id is 32 hex digits, and is never used again. A shard is the top bits of a hash. */
+/**
+ * One copy of one table. Its id is 32 hex digits, and is never used again. A shard is the top bits of a hash.
+ *
+ * @param placement a {@linkplain PlacementName full name}: the ring and keyspace that hold it, for good
+ */
 public record Storage(String id, String placement, int shards) {
     public Storage {
         if (shards < 1 || Integer.bitCount(shards) != 1) {
@@ -18,6 +22,11 @@ public record Storage(String id, String placement, int shards) {
 
     public boolean hasShape(String otherPlacement, int otherShards) {
         return placement.equals(otherPlacement) && shards == otherShards;
+    }
+
+    /** Like {@link #hasShape}, for a placement as an operator gives it. */
+    public boolean fits(String givenPlacement, int otherShards) {
+        return PlacementName.parse(placement).isCalled(givenPlacement) && shards == otherShards;
     }
 
     @Override

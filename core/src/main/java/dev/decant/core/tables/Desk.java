@@ -12,10 +12,10 @@ import dev.decant.core.catalog.Standing;
 import dev.decant.core.catalog.Step;
 import dev.decant.core.flow.Async;
 import dev.decant.core.flow.Crowd;
+import dev.decant.core.plan.Placements;
 import dev.decant.core.port.Loop;
 import dev.decant.core.port.Unavailable;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -122,14 +122,15 @@ public final class Desk {
         return new Order.Origin(settings.site(), by, loop.wallMicros(), idempotencyKey);
     }
 
-    void checkShape(String placement, int shards) {
-        List<String> placements = settings.placements().open();
-        if (!placements.contains(placement)) {
-            throw new Refusal(
-                    Refusal.Kind.INVALID,
-                    "unknown-placement",
-                    "placement must be one of: " + String.join(", ", placements));
-        }
+    /** The full name of an open placement. */
+    String resolve(String placement) {
+        Placements placements = settings.placements();
+        return placements
+                .resolve(placement)
+                .orElseThrow(() -> new Refusal(Refusal.Kind.INVALID, "unknown-placement", placements.choices()));
+    }
+
+    static void checkShards(int shards) {
         if (shards < 1 || shards > MAX_SHARDS || Integer.bitCount(shards) != 1) {
             throw new Refusal(
                     Refusal.Kind.INVALID, "invalid-shards", "shards must be a power of two from 1 to " + MAX_SHARDS);

@@ -12,8 +12,6 @@ public record MoveRequest(
     boolean gave(Order order) {
         Storage from = order.from().orElseThrow();
         return order.terms().equals(terms)
-                && order.target()
-                        .orElseThrow()
-                        .hasShape(placement.orElse(from.placement()), shards.orElse(from.shards()));
+                && order.target().orElseThrow().fits(placement.orElse(from.placement()), shards.orElse(from.shards()));
     }
 }

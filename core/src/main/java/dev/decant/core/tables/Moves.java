@@ -138,9 +138,9 @@ public final class Moves {
 
     private Order newMove(String table, Life life, MoveRequest request, Order.Origin origin) {
         Storage primary = primaryOf(table, life);
-        String placement = request.placement().orElse(primary.placement());
+        String placement = desk.resolve(request.placement().orElse(primary.placement()));
         int shards = request.shards().orElse(primary.shards());
-        desk.checkShape(placement, shards);
+        Desk.checkShards(shards);
         if (!life.top().reached(Step.PROMOTED)) {
             throw notPromoted(life.top());
         }

@@ -43,16 +43,17 @@ public final class Tables {
             String table, String placement, int shards, Optional<String> idempotencyKey, String by) {
         String key = Desk.digest("creation", idempotencyKey);
         return desk.change(table, facts -> {
-            desk.checkShape(placement, shards);
+            String fullName = desk.resolve(placement);
+            Desk.checkShards(shards);
             return desk.findRepeated(
-                            facts, key, order -> order.target().orElseThrow().hasShape(placement, shards))
+                            facts, key, order -> order.target().orElseThrow().fits(placement, shards))
                     .thenCompose(earlier -> {
                         if (earlier.isPresent()) {
                             return repeated(facts, earlier.get());
                         }
                         return facts.current().isPresent()
                                 ? existing(facts, placement, shards)
-                                : begin(facts, placement, shards, desk.origin(by, key));
+                                : begin(facts, fullName, shards, desk.origin(by, key));
                     });
         });
     }
@@ -131,7 +132,7 @@ public final class Tables {
     private CompletableFuture<Created> existing(Facts facts, String placement, int shards) {
         Life life = facts.current().orElseThrow();
         Storage has = life.primary().or(life.top().order()::target).orElseThrow();
-        if (!has.hasShape(placement, shards)) {
+        if (!has.fits(placement, shards)) {
             throw new Refusal(
                     Refusal.Kind.CONFLICT,
                     "table-exists",

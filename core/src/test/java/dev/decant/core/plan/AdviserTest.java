@@ -82,7 +82,7 @@ class AdviserTest {
     }
 
     private void placement(String name, long freeBytes) {
-        placements.add(new Placement(name, name, name.equals("cold"), List.of(), false));
+        placements.add(new Placement(name, name.equals("cold"), false));
         disks.put(name, new Disk(0, freeBytes));
     }
 

@@ -59,6 +59,7 @@ final class LeaseHolders implements AutoCloseable {
 
     private ServerRole newRole(SiteStore site, Ledger ledger, String name) {
         UdpDoorbell doorbell = new UdpDoorbell(site.loop(), InetAddress.getLoopbackAddress());
+
         Ports ports = new Ports(
                 site.loop(),
                 ledger,
@@ -67,7 +68,7 @@ final class LeaseHolders implements AutoCloseable {
                 noBulk.changeLog(),
                 doorbell,
                 (event, subject, detail) -> {});
-        Placements placements = new Placements(ports, Limits.STANDARD, List.of(), added -> {});
+        Placements placements = new Placements(ports, Limits.STANDARD, List.of());
         Duration lease = Durations.parse(cluster.file().lease());
         return new ServerRole(
                 ports, new Settings(site.site(), cluster.sites(), name, lease, placements, Limits.STANDARD));

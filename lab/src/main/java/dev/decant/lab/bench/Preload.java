@@ -67,15 +67,15 @@ final class Preload {
         this.cluster = cluster;
         this.load = load;
         StoreConfig first = cluster.storage(cluster.sites().get(0));
-        this.staging = first.withPlacements(
-                Map.of(STAGING, new Placement(first.catalogRing(), STAGING, Placement.Profile.HOT)));
+        this.staging = first.withPlacements(Map.of(STAGING, new Placement(first.catalogRing(), Placement.Profile.HOT)));
         DecantClient client = cluster.client(first.site());
         this.primaries = IntStream.range(0, load.tables().size())
                 .filter(table -> load.tables().get(table).docs() > 0)
                 .boxed()
                 .parallel()
                 .collect(toMap(
-                        table -> table, table -> primaryOf(client, load.tables().get(table))));
+                        table -> table,
+                        table -> located(first, primaryOf(client, load.tables().get(table)))));
     }
 
     static void run(LocalCluster cluster, Load load) {
@@ -87,7 +87,7 @@ final class Preload {
             inParallel(preload.chunks(), WRITERS, chunk -> preload.write(chunk, first));
         }
         preload.deliver();
-        preload.execute("TRUNCATE " + STAGING + ".rows");
+        preload.execute("TRUNCATE " + Schema.keyspaceOf(STAGING) + ".rows");
         cluster.delay(delay);
     }
 
@@ -95,7 +95,7 @@ final class Preload {
         Schema.create(staging);
         execute(
                 "ALTER KEYSPACE %s WITH replication = {'class': 'NetworkTopologyStrategy', '%s': 1} AND durable_writes = false"
-                        .formatted(STAGING, staging.site()));
+                        .formatted(Schema.keyspaceOf(STAGING), staging.site()));
     }
 
     private void execute(String cql) {
@@ -137,8 +137,7 @@ final class Preload {
     private void deliver() {
         List<BulkClient> sites = cluster.sites().stream()
                 .map(cluster::storage)
-                .map(site -> new BulkClient(
-                        Runnable::run, name -> Testbed.bulkRing(name.equals(STAGING) ? staging : site, name), () -> {}))
+                .map(site -> new BulkClient(Runnable::run, name -> Testbed.bulkRing(site, name), () -> {}))
                 .toList();
         List<Delivery> deliveries = new ArrayList<>();
         primaries.forEach((table, primary) -> {
@@ -175,7 +174,9 @@ final class Preload {
 
     private Storage staged(int table) {
         return new Storage(
-                primaries.get(table).id(), STAGING, primaries.get(table).shards());
+                primaries.get(table).id(),
+                staging.fullName(STAGING),
+                primaries.get(table).shards());
     }
 
     private static <T> void inParallel(List<T> items, int threads, Consumer<T> work) {
@@ -203,6 +204,11 @@ final class Preload {
         }
     }
 
+    private static Storage located(StoreConfig config, Storage shown) {
+        return new Storage(shown.id(), config.fullName(shown.placement()), shown.shards());
+    }
+
+    /** With its placement's short name, as the API shows it. */
     static Storage primaryOf(DecantClient client, Table table) {
         var primary = client.tables().get(table.name()).execute().primary();
         return new Storage(primary.id(), primary.placement(), primary.shards());

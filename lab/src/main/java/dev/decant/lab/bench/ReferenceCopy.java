@@ -44,6 +44,8 @@ final class ReferenceCopy implements AutoCloseable {
         ROW_BY_ROW
     }
 
+    private static final String PREFIX = "reference-";
+
     /** Lies within one shard of both storages. */
     record Piece(Storage from, Storage to, Span span) {}
 
@@ -70,8 +72,8 @@ final class ReferenceCopy implements AutoCloseable {
     /** Where a site's copies go. */
     StoreConfig storage(String site) {
         StoreConfig decants = cluster.storage(site);
-        Map<String, Placement> own = new TreeMap<>(decants.placements());
-        own.replaceAll((name, placement) -> new Placement(placement.ring(), keyspace(name), placement.profile()));
+        Map<String, Placement> own = new TreeMap<>();
+        decants.placements().forEach((name, placement) -> own.put(PREFIX + name, placement));
         return decants.withPlacements(own);
     }
 
@@ -83,7 +85,7 @@ final class ReferenceCopy implements AutoCloseable {
     }
 
     static String keyspace(String placement) {
-        return "reference_" + placement;
+        return Schema.keyspaceOf(PREFIX + placement);
     }
 
     /** Copies the pieces with so many workers, and gives the number of rows. */

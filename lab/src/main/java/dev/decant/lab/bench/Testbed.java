@@ -3,11 +3,12 @@ package dev.decant.lab.bench;
 import dev.decant.bulk.BulkClient;
 import dev.decant.bulk.BulkRing;
 import dev.decant.bulk.wire.Access;
-import dev.decant.cassandra.Placement;
 import dev.decant.cassandra.RingConfig;
+import dev.decant.cassandra.Schema;
 import dev.decant.cassandra.StoreConfig;
 import dev.decant.client.DecantClient;
 import dev.decant.cluster.LocalCluster;
+import dev.decant.core.row.PlacementName;
 import dev.decant.lab.check.Checker;
 import dev.decant.lab.check.Rule;
 import dev.decant.lab.check.Verdict;
@@ -112,16 +113,17 @@ final class Testbed implements AutoCloseable {
 
     private static CompletableFuture<Void> quiesce(StoreConfig site) {
         BulkClient nodes = new BulkClient(Runnable::run, name -> bulkRing(site, name), () -> {});
-        return CompletableFuture.allOf(
-                        site.placements().keySet().stream().map(nodes::quiesce).toArray(CompletableFuture[]::new))
+        return CompletableFuture.allOf(site.placements().keySet().stream()
+                        .map(site::fullName)
+                        .map(nodes::quiesce)
+                        .toArray(CompletableFuture[]::new))
                 .whenCompleteAsync((done, failure) -> nodes.close());
     }
 
     static Optional<BulkRing> bulkRing(StoreConfig site, String name) {
-        Placement placement = site.placements().get(name);
-        RingConfig ring = site.rings().get(placement.ring());
+        RingConfig ring = site.rings().get(PlacementName.parse(name).ring());
         Access access = new Access(ring.bulk().secret(), Optional.empty());
-        return Optional.of(new BulkRing(placement.keyspace(), ring.bulkAddresses(), access));
+        return Optional.of(new BulkRing(Schema.keyspaceOf(name), ring.bulkAddresses(), access));
     }
 
     /** Stops the clients, reads every row in every site, and judges all that was ever answered. */

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.ServerSocketChannel;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -24,11 +27,11 @@ abstract class BatchCases {
     }
 
     @Test
-    void aNewRingIsFilledByABatchThatOutlivesItsMoversThenDrainedAndRemoved() {
+    void aNewPlacementIsFilledByABatchThatOutlivesItsMoversThenDrainedAndRemoved() {
         Map<String, String> versions = sites.fill(sites.create("guest-1", 2), 300);
         sites.create("guest-2", 1);
         sites.repair("guest-1");
-        api.put("/v1/placements/annex", newRing()).expect(202);
+        api.put("/v1/placements/annex", "{'ring':'hot'}").expect(202);
 
         String plan = "batch in\nguest-1 placement=annex retain=0s\nguest-2 placement=annex retain=0s";
         api.put("/v1/pace", "{'maxBytesPerSecond':1}").expect(200);
@@ -76,11 +79,20 @@ abstract class BatchCases {
         api.delete("/v1/placements/none").expect(404, "placement-not-found");
     }
 
-    /** The cluster's one ring under another name, which no process can tell from a second ring. */
-    private String newRing() {
-        return cluster.processes(Member.Role.STORAGE).stream()
-                .map(node -> "'%s':['%s']".formatted(node.site(), node.cql()))
-                .collect(joining(",", "{'ring':'second','contactPoints':{", "}}"));
+    @Test
+    void noCallMakesAProcessConnectToARingOfTheCallersChoosing() throws IOException {
+        try (ServerSocketChannel thief = ServerSocketChannel.open()) {
+            thief.bind(new InetSocketAddress("127.0.0.1", 0)).configureBlocking(false);
+            int port = thief.socket().getLocalPort();
+            String ring = cluster.sites().stream()
+                    .map(site -> "'%s':['127.0.0.1:%d']".formatted(site, port))
+                    .collect(joining(",", "{'ring':'mine','contactPoints':{", "}}"));
+
+            Api.Answer answer = api.put("/v1/placements/trap", ring);
+
+            assertThat(thief.accept()).isNull();
+            answer.expect(400, "invalid-body");
+        }
     }
 
     private static Api.Answer apply(Api server, String plan) {

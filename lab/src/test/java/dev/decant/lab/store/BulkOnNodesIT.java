@@ -13,6 +13,7 @@ import dev.decant.bulk.wire.Access;
 import dev.decant.bulk.wire.Address;
 import dev.decant.bulk.wire.Dialer;
 import dev.decant.cassandra.RingConfig;
+import dev.decant.cassandra.Schema;
 import dev.decant.cluster.Member;
 import dev.decant.core.port.Bulk;
 import dev.decant.core.port.Bulk.Stretch;
@@ -268,7 +269,7 @@ class BulkOnNodesIT {
     }
 
     private static Shelf shelf(Storage storage) {
-        return new Shelf("decant_" + storage.placement(), storage);
+        return new Shelf(Schema.keyspaceOf(storage.placement()), storage);
     }
 
     private static BulkNode node(Address address) {

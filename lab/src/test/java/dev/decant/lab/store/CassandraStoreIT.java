@@ -47,14 +47,14 @@ class CassandraStoreIT {
         assertThat(Doctor.examine(config)).isEmpty();
 
         String ring = config.catalogRing();
-        StoreConfig grown = config.withPlacements(Map.of("new", new Placement(ring, "added", Placement.Profile.HOT)));
+        StoreConfig grown = config.withPlacements(Map.of("added", new Placement(ring, Placement.Profile.HOT)));
         assertThat(Doctor.examine(grown)).extracting(Finding::value).containsExactly("missing");
         Schema.create(grown);
         assertThat(Doctor.examine(grown)).isEmpty();
 
         try (CqlSession session = store.connect()) {
             session.execute(SimpleStatement.newInstance(
-                            "ALTER TABLE added.rows WITH read_repair = 'NONE' AND additional_write_policy = '99p'")
+                            "ALTER TABLE decant_added.rows WITH read_repair = 'NONE' AND additional_write_policy = '99p'")
                     .setTimeout(Duration.ofMinutes(1)));
         }
         // It leaves an existing table as it is, and returns once every node has the change.

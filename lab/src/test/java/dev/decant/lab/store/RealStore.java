@@ -78,8 +78,8 @@ final class RealStore implements Subject, AutoCloseable {
                 Map.of(ring, new RingConfig(contactPoints, null, null, null, bulkPort())),
                 ring,
                 Map.of(
-                        "hot", new Placement(ring, "decant_hot", Profile.HOT),
-                        "cold", new Placement(ring, "decant_cold", Profile.COLD)));
+                        "hot", new Placement(ring, Profile.HOT),
+                        "cold", new Placement(ring, Profile.COLD)));
     }
 
     private RingConfig.BulkPort bulkPort() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Page;
+import dev.decant.core.row.PlacementName;
 import dev.decant.core.row.Row;
 import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;
@@ -22,8 +23,10 @@ final class Samples {
 
     private Samples() {}
 
+    /** Every placement is on the ring {@code hot}. */
     static Storage storage(String placement, int shards) {
-        return new Storage("%032x".formatted(STORAGES.incrementAndGet()), placement, shards);
+        return new Storage(
+                "%032x".formatted(STORAGES.incrementAndGet()), new PlacementName(placement, "hot").fullName(), shards);
     }
 
     static Row row(String key, long micros, long tag) {

@@ -7,6 +7,7 @@ import dev.decant.core.batch.Review;
 import dev.decant.core.flow.Async;
 import dev.decant.core.plan.Plan;
 import dev.decant.core.plan.Plans;
+import dev.decant.core.row.PlacementName;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.Call;
 import dev.decant.server.http.Problem;
@@ -40,8 +41,10 @@ public record BatchRoutes(Batches batches, Plans plans) implements RouteGroup {
             return new PlannedMove(
                     it.move().line(),
                     it.move().table().name(),
-                    new Shape(it.from().placement(), it.from().shards()),
-                    new Shape(it.placement(), it.shards()),
+                    new Shape(
+                            PlacementName.shorten(it.from().placement()),
+                            it.from().shards()),
+                    new Shape(PlacementName.shorten(it.placement()), it.shards()),
                     it.bytes());
         }
     }

@@ -1,5 +1,6 @@
 package dev.decant.server.api;
 
+import static dev.decant.cassandra.Placement.NAME;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.decant.cassandra.Placement.Profile;
@@ -8,6 +9,7 @@ import dev.decant.core.plan.Placements;
 import dev.decant.core.plan.Plans;
 import dev.decant.core.plan.Survey;
 import dev.decant.core.port.Bulk.Disk;
+import dev.decant.core.row.PlacementName;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.Call;
 import dev.decant.server.http.Problem;
@@ -18,29 +20,21 @@ import dev.decant.server.port.Keyspaces;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Listing placements, and adding and removing them while the cluster runs. */
 public record PlacementRoutes(Plans plans, Keyspaces keyspaces) implements RouteGroup {
-    /** With no underscore, so that no two names make the same keyspace. */
-    private static final String NAME = "(?!catalog)[a-z][a-z0-9-]{0,39}";
 
-    record Wanted(String ring, Profile profile, Map<String, List<String>> contactPoints) {
+    record Wanted(String ring, Profile profile) {
         Wanted {
             if (ring == null || !ring.matches("[\\w.-]{1,64}")) {
                 throw new IllegalArgumentException("give \"ring\": the name of a ring");
             }
             profile = requireNonNullElse(profile, Profile.HOT);
-            contactPoints = new TreeMap<>(requireNonNullElse(contactPoints, Map.of()));
         }
 
         Placement named(String name) {
-            List<Placement.Contact> contacts = contactPoints.entrySet().stream()
-                    .flatMap(site -> requireNonNullElse(site.getValue(), List.<String>of()).stream()
-                            .map(address -> new Placement.Contact(site.getKey(), String.valueOf(address))))
-                    .toList();
-            return new Placement(name, ring, profile == Profile.COLD, contacts, false);
+            return new Placement(new PlacementName(name, ring).fullName(), profile == Profile.COLD, false);
         }
     }
 
@@ -48,7 +42,7 @@ public record PlacementRoutes(Plans plans, Keyspaces keyspaces) implements Route
         static Shown of(Placement placement, Survey survey) {
             Optional<Disk> disk = Optional.ofNullable(survey.disks().get(placement.name()));
             return new Shown(
-                    placement.name(),
+                    placement.shortName(),
                     placement.ring(),
                     placement.closed() ? "closed" : "ready",
                     survey.tablesIn(placement.name()).size(),
@@ -85,11 +79,9 @@ public record PlacementRoutes(Plans plans, Keyspaces keyspaces) implements Route
         Placements placements = plans.placements();
         return placements
                 .requireCompatible(wanted)
-                .thenApply(compatible -> keyspaces.complete(wanted, placements.all()))
-                .thenCompose(placement -> keyspaces
-                        .create(placement)
-                        .thenCompose(created -> placements.add(placement))
-                        .thenCompose(added -> accepted(placement)));
+                .thenCompose(compatible -> keyspaces.create(wanted))
+                .thenCompose(created -> placements.add(wanted))
+                .thenCompose(added -> accepted(wanted));
     }
 
     private CompletableFuture<Reply> remove(Call call) {

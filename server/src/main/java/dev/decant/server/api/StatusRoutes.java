@@ -3,6 +3,7 @@ package dev.decant.server.api;
 import dev.decant.core.Settings;
 import dev.decant.core.port.Loop;
 import dev.decant.core.repair.Repairs;
+import dev.decant.core.row.PlacementName;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.Call;
 import dev.decant.server.http.Reply;
@@ -61,7 +62,7 @@ public record StatusRoutes(Loop loop, Settings settings, SiteReports reports, Re
     private Status summarize(List<Site> sites, Map<String, Instant> agreed) {
         List<Placement> all = reports.placements().stream()
                 .sorted()
-                .map(name -> placement(name, sites, agreed.get(name)))
+                .map(name -> placement(PlacementName.shorten(name), sites, agreed.get(name)))
                 .toList();
         return new Status(settings.name(), settings.site(), sites, all, traffic(sites));
     }

@@ -26,6 +26,8 @@ import com.fasterxml.jackson.databind.type.LogicalType;
 import dev.decant.core.Durations;
 import dev.decant.core.flow.Wire;
 import dev.decant.core.port.Unavailable;
+import dev.decant.core.row.PlacementName;
+import dev.decant.core.row.Storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.DateTimeException;
@@ -60,6 +62,7 @@ public final class Json {
             .addModule(new SimpleModule()
                     .addSerializer(Instant.class, ToStringSerializer.instance)
                     .addSerializer(Duration.class, new DurationWriter())
+                    .addSerializer(Storage.class, new StorageWriter())
                     .addDeserializer(Instant.class, new FromText<>(Instant::parse))
                     .addDeserializer(Duration.class, new FromText<>(Durations::parse)))
             .build();
@@ -147,6 +150,17 @@ public final class Json {
         @Override
         public void serialize(Duration value, JsonGenerator json, SerializerProvider provider) throws IOException {
             json.writeString(Durations.format(value));
+        }
+    }
+
+    /** With its placement's short name, and the ring beside it. */
+    private static final class StorageWriter extends JsonSerializer<Storage> {
+        record Shown(String id, String placement, String ring, int shards) {}
+
+        @Override
+        public void serialize(Storage value, JsonGenerator json, SerializerProvider provider) throws IOException {
+            PlacementName name = PlacementName.parse(value.placement());
+            provider.defaultSerializeValue(new Shown(value.id(), name.shortName(), name.ring(), value.shards()), json);
         }
     }
 

@@ -1,6 +1,10 @@
 package dev.decant.server.watch;
 
+import static java.util.function.BinaryOperator.minBy;
+import static java.util.stream.Collectors.toMap;
+
 import dev.decant.core.port.Loop;
+import dev.decant.core.row.PlacementName;
 import dev.decant.server.watch.SiteReports.Disk;
 import dev.decant.server.watch.SiteReports.Report;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -38,7 +42,10 @@ public final class SiteGauges {
         showBytes(used, disks, Disk::usedBytes);
         showBytes(free, disks, Disk::freeBytes);
         showAges(newsAge, "of", reports, Report::atMillis);
-        showAges(agreementAge, "placement", agreement, Instant::toEpochMilli);
+        Map<String, Instant> byShortName = agreement.entrySet().stream()
+                .collect(toMap(
+                        it -> PlacementName.shorten(it.getKey()), Map.Entry::getValue, minBy(Instant::compareTo)));
+        showAges(agreementAge, "placement", byShortName, Instant::toEpochMilli);
     }
 
     private static void showBytes(MultiGauge gauge, List<Disk> disks, ToLongFunction<Disk> bytes) {

@@ -5,6 +5,7 @@ import dev.decant.core.flow.Async;
 import dev.decant.core.port.Line;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Sheet;
+import dev.decant.core.row.PlacementName;
 import dev.decant.server.json.Json;
 import java.time.Duration;
 import java.util.Collection;
@@ -151,7 +152,8 @@ public final class SiteReports {
                         placement -> ports.bulk()
                                 .disk(placement)
                                 .handle((disk, failure) -> Optional.ofNullable(disk)
-                                        .map(it -> new Disk(placement, it.usedBytes(), it.freeBytes()))))
+                                        .map(it -> new Disk(
+                                                PlacementName.shorten(placement), it.usedBytes(), it.freeBytes()))))
                 .thenApply(disks -> disks.stream().flatMap(Optional::stream).toList());
     }
 

@@ -3,6 +3,7 @@ package dev.decant.sim.store;
 import dev.decant.core.port.Line;
 import dev.decant.core.port.Sheet;
 import dev.decant.core.row.Key;
+import dev.decant.core.row.PlacementName;
 import dev.decant.core.row.Row;
 import dev.decant.core.row.ShardId;
 import dev.decant.core.row.Storage;
@@ -85,11 +86,11 @@ public final class Store {
         return replication;
     }
 
-    /** A placement's ring, or the {@link #CATALOG}'s. */
+    /** A ring by its own name or by the full name of a placement on it. */
     public Ring ring(String name) {
-        Ring ring = rings.get(name);
+        Ring ring = rings.get(PlacementName.parse(name).ring());
         if (ring == null) {
-            throw new IllegalArgumentException("no such placement: " + name);
+            throw new IllegalArgumentException("no such ring:  " + name);
         }
         return ring;
     }
