@@ -36,7 +36,8 @@ public enum Safeguard {
     KEEP_DELETION_MARKERS,
     SWEEP_DOUBTS,
     SETTLE_BEFORE_PURGE,
-    PURGE_AGAIN;
+    PURGE_AGAIN,
+    STORAGE_NAMES_RING;
 
     public boolean holds() {
         return true;

@@ -4,6 +4,7 @@ package dev.decant.core.row;
  * One copy of one table. Its id is 32 hex digits, and is never used again. A shard is the top bits of a hash.
  *
  * @param placement a {@linkplain PlacementName full name}: the ring and keyspace that hold it, for good
+ *     ({@link dev.decant.core.Safeguard#STORAGE_NAMES_RING})
  */
 public record Storage(String id, String placement, int shards) {
     public Storage {

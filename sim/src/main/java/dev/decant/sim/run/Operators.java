@@ -1,5 +1,6 @@
 package dev.decant.sim.run;
 
+import dev.decant.sim.check.Ending;
 import dev.decant.core.Event;
 import dev.decant.core.catalog.Order;
 import dev.decant.core.catalog.TableRef;
@@ -40,7 +41,8 @@ final class Operators {
     private final double repairs;
     private final double rivals;
     private final double batches;
-    private final Planners planners;
+    private final PlacementChanges placements;
+private final Planners planners;
     private final List<Duration> retains;
     private int keys;
     private boolean isOver;
@@ -59,7 +61,8 @@ final class Operators {
         repairs = dice.oneOf(0.0, 0.0, 0.02, 0.1) / tables.size();
         rivals = dice.oneOf(0.0, 0.1, 0.5);
         batches = dice.oneOf(0.0, 0.0, 0.1);
-        planners = new Planners(this, world, tables);
+        placements = new PlacementChanges(this, deployment);
+planners = new Planners(this, deployment, tables, placements);
         retains = dice.oneOf(List.of(Duration.ZERO), List.of(Duration.ZERO, Duration.ofSeconds(3)));
         tables.forEach(table -> moveIds.put(table, new ArrayList<>()));
         deployment.listen((machine, event, subject, detail) -> {
@@ -73,13 +76,20 @@ final class Operators {
     void start() {
         tables.forEach(table -> {
             withRivals(() -> create(table));
-            attend(table);
-        });
-    }
+            keepDoing(2 * meanGapNanos, () -> withRivals(() -> act(table)));
+});
+placements.start();
+}
 
-    void stop() {
-        isOver = true;
-    }
+void stop() {
+isOver = true;
+}
+
+/** Once all else has ended. */
+void check(Ending ending) {
+ending.eventually("placements", placements::disagreement);
+ending.eventually("batches", planners::unaccounted);
+}
 
     /** Cancels or rolls back one of the table's latest orders. */
     void cancel(String table) {
@@ -94,7 +104,7 @@ final class Operators {
         Order.Terms terms = new Order.Terms(dice.pick(retains), dice.chance(holds), dice.nextInt(2), "");
         Optional<String> key = dice.chance(0.1) ? Optional.of("key-" + keys++) : Optional.empty();
         MoveRequest request =
-                new MoveRequest(Optional.of(dice.pick(world.placements())), Optional.of(shards()), terms, key);
+                new MoveRequest(Optional.of(placements.anyName()), Optional.of(shards()), terms, key);
         Member<ServerRole> server = anyServer();
         order(
                 "move " + table,
@@ -119,16 +129,16 @@ final class Operators {
                         .thenAccept(again -> world.check(() -> Orders.expectSameMove(first.order(), again.order()))));
     }
 
-    private void attend(String table) {
-        world.timeline().after(dice.nextLong(2 * meanGapNanos), () -> {
-            if (!isOver) {
-                withRivals(() -> act(table));
-                attend(table);
-            }
-        });
-    }
+    void keepDoing(long longestGapNanos, Runnable action) {
+world.timeline().after(dice.nextLong(longestGapNanos), () -> {
+if (!isOver) {
+action.run();
+keepDoing(longestGapNanos, action);
+}
+});
+}
 
-    private void withRivals(Runnable action) {
+    void withRivals(Runnable action) {
         action.run();
         if (dice.chance(rivals)) {
             world.timeline().after(dice.between(Duration.ofNanos(100_000), Duration.ofSeconds(2)), action);
@@ -174,7 +184,7 @@ final class Operators {
     }
 
     private void create(String table) {
-        String placement = dice.pick(world.placements());
+        String placement = placements.anyName();
         int shards = shards();
         order("create " + table, role -> role.tables().create(table, placement, shards, Optional.empty(), BY));
     }

@@ -1,5 +1,11 @@
 package dev.decant.sim.run;
 
+import java.util.TreeMap;
+import java.util.Map;
+import dev.decant.core.batch.Batch;
+import dev.decant.core.role.ServerRole;
+import dev.decant.sim.Member;
+import dev.decant.sim.Deployment;
 import dev.decant.core.batch.Batches;
 import dev.decant.core.plan.Plan;
 import dev.decant.sim.World;
@@ -11,27 +17,33 @@ import java.util.function.Function;
 /** Operators who move tables by the batch, and then pause, resume, cancel and apply it again from any site. */
 final class Planners {
     private final Operators operators;
-    private final World world;
+    private final Deployment deployment;
+private final PlacementChanges placements;
     private final Dice dice;
     private final List<String> tables;
-    private Plan latest;
+    private final Map<String, Map<String, Integer>> acceptedMoves = new TreeMap<>();
+private Plan latest;
     private int plans;
 
-    Planners(Operators operators, World world, List<String> tables) {
+    Planners(Operators operators, Deployment deployment, List<String> tables, PlacementChanges placements) {
         this.operators = operators;
-        this.world = world;
+        this.deployment = deployment;
+this.placements = placements;
         this.tables = tables;
-        dice = world.dice();
+        dice = deployment.world().dice();
     }
 
     void act() {
         if (latest == null || dice.chance(0.5)) {
-            latest = draft();
-            apply(latest);
-            return;
+            String name = "b" + plans++;
+operators.withRivals(() -> {
+latest = draft(name);
+apply(latest);
+});
+return;
         }
         String name = latest.name();
-        switch (dice.nextInt(5)) {
+switch (dice.nextInt(5)) {
             case 0 -> apply(latest);
             case 1 -> order("pause " + name, batches -> batches.pause(name));
             case 2 -> order("cancel " + name, batches -> batches.cancel(name));
@@ -40,19 +52,33 @@ final class Planners {
     }
 
     /** Its shard counts are ones that single moves never ask for, or most plans would be refused for some line. */
-    private Plan draft() {
-        StringBuilder text = new StringBuilder("batch b" + plans++ + "\n");
+    private Plan draft(String name) {
+StringBuilder text = new StringBuilder("batch " + name + "\n");
         int first = dice.nextInt(tables.size());
         for (String table : tables.subList(first, Math.min(tables.size(), first + 1 + dice.nextInt(3)))) {
             text.append("%s placement=%s shards=%s retain=0s hold=%s\n"
-                    .formatted(table, dice.pick(world.placements()), dice.oneOf(16, 32), dice.chance(0.1)));
+                    .formatted(table, placements.anyName(), dice.oneOf(16, 32), dice.chance(0.1)));
         }
         return Plan.parse(text.toString());
     }
 
     private void apply(Plan plan) {
-        order("apply " + plan.name(), batches -> batches.apply(plan, Operators.BY));
-    }
+        order("apply " + plan.name(), batches -> batches.apply(plan, Operators.BY).thenRun(() -> acceptedMoves.computeIfAbsent(plan.name(), first -> new TreeMap<>()).put(plan.digest(), plan.moves().size())));
+}
+
+/** A batch that does not count every move of every plan that was accepted under its name, in words, or empty. */
+String unaccounted() {
+for (String name : acceptedMoves.keySet()) {
+int accepted = acceptedMoves.get(name).values().stream().mapToInt(moves -> moves).sum();
+for (Member<ServerRole> server : deployment.servers()) {
+Batch batch = deployment.world().await(server.ask(role -> role.batches().status(name)));
+if (!batch.hasEnded() || batch.progress().moves().total() < accepted) {
+return "%d moves were accepted, and %s has %s".formatted(accepted, server, batch);
+}
+}
+}
+return "";
+}
 
     private void order(String what, Function<Batches, CompletableFuture<?>> call) {
         operators.order(what, role -> call.apply(role.batches()));

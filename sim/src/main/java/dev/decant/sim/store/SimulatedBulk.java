@@ -28,15 +28,15 @@ record SimulatedBulk(Session session) implements Bulk {
         return cover(Verb.LOAD, from, to, source, span, bytes, (row, doubts) -> {
             boolean isMissed = session.store.dice.chance(session.store.weather().misses());
             int reached = isMissed ? session.store.dice.nextInt(1 << Replicas.MOST) : -1;
-            session.store.rows(to).put(Replicas.ofSite(session.site) & reached, Store.cell(row), Partition.BY_FILE);
+            session.partition(to).put(Replicas.ofSite(session.site) & reached, Store.cell(row), Partition.BY_FILE);
         });
     }
 
     /** It looks no further than it must: a row that only one replica of the source has raises no doubt. */
     @Override
     public CompletableFuture<Stretch> compare(Storage from, Storage to, Span span, long bytes) {
-        Partition<Key, Row> source = session.store.rows(from);
-        Partition<Key, Row> target = session.store.rows(to);
+        Partition<Key, Row> source = session.partition(from);
+        Partition<Key, Row> target = session.partition(to);
         return cover(Verb.COMPARE, from, to, Replicas.ofSite(session.site), span, bytes, (row, doubts) -> {
             Partition.Cell<Key, Row> has = target.assured(session.site, row.key());
             boolean isBehind = target.newer(has, source.assured(session.site, row.key())) != has;
@@ -55,16 +55,15 @@ record SimulatedBulk(Session session) implements Bulk {
         if (span.isEmpty() || !serves(from.placement()) || !serves(to.placement())) {
             throw new IllegalArgumentException("cannot " + verb + " " + span + " of " + from + " and " + to);
         }
-        Ring destination = session.store.ring(to.placement());
+        Ring destination = session.ring(to);
         Call call = new Call(session.machine, verb, to, List.of(from));
-        return session.send(call, session.store.ring(from.placement()), exchange -> {
+        return session.send(call, session.ring(from), exchange -> {
             Ring.Health health = destination.health(session.site);
             if (health == Ring.Health.DEAD || (health == Ring.Health.FULL && verb == Verb.LOAD)) {
                 exchange.fail("cannot use ring " + destination + ", which is " + health);
                 return;
             }
-            List<Row> rows = Store.values(session.store
-                    .rows(from)
+            List<Row> rows = Store.values(session.partition(from)
                     .read(
                             replicas,
                             SimulatedRows.edge(span.from()),
@@ -103,7 +102,7 @@ record SimulatedBulk(Session session) implements Bulk {
     @Override
     public CompletableFuture<Void> reclaim(Storage storage) {
         Call call = new Call(session.machine, Verb.RECLAIM, storage);
-        return session.send(call, session.store.ring(storage.placement()), exchange -> exchange.answer(null));
+        return session.send(call, session.ring(storage), exchange -> exchange.answer(null));
     }
 
     @Override

@@ -22,21 +22,21 @@ record SimulatedRows(Session session) implements Rows {
     public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
         return session.read(
                 new Call(session.machine, Verb.READ, storage, List.of(key.text())),
-                ring(storage),
-                session.store.rows(storage),
+                session.ring(storage),
+                session.partition(storage),
                 new Session.Range<>(key, new Key(key.hash(), key.text() + '\0'), 1),
                 rows -> rows.isEmpty() ? Optional.empty() : Optional.of(rows.get(0)));
     }
 
     @Override
     public CompletableFuture<Void> write(Storage storage, List<Row> rows) {
-        Partition<Key, Row> partition = session.store.rows(storage);
+        Partition<Key, Row> partition = session.partition(storage);
         List<IntConsumer> parts = new ArrayList<>(rows.size());
         for (Row row : rows) {
             parts.add(partition.writing(Store.cell(row), session.site));
         }
         Call call = new Call(session.machine, Verb.WRITE, storage, rows);
-        return session.write(call, ring(storage), partition.home(), parts);
+        return session.write(call, session.ring(storage), partition.home(), parts);
     }
 
     @Override
@@ -66,8 +66,8 @@ record SimulatedRows(Session session) implements Rows {
         }
         return session.readEach(
                 new Call(session.machine, verb, storage),
-                ring(storage),
-                session.store.rows(storage),
+                session.ring(storage),
+                session.partition(storage),
                 hashes.stream()
                         .sorted()
                         .distinct()
@@ -92,8 +92,8 @@ record SimulatedRows(Session session) implements Rows {
         int asked = (int) Math.min(Integer.MAX_VALUE, (long) limit + MOST_COLLISIONS);
         return session.read(
                 new Call(session.machine, verb, storage),
-                ring(storage),
-                session.store.rows(storage),
+                session.ring(storage),
+                session.partition(storage),
                 new Session.Range<>(edge(span.from()), edge(end), asked),
                 rows -> page(rows, limit, end));
     }
@@ -112,7 +112,7 @@ record SimulatedRows(Session session) implements Rows {
     /** A tombstone for each half of the hashes stands for the real store's one for each shard: either can land alone. */
     @Override
     public CompletableFuture<Void> purge(Storage storage, long micros) {
-        Partition<Key, Row> partition = session.store.rows(storage);
+        Partition<Key, Row> partition = session.partition(storage);
         int pieces = Math.min(2, storage.shards());
         List<IntConsumer> parts = new ArrayList<>();
         for (int piece = 0; piece < pieces; piece++) {
@@ -122,12 +122,9 @@ record SimulatedRows(Session session) implements Rows {
                     .andThen(replicas -> session.store.purged(storage)));
         }
         Call call = new Call(session.machine, Verb.PURGE, storage, List.of(micros));
-        return session.write(call, ring(storage), partition.home(), parts);
+        return session.write(call, session.ring(storage), partition.home(), parts);
     }
 
-    private Ring ring(Storage storage) {
-        return session.store.ring(storage.placement());
-    }
 
     /** Sorts before every key of this hash. */
     static Key edge(long hash) {

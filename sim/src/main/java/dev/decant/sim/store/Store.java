@@ -1,5 +1,7 @@
 package dev.decant.sim.store;
 
+import dev.decant.sim.machine.Machine;
+import dev.decant.core.plan.Placements;
 import dev.decant.core.port.Line;
 import dev.decant.core.port.Sheet;
 import dev.decant.core.row.Key;
@@ -37,7 +39,8 @@ public final class Store {
     private final Map<Storage, Partition<Key, Row>> storages = new LinkedHashMap<>();
     private final Map<String, Storage> storagesById = new HashMap<>();
     private final List<Runnable> parked = new ArrayList<>();
-    private Weather weather = Weather.CALM;
+    private final Map<Machine, Placements> lookups = new HashMap<>();
+private Weather weather = Weather.CALM;
     private Saboteur saboteur = call -> Optional.empty();
     private Consumer<Call> onWrite = call -> {};
     private Consumer<Storage> onPurge = storage -> {};
@@ -82,7 +85,12 @@ public final class Store {
         onPurge = listener;
     }
 
-    public Replication replication() {
+    /** From now on the process finds a storage's ring by its own list of placements, and not by the storage. */
+public void lookUpRings(Machine process, Placements placements) {
+lookups.put(process, placements);
+}
+
+public Replication replication() {
         return replication;
     }
 
@@ -139,7 +147,15 @@ public final class Store {
         rows(storage).put(Replicas.ofSites(sites), cell(row), Partition.BY_FILE);
     }
 
-    Saboteur saboteur() {
+    /** The storage in the keyspace where this process looks for it. */
+Storage locate(Machine process, Storage storage) {
+return Optional.ofNullable(lookups.get(process))
+.flatMap(placements -> placements.resolve(PlacementName.shorten(storage.placement())))
+.map(placement -> new Storage(storage.id(), placement, storage.shards()))
+.orElse(storage);
+}
+
+Saboteur saboteur() {
         return saboteur;
     }
 

@@ -1,5 +1,6 @@
 package dev.decant.sim.story;
 
+import dev.decant.core.plan.Placement;
 import static dev.decant.sim.story.Stage.TABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -29,7 +30,7 @@ import java.util.stream.Collectors;
 final class Requests {
     static final Set<String> VERBS = Set.of(
             "put", "get", "delete", "scan", "create", "drop", "table", "move", "cancel", "promote", "expire", "hold",
-            "status", "repair", "export");
+            "status", "repair", "export", "add");
 
     private static final String BY = "operator";
 
@@ -71,7 +72,8 @@ final class Requests {
         return switch (words.verb()) {
             case "create" ->
                 ok(role.tables().create(TABLE, placementIn(words), shardsIn(words), words.option("key"), BY));
-            case "drop" -> ok(role.tables().delete(tableIn(words), retain, BY));
+            case "add" -> ok(role.plans().placements().add(new Placement(words.word(1), false, false)));
+case "drop" -> ok(role.tables().delete(tableIn(words), retain, BY));
             case "table" -> role.tables().describe(TABLE).thenApply(Requests::describe);
             case "move" -> {
                 Order.Terms terms = new Order.Terms(retain, words.has("held"), 0, "");

@@ -1,0 +1,69 @@
+package dev.decant.sim.run;
+
+import java.util.List;
+import java.util.ArrayList;
+import java.time.Duration;
+import dev.decant.sim.machine.Dice;
+import dev.decant.sim.World;
+import dev.decant.sim.Deployment;
+import dev.decant.core.row.PlacementName;
+import dev.decant.core.plan.Placement;
+/** In some runs, operators add the same few names on different rings and remove them, while others put tables there. */
+final class PlacementChanges {
+    private static final double SHARE_OF_RUNS = 0.3;
+    private static final Duration LONGEST_GAP = Duration.ofSeconds(12);
+    private static final List<String> ADDED = List.of("annex", "loft");
+
+    private final Operators operators;
+    private final Deployment deployment;
+    private final World world;
+    private final Dice dice;
+    private final List<String> names;
+    private final boolean isActive;
+
+    PlacementChanges(Operators operators, Deployment deployment) {
+        this.operators = operators;
+        this.deployment = deployment;
+        world = deployment.world();
+        dice = world.dice();
+        isActive = dice.chance(SHARE_OF_RUNS);
+        names = new ArrayList<>(world.placements());
+        names.addAll(isActive ? ADDED : List.of());
+    }
+
+    void start() {
+        if (isActive) {
+            operators.keepDoing(LONGEST_GAP.toNanos(), this::act);
+        }
+    }
+
+    /** A short name, which the server that is asked may not know, or may take for another ring's than its peers do. */
+    String anyName() {
+        return dice.pick(names);
+    }
+
+    private void act() {
+        String name = dice.pick(ADDED);
+        if (dice.chance(0.3)) {
+            operators.order("remove " + name, role -> role.plans().remove(name));
+        } else if (dice.chance(0.3)) {
+            // What a removal does when an order slips in behind its survey.
+            operators.order("close " + name, role -> role.plans().placements().close(name));
+        } else {
+            for (int rivals = dice.oneOf(1, 2, 3); rivals > 0; rivals--) {
+                Placement placement = new Placement(new PlacementName(name, dice.pick(world.placements())).fullName(), false, false);
+                world.timeline().after(dice.between(Duration.ofNanos(1000), Duration.ofSeconds(1)),
+                () -> operators.order("add " + placement.name(), role -> role.plans().placements().add(placement)));
+            }
+        }
+    }
+
+    /** Two servers whose lists of placements differ, in words, or empty. */
+    String disagreement() {
+        List<List<Placement>> lists = deployment.servers().stream()
+                .map(server -> server.role().plans().placements().all())
+                .distinct()
+                .toList();
+        return lists.size() == 1 ? "" : "the servers disagree on the placements: " + lists;
+    }
+}
