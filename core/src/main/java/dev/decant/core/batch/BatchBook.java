@@ -1,5 +1,6 @@
 package dev.decant.core.batch;
 
+import java.util.ArrayList;
 import dev.decant.core.Limits;
 import dev.decant.core.batch.Batch.Header;
 import dev.decant.core.batch.Batch.Progress;
@@ -18,14 +19,17 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Batches in the ledger: three lines each that all sites see, and in the home site their items and its to-do list. */
+/**
+ * Batches in the ledger. All sites see one wish for each name, and a header and a report for each plan; the home site
+ * has the items and a to-do list. A plan's lines are keyed by its digest too, so one that races for its name replaces none.
+ */
 final class BatchBook {
     private static final Sheet BATCHES = Sheet.everywhere("batches");
     private static final Sheet UNFINISHED = Sheet.ofSite("unfinished-batches");
     private static final String HEADER = " header";
     private static final String PROGRESS = " progress";
     private static final String WISH = " wish";
-    private static final int LINES_PER_BATCH = 3;
+    private static final int LINES_PER_READ = 4;
     private static final long LAST_REPORT = 1L << 48;
     private static final byte[] NOTHING = {};
 
@@ -42,45 +46,45 @@ final class BatchBook {
     /** The header comes last: until it is there, there is no batch, and applying the plan again starts over. */
     CompletableFuture<Void> open(Header header, List<Item> items) {
         return save(header, items)
-                .thenCompose(saved -> ledger.write(UNFINISHED, List.of(new Line(header.name(), 1, NOTHING))))
-                .thenCompose(listed -> write(header.name() + HEADER, 1, header.toBytes()));
+                .thenCompose(saved -> ledger.write(UNFINISHED, List.of(new Line(header.id(), 1, NOTHING))))
+                .thenCompose(listed -> write(header.id() + HEADER, 1, header.toBytes()));
     }
 
-    CompletableFuture<Optional<Batch>> find(String name) {
-        return ledger.read(BATCHES, name + HEADER, LINES_PER_BATCH).thenApply(lines -> batch(name, byKey(lines)));
-    }
+    /** One for each plan that was applied under the name. */
+CompletableFuture<List<Batch>> find(String name) {
+return named(name, (from, limit) -> ledger.read(BATCHES, from, limit));
+}
 
-    /** Afterwards every site knows what any knew of it. */
-    CompletableFuture<Optional<Batch>> settle(String name) {
-        return ledger.settle(BATCHES, name + HEADER, LINES_PER_BATCH).thenApply(lines -> batch(name, byKey(lines)));
-    }
+/** Afterwards every site knows what any knew of it. */
+CompletableFuture<List<Batch>> settle(String name) {
+return named(name, (from, limit) -> ledger.settle(BATCHES, from, limit));
+}
 
-    CompletableFuture<List<Batch>> all() {
-        return Sheets.all(ports, BATCHES, pageLines).thenApply(lines -> {
-            Map<String, Line> byKey = byKey(lines);
-            return lines.stream()
-                    .map(Line::key)
-                    .filter(key -> key.endsWith(HEADER))
-                    .flatMap(key -> batch(key.substring(0, key.indexOf(' ')), byKey).stream())
-                    .toList();
-        });
-    }
+/** By a {@link Header#id}. */
+CompletableFuture<Optional<Batch>> findPlan(String id) {
+return find(id.substring(0, id.indexOf(' ')))
+.thenApply(plans -> plans.stream().filter(it -> it.header().id().equals(id)).findFirst());
+}
 
-    CompletableFuture<Void> wish(String name, Wish wish) {
+CompletableFuture<List<Batch>> all() {
+return Sheets.all(ports, BATCHES, pageLines).thenApply(BatchBook::batches);
+}
+
+CompletableFuture<Void> wish(String name, Wish wish) {
         return write(name + WISH, wish.count(), NOTHING);
     }
 
     /** Stamped above the one before, so that a driver with a slow clock is heard too. */
-    CompletableFuture<Void> report(String name, Progress progress) {
-        return Sheets.line(ports, BATCHES, name + PROGRESS).thenCompose(before -> {
+    CompletableFuture<Void> report(Header header, Progress progress) {
+return Sheets.line(ports, BATCHES, header.id() + PROGRESS).thenCompose(before -> {
             long stamp = Math.min(before.map(Line::stamp).orElse(0L) + 1, LAST_REPORT - 1);
-            return write(name + PROGRESS, stamp, progress.toBytes());
+            return write(header.id() + PROGRESS, stamp, progress.toBytes());
         });
     }
 
     /** Above every other, since a report that failed may land later, and nobody would then correct it. */
-    CompletableFuture<Void> reportLast(String name, Progress progress) {
-        return write(name + PROGRESS, LAST_REPORT, progress.toBytes());
+    CompletableFuture<Void> reportLast(Header header, Progress progress) {
+        return write(header.id() + PROGRESS, LAST_REPORT, progress.toBytes());
     }
 
     CompletableFuture<List<Item>> items(Header header) {
@@ -97,41 +101,43 @@ final class BatchBook {
         return Async.forEach(pages, 1, page -> ledger.write(sheetOf(header), page));
     }
 
-    /** The names of this site's batches that still need a driver, and of some whose opening failed half-way. */
+    /** The ids of this site's plans that still need a driver, and of some whose opening failed half-way. */
     CompletableFuture<List<String>> unfinished() {
         return Sheets.all(ports, UNFINISHED, pageLines)
                 .thenApply(lines -> lines.stream().map(Line::key).toList());
     }
 
-    CompletableFuture<Void> finish(String name) {
-        return ledger.erase(UNFINISHED, name, name, 1);
+    CompletableFuture<Void> finish(Header header) {
+return ledger.erase(UNFINISHED, header.id(), header.id(), 1);
     }
 
     private CompletableFuture<Void> write(String key, long stamp, byte[] value) {
         return ledger.write(BATCHES, List.of(new Line(key, stamp, value)));
     }
 
-    private static Map<String, Line> byKey(List<Line> lines) {
-        Map<String, Line> byKey = new HashMap<>();
-        lines.forEach(line -> byKey.put(line.key(), line));
-        return byKey;
-    }
+    private static CompletableFuture<List<Batch>> named(String name, Sheets.Pages pages) {
+List<Line> lines = new ArrayList<>();
+return Sheets.walk(pages, name + " ", LINES_PER_READ, page -> {
+List<Line> own = page.stream().filter(line -> line.key().startsWith(name + " ")).toList();
+lines.addAll(own);
+return CompletableFuture.completedFuture(own.size() == page.size());
+}).thenApply(ended -> batches(lines));
+}
 
-    private static Optional<Batch> batch(String name, Map<String, Line> lines) {
-        return Optional.ofNullable(lines.get(name + HEADER))
-                .map(line -> Wire.read(line.value(), in -> Header.read(name, in)))
-                .map(header -> new Batch(
-                        header,
-                        Optional.ofNullable(lines.get(name + WISH))
-                                .map(line -> new Wish(line.stamp()))
-                                .orElse(Wish.FIRST),
-                        Optional.ofNullable(lines.get(name + PROGRESS))
-                                .map(line -> Wire.read(line.value(), Progress::read))
-                                .orElse(Progress.before(header))));
-    }
+private static List<Batch> batches(List<Line> lines) {
+Map<String, Line> byKey = new HashMap<>();
+lines.forEach(line -> byKey.put(line.key(), line));
+return lines.stream()
+.filter(line -> line.key().endsWith(HEADER))
+.map(line -> Wire.read(line.value(), in -> Header.read(line.key().split(" ", -1)[0], in)))
+.map(header -> new Batch(
+header,
+Optional.ofNullable(byKey.get(header.name() + WISH)).map(line -> new Wish(line.stamp())).orElse(Wish.FIRST),
+Optional.ofNullable(byKey.get(header.id() + PROGRESS)).map(line -> Wire.read(line.value(), Progress::read)).orElse(Progress.before(header))))
+.toList();
+}
 
-    /** By digest too, so that two plans that race for one name never mix their lines. */
-    private static Sheet sheetOf(Header header) {
-        return Sheet.ofSite("batch/" + header.name() + "/" + header.digest());
-    }
+private static Sheet sheetOf(Header header) {
+return Sheet.ofSite("batch/" + header.name() + "/" + header.digest());
+}
 }

@@ -1,5 +1,6 @@
 package dev.decant.core.batch;
 
+import java.util.LinkedHashMap;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
@@ -40,10 +41,10 @@ final class Driver {
     private final Header header;
     private final Reckoning reckoning;
 
-    /** By line, as stored: it changes only after the ledger has. */
-    private final Map<Integer, Item> items = new TreeMap<>();
+    /** By table, as stored: it changes only after the ledger has. */
+    private final Map<String, Item> items = new LinkedHashMap<>();
 
-    private final Map<Integer, MoveStatus> lastSeen = new HashMap<>();
+    private final Map<String, MoveStatus> lastSeen = new HashMap<>();
     private final Queue<Retained> retained = new PriorityQueue<>(comparingLong(Retained::dueNanos));
     private Wish obeyed;
 
@@ -55,7 +56,7 @@ final class Driver {
         this.header = batch.header();
         this.reckoning = new Reckoning(ports.loop());
         this.obeyed = batch.progress().obeyed();
-        stored.forEach(item -> items.put(item.move().line(), item));
+        stored.stream().sorted(comparingInt(item -> item.move().line())).forEach(item -> items.put(item.move().table().name(), item));
         in(Stage.PROMOTED).forEach(item -> lookAgain(item, Duration.ZERO));
     }
 
@@ -92,7 +93,7 @@ final class Driver {
     }
 
     private boolean isQueued(Item item) {
-        MoveStatus seen = lastSeen.get(item.move().line());
+        MoveStatus seen = lastSeen.get(item.move().table().name());
         return seen == null || seen.step() == Step.QUEUED;
     }
 
@@ -112,7 +113,7 @@ final class Driver {
                                 .exceptionally(this::tolerate))
                 .thenCompose(attended -> {
                     seen.forEach(it -> it.move()
-                            .ifPresent(move -> lastSeen.put(it.item().move().line(), move)));
+                            .ifPresent(move -> lastSeen.put(it.item().move().table().name(), move)));
                     obeyed = seen.size() == in(Stage.MOVING).size() ? wish : obeyed;
                     return store(seen.stream()
                             .map(Errands.Seen::item)
@@ -137,7 +138,7 @@ final class Driver {
                                 .exceptionally(this::tolerate))
                 .thenCompose(looked -> store(move(purged, Stage.PURGED)))
                 .whenComplete((stored, failure) -> due.stream()
-                        .filter(item -> items.get(item.move().line()).stage() == Stage.PROMOTED)
+                        .filter(item -> items.get(item.move().table().name()).stage() == Stage.PROMOTED)
                         .forEach(item -> lookAgain(item, item.move().retain().dividedBy(16))));
     }
 
@@ -152,18 +153,18 @@ final class Driver {
         boolean finished = retained.isEmpty()
                 && progress.moves().waiting() + progress.moves().moving() == 0;
         if (finished) {
-            return book.reportLast(header.name(), progress)
+            return book.reportLast(header, progress)
                     .thenCompose(reported -> book.settle(header.name()))
-                    .thenCompose(everywhere -> book.finish(header.name()));
+                    .thenCompose(everywhere -> book.finish(header));
         }
-        return progress.equals(batch.progress()) ? Async.done() : book.report(header.name(), progress);
+        return progress.equals(batch.progress()) ? Async.done() : book.report(header, progress);
     }
 
     private CompletableFuture<Void> store(List<Item> changed) {
         return book.save(header, changed)
                 .thenRun(() -> changed.forEach(item -> {
-                    items.put(item.move().line(), item);
-                    lastSeen.remove(item.move().line());
+                    items.put(item.move().table().name(), item);
+                    lastSeen.remove(item.move().table().name());
                     if (item.stage() == Stage.PROMOTED) {
                         lookAgain(item, item.move().retain());
                     }

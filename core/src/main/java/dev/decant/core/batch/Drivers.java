@@ -42,28 +42,27 @@ public final class Drivers {
 
     private CompletableFuture<?> round(List<String> unfinished) {
         List<String> own =
-                unfinished.stream().filter(name -> owns.test("batch " + name)).toList();
+                unfinished.stream().filter(id -> owns.test("batch " + id)).toList();
         drivers.keySet().retainAll(own);
-        return Async.map(own, name -> book.find(name).thenCompose(found -> round(name, found)));
+        return Async.map(own, id -> book.findPlan(id).thenCompose(found -> round(id, found)));
     }
 
-    private CompletableFuture<Void> round(String name, Optional<Batch> found) {
+    private CompletableFuture<Void> round(String id, Optional<Batch> found) {
         if (found.isEmpty()) {
             return Async.done();
         }
         Batch batch = found.get();
         if (!batch.header().origin().site().equals(settings.site())) {
-            // It was applied in two sites at once, and the other's header won. Ours may yet land and win, and then the
+            // The same plan was applied in two sites at once, and the other's header won. Ours may yet land and win, and then the
             // other site gives up, so the batch stays on our list until it has ended.
-            return batch.hasEnded() ? book.finish(name) : Async.done();
+            return batch.hasEnded() ? book.finish(batch.header()) : Async.done();
         }
-        Driver driver = drivers.get(name);
+        Driver driver = drivers.get(id);
         if (driver != null && driver.drives(batch.header())) {
             return driver.round(batch);
         }
         return book.items(batch.header()).thenCompose(items -> {
-            drivers.put(
-                    name,
+            drivers.put(id,
                     new Driver(
                             ports,
                             settings,
@@ -71,7 +70,7 @@ public final class Drivers {
                             new Errands(settings, books.catalog(), moves, batch.header()),
                             batch,
                             items));
-            return drivers.get(name).round(batch);
+            return drivers.get(id).round(batch);
         });
     }
 }

@@ -44,9 +44,10 @@ record Item(Plan.Move move, long bytes, Stage stage, String detail) {
         return new Item(move, bytes, Stage.REFUSED, reason);
     }
 
-    Line toLine() {
+    /** By table, and not by line: a plan that is applied again may have other comments, and must meet its own items. */
+Line toLine() {
         return new Line(
-                HexFormat.of().toHexDigits(move.line()),
+                move.table().name(),
                 stage.code(),
                 move.write(Wire.out()).number(bytes).text(detail).seal());
     }

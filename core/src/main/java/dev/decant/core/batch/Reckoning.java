@@ -35,15 +35,15 @@ final class Reckoning {
         this.loop = loop;
     }
 
-    /** @param underWay by line */
-    Progress of(Collection<Item> items, Map<Integer, MoveStatus> underWay, Wish wish, Wish obeyed) {
+    /** @param underWay by table */
+    Progress of(Collection<Item> items, Map<String, MoveStatus> underWay, Wish wish, Wish obeyed) {
         Map<Stage, Integer> in = new EnumMap<>(Stage.class);
         long done = 0;
         long left = 0;
         for (Item item : items) {
             in.merge(item.stage(), 1, Integer::sum);
             long copied =
-                    copied(item, Optional.ofNullable(underWay.get(item.move().line())));
+                    copied(item, Optional.ofNullable(underWay.get(item.move().table().name())));
             done += copied;
             left += item.stage().compareTo(Stage.MOVING) <= 0 ? item.bytes() - copied : 0;
         }

@@ -1,5 +1,6 @@
 package dev.decant.core.plan;
 
+import dev.decant.core.flow.Async;
 import dev.decant.core.Limits;
 import dev.decant.core.flow.Routine;
 import dev.decant.core.flow.Sheets;
@@ -30,7 +31,7 @@ public final class RateCap {
     public List<Routine> routines() {
         return List.of(
                 new Routine(ports, limits::placementPoll, this::read),
-                new Routine(ports, limits::slowPoll, () -> ports.ledger().settle(SHEET, KEY, 1)));
+                new Routine(ports, limits::slowPoll, this::settle));
     }
 
     public Optional<Long> lastRead() {
@@ -45,16 +46,22 @@ public final class RateCap {
         });
     }
 
-    /** Empty lifts it. It works in a site that is cut off, as that may be when an operator needs it most. */
-    public CompletableFuture<Void> set(Optional<Long> bytesPerSecond) {
-        byte[] value = encode(bytesPerSecond);
-        return read().thenCompose(before -> ports.ledger()
-                .write(
-                        SHEET,
-                        List.of(new Line(KEY, Math.max(stamp + 1, ports.loop().wallMicros()), value))));
-    }
+    /**
+ * Empty lifts it. It outranks every cap that any site has acknowledged, whatever their clocks show. In a site that is
+ * cut off it works too, as that may be when an operator needs it most, and then the later clock wins.
+ */
+public CompletableFuture<Void> set(Optional<Long> bytesPerSecond) {
+byte[] value = encode(bytesPerSecond);
+return Async.bestEffort(settle())
+.thenCompose(settled -> read())
+.thenCompose(before -> ports.ledger().write(SHEET, List.of(new Line(KEY, Math.max(stamp + 1, ports.loop().wallMicros()), value))));
+}
 
-    private static byte[] encode(Optional<Long> bytesPerSecond) {
-        return Wire.out().optional(bytesPerSecond, Wire.Out::number).seal();
-    }
+private static byte[] encode(Optional<Long> bytesPerSecond) {
+return Wire.out().optional(bytesPerSecond, Wire.Out::number).seal();
+}
+
+private CompletableFuture<?> settle() {
+return ports.ledger().settle(SHEET, KEY, 1);
+}
 }
