@@ -741,6 +741,7 @@ components:
         createdAt: {type: string, format: date-time}
         createdBy: {type: string}
         revoked: {type: boolean}
+        everywhere: {type: boolean, description: "In the answer to a revocation: whether every site has it. A site that is cut off accepts the token until it hears."}
         token: {type: string, description: "The secret. It is shown once, when it is issued."}
     Traffic:
       type: object

@@ -12,6 +12,7 @@ public final class Tokens {
      * @param role {@code reader}, {@code writer} or {@code operator}
      * @param prefix it reaches only tables whose names start so
      * @param token the secret, in the answer to {@link #create} and never again
+     * @param everywhere in the answer to {@link #revoke}: whether every site has heard
      */
     public record Token(
             String id,
@@ -21,7 +22,8 @@ public final class Tokens {
             String createdAt,
             String createdBy,
             boolean revoked,
-            String token) {}
+            String token,
+            Boolean everywhere) {}
 
     /** One call by an operator; its {@code status} is null if the outcome was never recorded. */
     public record Action(

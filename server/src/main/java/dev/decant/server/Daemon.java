@@ -31,6 +31,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.File;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,7 +129,7 @@ public final class Daemon {
                 config.lease(),
                 new Placements(ports, Limits.STANDARD, keyspaces.configured()),
                 Limits.STANDARD);
-        Tokens tokens = new Tokens(loop, store.ledger(), config.bootstrapTokenSha256());
+        Tokens tokens = new Tokens(loop, store.ledger(), new SecureRandom(), config.bootstrapTokenSha256());
         Gate gate = new Gate(loop, config.site(), config.name(), tokens, new AuditLog(loop, store.ledger()));
         SiteReports reports = new SiteReports(
                 ports, settings, () -> Set.copyOf(settings.placements().open()));

@@ -1,8 +1,8 @@
 package dev.decant.sim;
 
-import dev.decant.core.Safeguard;
 import dev.decant.core.Event;
 import dev.decant.core.Limits;
+import dev.decant.core.Safeguard;
 import dev.decant.core.Settings;
 import dev.decant.core.plan.Placement;
 import dev.decant.core.plan.Placements;
@@ -110,9 +110,9 @@ public final class Deployment {
                 .map(name -> new Placement(name, name.equals("cold"), false))
                 .toList();
         Placements placements = new Placements(ports, shape.limits(), configured);
-if (!Safeguard.STORAGE_NAMES_RING.holds()) {
-world.store().lookUpRings(machine, placements);
-}
+        if (!Safeguard.STORAGE_NAMES_RING.holds()) {
+            world.store().lookUpRings(machine, placements);
+        }
         String site = world.sites().get(machine.site());
         return new Settings(site, world.sites(), machine.toString(), shape.lease(), placements, shape.limits());
     }

@@ -54,8 +54,15 @@ public final class TokenVerbs {
         }
         Token token = named.get(0);
         if (change.proceedsTo("revoke the " + token.role() + " token " + token.name() + " for good")) {
-            change.show(tokens.revoke(token.id()).execute(), revoked -> "Revoked " + revoked.name() + ".");
+            change.show(tokens.revoke(token.id()).execute(), TokenVerbs::revocation);
         }
+    }
+
+    private static String revocation(Token token) {
+        return "Revoked " + token.name()
+                + (token.everywhere()
+                        ? " in every site."
+                        : " here. Some site is out of reach, and accepts it until it hears: revoke it there too.");
     }
 
     private static Columns summary(List<Token> tokens) {

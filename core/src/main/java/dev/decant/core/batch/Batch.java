@@ -1,23 +1,23 @@
 package dev.decant.core.batch;
 
-import java.util.stream.Stream;
 import dev.decant.core.catalog.Order;
 import dev.decant.core.flow.Wire;
 import dev.decant.core.plan.Plan;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** One batch as a site sees it: what was applied, what operators want of it now, and how far it has come. */
 public record Batch(Header header, Wish wish, Progress progress) {
 
     /** @param origin its site is the home, whose movers drive the batch */
     public record Header(String name, String digest, Order.Origin origin, int moves, long bytes) {
-String id() {
-return name + " " + digest;
-}
+        String id() {
+            return name + " " + digest;
+        }
 
-byte[] toBytes() {
+        byte[] toBytes() {
             return Wire.out()
                     .text(digest)
                     .text(origin.site())
@@ -54,10 +54,17 @@ byte[] toBytes() {
 
     /** @param purged counts among the promoted too */
     public record Counts(int total, int waiting, int moving, int promoted, int purged, int cancelled, int refused) {
-Counts plus(Counts other) {
-return new Counts(total + other.total, waiting + other.waiting, moving + other.moving, promoted + other.promoted, purged + other.purged, cancelled + other.cancelled, refused + other.refused);
-}
-}
+        Counts plus(Counts other) {
+            return new Counts(
+                    total + other.total,
+                    waiting + other.waiting,
+                    moving + other.moving,
+                    promoted + other.promoted,
+                    purged + other.purged,
+                    cancelled + other.cancelled,
+                    refused + other.refused);
+        }
+    }
 
     /**
      * What the driver last reported.
@@ -77,19 +84,20 @@ return new Counts(total + other.total, waiting + other.waiting, moving + other.m
             Counts all = new Counts(header.moves(), header.moves(), 0, 0, 0, 0, 0);
             String mover = "a mover in " + header.origin().site() + " to take it up";
             return new Progress(Wish.FIRST, all, 0, Optional.empty(), Optional.of(mover), List.of());
-}
+        }
 
-Progress plus(Progress other) {
-return new Progress(
-obeyed.count() < other.obeyed.count() ? obeyed : other.obeyed,
-moves.plus(other.moves),
-bytes + other.bytes,
-Stream.concat(etaSeconds.stream(), other.etaSeconds.stream()).max(Long::compare),
-waitingFor.or(other::waitingFor),
-Stream.concat(problems.stream(), other.problems.stream()).toList());
-}
+        Progress plus(Progress other) {
+            return new Progress(
+                    obeyed.count() < other.obeyed.count() ? obeyed : other.obeyed,
+                    moves.plus(other.moves),
+                    bytes + other.bytes,
+                    Stream.concat(etaSeconds.stream(), other.etaSeconds.stream())
+                            .max(Long::compare),
+                    waitingFor.or(other::waitingFor),
+                    Stream.concat(problems.stream(), other.problems.stream()).toList());
+        }
 
-byte[] toBytes() {
+        byte[] toBytes() {
             return Wire.out()
                     .number(obeyed.count())
                     .number(moves.total())
@@ -138,12 +146,17 @@ byte[] toBytes() {
     }
 
     /** Plans that were applied under one name at once have all been accepted, so all run, and they show as one batch. */
-Batch plus(Batch rival) {
-Header both = new Header(header.name(), header.digest(), header.origin(), header.moves() + rival.header.moves(), header.bytes() + rival.header.bytes());
-return new Batch(both, wish, progress.plus(rival.progress));
-}
+    Batch plus(Batch rival) {
+        Header both = new Header(
+                header.name(),
+                header.digest(),
+                header.origin(),
+                header.moves() + rival.header.moves(),
+                header.bytes() + rival.header.bytes());
+        return new Batch(both, wish, progress.plus(rival.progress));
+    }
 
-public boolean hasEnded() {
+    public boolean hasEnded() {
         return progress.moves().waiting() + progress.moves().moving() == 0;
     }
 

@@ -1,6 +1,5 @@
 package dev.decant.core.batch;
 
-import java.util.ArrayList;
 import dev.decant.core.Limits;
 import dev.decant.core.batch.Batch.Header;
 import dev.decant.core.batch.Batch.Progress;
@@ -12,6 +11,7 @@ import dev.decant.core.port.Ledger;
 import dev.decant.core.port.Line;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Sheet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,32 +51,33 @@ final class BatchBook {
     }
 
     /** One for each plan that was applied under the name. */
-CompletableFuture<List<Batch>> find(String name) {
-return named(name, (from, limit) -> ledger.read(BATCHES, from, limit));
-}
+    CompletableFuture<List<Batch>> find(String name) {
+        return named(name, (from, limit) -> ledger.read(BATCHES, from, limit));
+    }
 
-/** Afterwards every site knows what any knew of it. */
-CompletableFuture<List<Batch>> settle(String name) {
-return named(name, (from, limit) -> ledger.settle(BATCHES, from, limit));
-}
+    /** Afterwards every site knows what any knew of it. */
+    CompletableFuture<List<Batch>> settle(String name) {
+        return named(name, (from, limit) -> ledger.settle(BATCHES, from, limit));
+    }
 
-/** By a {@link Header#id}. */
-CompletableFuture<Optional<Batch>> findPlan(String id) {
-return find(id.substring(0, id.indexOf(' ')))
-.thenApply(plans -> plans.stream().filter(it -> it.header().id().equals(id)).findFirst());
-}
+    /** By a {@link Header#id}. */
+    CompletableFuture<Optional<Batch>> findPlan(String id) {
+        return find(id.substring(0, id.indexOf(' ')))
+                .thenApply(plans ->
+                        plans.stream().filter(it -> it.header().id().equals(id)).findFirst());
+    }
 
-CompletableFuture<List<Batch>> all() {
-return Sheets.all(ports, BATCHES, pageLines).thenApply(BatchBook::batches);
-}
+    CompletableFuture<List<Batch>> all() {
+        return Sheets.all(ports, BATCHES, pageLines).thenApply(BatchBook::batches);
+    }
 
-CompletableFuture<Void> wish(String name, Wish wish) {
+    CompletableFuture<Void> wish(String name, Wish wish) {
         return write(name + WISH, wish.count(), NOTHING);
     }
 
     /** Stamped above the one before, so that a driver with a slow clock is heard too. */
     CompletableFuture<Void> report(Header header, Progress progress) {
-return Sheets.line(ports, BATCHES, header.id() + PROGRESS).thenCompose(before -> {
+        return Sheets.line(ports, BATCHES, header.id() + PROGRESS).thenCompose(before -> {
             long stamp = Math.min(before.map(Line::stamp).orElse(0L) + 1, LAST_REPORT - 1);
             return write(header.id() + PROGRESS, stamp, progress.toBytes());
         });
@@ -108,7 +109,7 @@ return Sheets.line(ports, BATCHES, header.id() + PROGRESS).thenCompose(before ->
     }
 
     CompletableFuture<Void> finish(Header header) {
-return ledger.erase(UNFINISHED, header.id(), header.id(), 1);
+        return ledger.erase(UNFINISHED, header.id(), header.id(), 1);
     }
 
     private CompletableFuture<Void> write(String key, long stamp, byte[] value) {
@@ -116,28 +117,36 @@ return ledger.erase(UNFINISHED, header.id(), header.id(), 1);
     }
 
     private static CompletableFuture<List<Batch>> named(String name, Sheets.Pages pages) {
-List<Line> lines = new ArrayList<>();
-return Sheets.walk(pages, name + " ", LINES_PER_READ, page -> {
-List<Line> own = page.stream().filter(line -> line.key().startsWith(name + " ")).toList();
-lines.addAll(own);
-return CompletableFuture.completedFuture(own.size() == page.size());
-}).thenApply(ended -> batches(lines));
-}
+        List<Line> lines = new ArrayList<>();
+        return Sheets.walk(pages, name + " ", LINES_PER_READ, page -> {
+                    List<Line> own = page.stream()
+                            .filter(line -> line.key().startsWith(name + " "))
+                            .toList();
+                    lines.addAll(own);
+                    return CompletableFuture.completedFuture(own.size() == page.size());
+                })
+                .thenApply(ended -> batches(lines));
+    }
 
-private static List<Batch> batches(List<Line> lines) {
-Map<String, Line> byKey = new HashMap<>();
-lines.forEach(line -> byKey.put(line.key(), line));
-return lines.stream()
-.filter(line -> line.key().endsWith(HEADER))
-.map(line -> Wire.read(line.value(), in -> Header.read(line.key().split(" ", -1)[0], in)))
-.map(header -> new Batch(
-header,
-Optional.ofNullable(byKey.get(header.name() + WISH)).map(line -> new Wish(line.stamp())).orElse(Wish.FIRST),
-Optional.ofNullable(byKey.get(header.id() + PROGRESS)).map(line -> Wire.read(line.value(), Progress::read)).orElse(Progress.before(header))))
-.toList();
-}
+    private static List<Batch> batches(List<Line> lines) {
+        Map<String, Line> byKey = new HashMap<>();
+        lines.forEach(line -> byKey.put(line.key(), line));
+        return lines.stream()
+                .filter(line -> line.key().endsWith(HEADER))
+                .map(line ->
+                        Wire.read(line.value(), in -> Header.read(line.key().split(" ", -1)[0], in)))
+                .map(header -> new Batch(
+                        header,
+                        Optional.ofNullable(byKey.get(header.name() + WISH))
+                                .map(line -> new Wish(line.stamp()))
+                                .orElse(Wish.FIRST),
+                        Optional.ofNullable(byKey.get(header.id() + PROGRESS))
+                                .map(line -> Wire.read(line.value(), Progress::read))
+                                .orElse(Progress.before(header))))
+                .toList();
+    }
 
-private static Sheet sheetOf(Header header) {
-return Sheet.ofSite("batch/" + header.name() + "/" + header.digest());
-}
+    private static Sheet sheetOf(Header header) {
+        return Sheet.ofSite("batch/" + header.name() + "/" + header.digest());
+    }
 }

@@ -1,7 +1,7 @@
 package dev.decant.core.batch;
 
-import java.util.TreeMap;
 import static java.util.stream.Collectors.toMap;
+
 import dev.decant.core.Refusal;
 import dev.decant.core.Settings;
 import dev.decant.core.batch.Batch.Header;
@@ -15,6 +15,7 @@ import dev.decant.core.port.Ports;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
@@ -50,16 +51,18 @@ public final class Batches {
     }
 
     public CompletableFuture<Batch> status(String name) {
-return known(name).thenApply(Batches::asOne);
-}
+        return known(name).thenApply(Batches::asOne);
+    }
 
     /** The latest first. */
     public CompletableFuture<List<Batch>> list() {
         Comparator<Batch> byAge =
                 Comparator.comparingLong(it -> it.header().origin().micros());
         return book.all()
-.thenApply(all -> all.stream().collect(toMap(it -> it.header().name(), it -> it, Batch::plus, TreeMap::new)))
-.thenApply(byName -> byName.values().stream().sorted(byAge.reversed()).toList());
+                .thenApply(all ->
+                        all.stream().collect(toMap(it -> it.header().name(), it -> it, Batch::plus, TreeMap::new)))
+                .thenApply(byName ->
+                        byName.values().stream().sorted(byAge.reversed()).toList());
     }
 
     public CompletableFuture<Batch> pause(String name) {
@@ -76,32 +79,40 @@ return known(name).thenApply(Batches::asOne);
     }
 
     /** A name that is unknown here may have been applied in another site a moment ago, so they are asked too. */
-private CompletableFuture<List<Batch>> plansOf(String name) {
-return book.find(name).thenCompose(here -> here.isEmpty() ? book.settle(name) : CompletableFuture.completedFuture(here));
-}
+    private CompletableFuture<List<Batch>> plansOf(String name) {
+        return book.find(name)
+                .thenCompose(here -> here.isEmpty() ? book.settle(name) : CompletableFuture.completedFuture(here));
+    }
 
-private CompletableFuture<List<Batch>> known(String name) {
-CompletableFuture<List<Batch>> found = name.matches(Plan.NAME) ? plansOf(name) : CompletableFuture.completedFuture(List.of());
-return found.thenApply(plans -> {
-if (plans.isEmpty()) {
-throw new Refusal(Refusal.Kind.NOT_FOUND, "batch-not-found", "there is no batch of that name");
-}
-return plans;
-});
-}
+    private CompletableFuture<List<Batch>> known(String name) {
+        CompletableFuture<List<Batch>> found =
+                name.matches(Plan.NAME) ? plansOf(name) : CompletableFuture.completedFuture(List.of());
+        return found.thenApply(plans -> {
+            if (plans.isEmpty()) {
+                throw new Refusal(Refusal.Kind.NOT_FOUND, "batch-not-found", "there is no batch of that name");
+            }
+            return plans;
+        });
+    }
 
-private static Batch asOne(List<Batch> plans) {
-return plans.stream().reduce(Batch::plus).orElseThrow();
-}
+    private static Batch asOne(List<Batch> plans) {
+        return plans.stream().reduce(Batch::plus).orElseThrow();
+    }
 
-private CompletableFuture<Optional<Batch>> earlier(Plan plan) {
-return plansOf(plan.name()).thenApply(found -> {
-if (!found.isEmpty() && found.stream().noneMatch(it -> it.header().digest().equals(plan.digest()))) {
-throw new Refusal(Refusal.Kind.CONFLICT, "batch-exists", "batch " + plan.name() + " has other moves: give this one another name");
-}
-return found.stream().reduce(Batch::plus).filter(same -> plan.problems().isEmpty());
-});
-}
+    private CompletableFuture<Optional<Batch>> earlier(Plan plan) {
+        return plansOf(plan.name()).thenApply(found -> {
+            if (!found.isEmpty()
+                    && found.stream().noneMatch(it -> it.header().digest().equals(plan.digest()))) {
+                throw new Refusal(
+                        Refusal.Kind.CONFLICT,
+                        "batch-exists",
+                        "batch " + plan.name() + " has other moves: give this one another name");
+            }
+            return found.stream()
+                    .reduce(Batch::plus)
+                    .filter(same -> plan.problems().isEmpty());
+        });
+    }
 
     private CompletableFuture<Review> review(Plan plan) {
         int most = settings.limits().movesPerBatch();
@@ -128,19 +139,21 @@ return found.stream().reduce(Batch::plus).filter(same -> plan.problems().isEmpty
     }
 
     /** A wish must build on the one that the home site knows, and counts only once that site has it. */
-private CompletableFuture<Batch> steer(String name, UnaryOperator<Wish> change) {
-return known(name).thenCompose(this::atHome).thenCompose(plans -> {
-Batch batch = asOne(plans);
-Wish wish = batch.wish().isCancel() || batch.hasEnded() ? batch.wish() : change.apply(batch.wish());
-return wish.equals(batch.wish())
-? CompletableFuture.completedFuture(batch)
-: book.wish(name, wish).thenCompose(written -> atHome(plans)).thenApply(heard -> new Batch(batch.header(), wish, batch.progress()));
-});
-}
+    private CompletableFuture<Batch> steer(String name, UnaryOperator<Wish> change) {
+        return known(name).thenCompose(this::atHome).thenCompose(plans -> {
+            Batch batch = asOne(plans);
+            Wish wish = batch.wish().isCancel() || batch.hasEnded() ? batch.wish() : change.apply(batch.wish());
+            return wish.equals(batch.wish())
+                    ? CompletableFuture.completedFuture(batch)
+                    : book.wish(name, wish)
+                            .thenCompose(written -> atHome(plans))
+                            .thenApply(heard -> new Batch(batch.header(), wish, batch.progress()));
+        });
+    }
 
-private CompletableFuture<List<Batch>> atHome(List<Batch> plans) {
-return plans.stream().allMatch(it -> it.header().origin().site().equals(settings.site()))
-? CompletableFuture.completedFuture(plans)
-: book.settle(plans.get(0).header().name());
-}
+    private CompletableFuture<List<Batch>> atHome(List<Batch> plans) {
+        return plans.stream().allMatch(it -> it.header().origin().site().equals(settings.site()))
+                ? CompletableFuture.completedFuture(plans)
+                : book.settle(plans.get(0).header().name());
+    }
 }

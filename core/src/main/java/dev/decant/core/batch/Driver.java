@@ -1,6 +1,5 @@
 package dev.decant.core.batch;
 
-import java.util.LinkedHashMap;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
@@ -18,12 +17,12 @@ import dev.decant.core.tables.MoveStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -56,7 +55,9 @@ final class Driver {
         this.header = batch.header();
         this.reckoning = new Reckoning(ports.loop());
         this.obeyed = batch.progress().obeyed();
-        stored.stream().sorted(comparingInt(item -> item.move().line())).forEach(item -> items.put(item.move().table().name(), item));
+        stored.stream()
+                .sorted(comparingInt(item -> item.move().line()))
+                .forEach(item -> items.put(item.move().table().name(), item));
         in(Stage.PROMOTED).forEach(item -> lookAgain(item, Duration.ZERO));
     }
 
@@ -113,7 +114,8 @@ final class Driver {
                                 .exceptionally(this::tolerate))
                 .thenCompose(attended -> {
                     seen.forEach(it -> it.move()
-                            .ifPresent(move -> lastSeen.put(it.item().move().table().name(), move)));
+                            .ifPresent(move ->
+                                    lastSeen.put(it.item().move().table().name(), move)));
                     obeyed = seen.size() == in(Stage.MOVING).size() ? wish : obeyed;
                     return store(seen.stream()
                             .map(Errands.Seen::item)

@@ -53,7 +53,8 @@ public final class Drivers {
         }
         Batch batch = found.get();
         if (!batch.header().origin().site().equals(settings.site())) {
-            // The same plan was applied in two sites at once, and the other's header won. Ours may yet land and win, and then the
+            // The same plan was applied in two sites at once, and the other's header won. Ours may yet land and win,
+            // and then the
             // other site gives up, so the batch stays on our list until it has ended.
             return batch.hasEnded() ? book.finish(batch.header()) : Async.done();
         }
@@ -62,7 +63,8 @@ public final class Drivers {
             return driver.round(batch);
         }
         return book.items(batch.header()).thenCompose(items -> {
-            drivers.put(id,
+            drivers.put(
+                    id,
                     new Driver(
                             ports,
                             settings,

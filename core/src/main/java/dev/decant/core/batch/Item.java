@@ -4,7 +4,6 @@ import dev.decant.core.flow.Coded;
 import dev.decant.core.flow.Wire;
 import dev.decant.core.plan.Plan;
 import dev.decant.core.port.Line;
-import java.util.HexFormat;
 
 /**
  * One line of a batch, and how far it has come.
@@ -45,7 +44,7 @@ record Item(Plan.Move move, long bytes, Stage stage, String detail) {
     }
 
     /** By table, and not by line: a plan that is applied again may have other comments, and must meet its own items. */
-Line toLine() {
+    Line toLine() {
         return new Line(
                 move.table().name(),
                 stage.code(),

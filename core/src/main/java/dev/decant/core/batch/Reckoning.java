@@ -42,8 +42,8 @@ final class Reckoning {
         long left = 0;
         for (Item item : items) {
             in.merge(item.stage(), 1, Integer::sum);
-            long copied =
-                    copied(item, Optional.ofNullable(underWay.get(item.move().table().name())));
+            long copied = copied(
+                    item, Optional.ofNullable(underWay.get(item.move().table().name())));
             done += copied;
             left += item.stage().compareTo(Stage.MOVING) <= 0 ? item.bytes() - copied : 0;
         }

@@ -1,7 +1,7 @@
 package dev.decant.core.plan;
 
-import dev.decant.core.flow.Async;
 import dev.decant.core.Limits;
+import dev.decant.core.flow.Async;
 import dev.decant.core.flow.Routine;
 import dev.decant.core.flow.Sheets;
 import dev.decant.core.flow.Wire;
@@ -47,21 +47,25 @@ public final class RateCap {
     }
 
     /**
- * Empty lifts it. It outranks every cap that any site has acknowledged, whatever their clocks show. In a site that is
- * cut off it works too, as that may be when an operator needs it most, and then the later clock wins.
- */
-public CompletableFuture<Void> set(Optional<Long> bytesPerSecond) {
-byte[] value = encode(bytesPerSecond);
-return Async.bestEffort(settle())
-.thenCompose(settled -> read())
-.thenCompose(before -> ports.ledger().write(SHEET, List.of(new Line(KEY, Math.max(stamp + 1, ports.loop().wallMicros()), value))));
-}
+     * Empty lifts it. It outranks every cap that any site has acknowledged, whatever their clocks show. In a site that is
+     * cut off it works too, as that may be when an operator needs it most, and then the later clock wins.
+     */
+    public CompletableFuture<Void> set(Optional<Long> bytesPerSecond) {
+        byte[] value = encode(bytesPerSecond);
+        return Async.bestEffort(settle())
+                .thenCompose(settled -> read())
+                .thenCompose(before -> ports.ledger()
+                        .write(
+                                SHEET,
+                                List.of(new Line(
+                                        KEY, Math.max(stamp + 1, ports.loop().wallMicros()), value))));
+    }
 
-private static byte[] encode(Optional<Long> bytesPerSecond) {
-return Wire.out().optional(bytesPerSecond, Wire.Out::number).seal();
-}
+    private static byte[] encode(Optional<Long> bytesPerSecond) {
+        return Wire.out().optional(bytesPerSecond, Wire.Out::number).seal();
+    }
 
-private CompletableFuture<?> settle() {
-return ports.ledger().settle(SHEET, KEY, 1);
-}
+    private CompletableFuture<?> settle() {
+        return ports.ledger().settle(SHEET, KEY, 1);
+    }
 }

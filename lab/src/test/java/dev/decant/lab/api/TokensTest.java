@@ -23,9 +23,11 @@ class TokensTest {
 
     private final World world = new World(1, List.of("a"), Map.of("hot", false));
     private final Ports ports = boot("one");
-    private final Tokens one = new Tokens(ports.loop(), ports.ledger(), null);
+    private final Tokens one =
+            new Tokens(ports.loop(), ports.ledger(), ports.loop().random(), null);
     private final Ports others = boot("two");
-    private final Tokens two = new Tokens(others.loop(), others.ledger(), null);
+    private final Tokens two =
+            new Tokens(others.loop(), others.ledger(), others.loop().random(), null);
     private final Tokens.Issued issued = issue();
 
     private Ports boot(String name) {

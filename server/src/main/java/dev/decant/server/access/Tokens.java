@@ -3,6 +3,7 @@ package dev.decant.server.access;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.decant.core.flow.Async;
 import dev.decant.core.port.Ledger;
 import dev.decant.core.port.Line;
 import dev.decant.core.port.Loop;
@@ -10,7 +11,6 @@ import dev.decant.core.port.Sheet;
 import dev.decant.server.json.Json;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 
 /**
@@ -47,21 +48,28 @@ public final class Tokens {
     /** The secret is shown once, and stored nowhere. */
     public record Issued(Token token, String secret) {}
 
+    /** @param everywhere whether every site has the revocation. If not, those that are cut off accept the token still */
+    public record Revoked(Token token, boolean everywhere) {}
+
     private final Loop loop;
     private final Ledger ledger;
     private final byte[] bootstrapDigest;
     private final MessageDigest sha256 = newSha256();
-    private final SecureRandom random = new SecureRandom();
+    private final RandomGenerator random;
 
     private Map<String, Token> byDigest = Map.of();
     private long readAt;
     private boolean reading;
     private CompletableFuture<Void> nextRead;
 
-    /** The bootstrap token's digest may be null, once other operators' tokens exist. */
-    public Tokens(Loop loop, Ledger ledger, String bootstrapSha256) {
+    /**
+     * @param random makes the secrets, so it is a secure one in all but tests
+     * @param bootstrapSha256 may be null, once other operators' tokens exist
+     */
+    public Tokens(Loop loop, Ledger ledger, RandomGenerator random, String bootstrapSha256) {
         this.loop = loop;
         this.ledger = ledger;
+        this.random = random;
         this.bootstrapDigest = bootstrapSha256 == null ? null : HexFormat.of().parseHex(bootstrapSha256);
     }
 
@@ -107,19 +115,33 @@ public final class Tokens {
         return store(digest, ISSUED, token).thenApply(stored -> new Issued(token, secret));
     }
 
-    /** Nothing if this site has not heard of the token. */
-    public CompletableFuture<Optional<Token>> revoke(String id) {
-        return readSoon().thenCompose(read -> {
-            for (Map.Entry<String, Token> entry : byDigest.entrySet()) {
-                if (entry.getValue().id().equals(id)) {
-                    Token revoked = entry.getValue().revoke();
-                    return store(entry.getKey(), REVOKED, revoked)
-                            .thenCompose(stored -> readSoon())
-                            .thenApply(readAgain -> Optional.of(revoked));
-                }
-            }
-            return completedFuture(Optional.empty());
-        });
+    /** Nothing if no site within reach knows the token. */
+    public CompletableFuture<Optional<Revoked>> revoke(String id) {
+        return readSoon()
+                .thenCompose(read -> digestWithId(id).isPresent() ? Async.done() : askEverySite())
+                .thenCompose(asked -> digestWithId(id)
+                        .map(digest ->
+                                revoke(digest, byDigest.get(digest).revoke()).thenApply(Optional::of))
+                        .orElse(completedFuture(Optional.empty())));
+    }
+
+    /** It does not leave the other sites to replication, which may lose the write. */
+    private CompletableFuture<Revoked> revoke(String digest, Token revoked) {
+        return store(digest, REVOKED, revoked)
+                .thenCompose(stored -> readSoon())
+                .thenCompose(read -> ledger.settle(SHEET, digest, 1)
+                        .handle((lines, failure) -> new Revoked(revoked, failure == null)));
+    }
+
+    private Optional<String> digestWithId(String id) {
+        return byDigest.keySet().stream()
+                .filter(digest -> byDigest.get(digest).id().equals(id))
+                .findFirst();
+    }
+
+    /** Those within reach. A site that is cut off must still be able to manage its tokens. */
+    private CompletableFuture<Void> askEverySite() {
+        return Async.bestEffort(ledger.settle(SHEET, "", 2 * MOST)).thenCompose(settled -> readSoon());
     }
 
     private CompletableFuture<Void> store(String digest, long stamp, Token token) {

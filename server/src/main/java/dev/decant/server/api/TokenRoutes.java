@@ -31,6 +31,8 @@ public record TokenRoutes(Tokens tokens) implements RouteGroup {
 
     record WithSecret(@JsonUnwrapped Token details, String token) {}
 
+    record Revocation(@JsonUnwrapped Token details, boolean everywhere) {}
+
     @Override
     public void addTo(Routes routes) {
         routes.post("/v1/tokens", Role.OPERATOR, this::issue).actingOnEveryRepeat();
@@ -63,7 +65,10 @@ public record TokenRoutes(Tokens tokens) implements RouteGroup {
         return tokens.revoke(call.path("id"))
                 .thenApply(token -> Reply.json(
                         200,
-                        token.orElseThrow(() -> new Problem(
-                                404, "token-not-found", "this site knows no token of that id: list them to find it"))));
+                        token.map(it -> new Revocation(it.token(), it.everywhere()))
+                                .orElseThrow(() -> new Problem(
+                                        404,
+                                        "token-not-found",
+                                        "no site within reach knows a token of that id: list them to find it"))));
     }
 }

@@ -1,6 +1,5 @@
 package dev.decant.sim.run;
 
-import dev.decant.sim.check.Ending;
 import dev.decant.core.Event;
 import dev.decant.core.catalog.Order;
 import dev.decant.core.catalog.TableRef;
@@ -12,6 +11,7 @@ import dev.decant.sim.Deployment;
 import dev.decant.sim.Member;
 import dev.decant.sim.World;
 import dev.decant.sim.check.Client;
+import dev.decant.sim.check.Ending;
 import dev.decant.sim.check.Orders;
 import dev.decant.sim.machine.Dice;
 import java.time.Duration;
@@ -42,7 +42,7 @@ final class Operators {
     private final double rivals;
     private final double batches;
     private final PlacementChanges placements;
-private final Planners planners;
+    private final Planners planners;
     private final List<Duration> retains;
     private int keys;
     private boolean isOver;
@@ -62,7 +62,7 @@ private final Planners planners;
         rivals = dice.oneOf(0.0, 0.1, 0.5);
         batches = dice.oneOf(0.0, 0.0, 0.1);
         placements = new PlacementChanges(this, deployment);
-planners = new Planners(this, deployment, tables, placements);
+        planners = new Planners(this, deployment, tables, placements);
         retains = dice.oneOf(List.of(Duration.ZERO), List.of(Duration.ZERO, Duration.ofSeconds(3)));
         tables.forEach(table -> moveIds.put(table, new ArrayList<>()));
         deployment.listen((machine, event, subject, detail) -> {
@@ -77,19 +77,19 @@ planners = new Planners(this, deployment, tables, placements);
         tables.forEach(table -> {
             withRivals(() -> create(table));
             keepDoing(2 * meanGapNanos, () -> withRivals(() -> act(table)));
-});
-placements.start();
-}
+        });
+        placements.start();
+    }
 
-void stop() {
-isOver = true;
-}
+    void stop() {
+        isOver = true;
+    }
 
-/** Once all else has ended. */
-void check(Ending ending) {
-ending.eventually("placements", placements::disagreement);
-ending.eventually("batches", planners::unaccounted);
-}
+    /** Once all else has ended. */
+    void check(Ending ending) {
+        ending.eventually("placements", placements::disagreement);
+        ending.eventually("batches", planners::unaccounted);
+    }
 
     /** Cancels or rolls back one of the table's latest orders. */
     void cancel(String table) {
@@ -103,8 +103,7 @@ ending.eventually("batches", planners::unaccounted);
     void move(String table) {
         Order.Terms terms = new Order.Terms(dice.pick(retains), dice.chance(holds), dice.nextInt(2), "");
         Optional<String> key = dice.chance(0.1) ? Optional.of("key-" + keys++) : Optional.empty();
-        MoveRequest request =
-                new MoveRequest(Optional.of(placements.anyName()), Optional.of(shards()), terms, key);
+        MoveRequest request = new MoveRequest(Optional.of(placements.anyName()), Optional.of(shards()), terms, key);
         Member<ServerRole> server = anyServer();
         order(
                 "move " + table,
@@ -130,13 +129,13 @@ ending.eventually("batches", planners::unaccounted);
     }
 
     void keepDoing(long longestGapNanos, Runnable action) {
-world.timeline().after(dice.nextLong(longestGapNanos), () -> {
-if (!isOver) {
-action.run();
-keepDoing(longestGapNanos, action);
-}
-});
-}
+        world.timeline().after(dice.nextLong(longestGapNanos), () -> {
+            if (!isOver) {
+                action.run();
+                keepDoing(longestGapNanos, action);
+            }
+        });
+    }
 
     void withRivals(Runnable action) {
         action.run();

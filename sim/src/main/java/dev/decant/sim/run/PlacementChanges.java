@@ -1,13 +1,14 @@
 package dev.decant.sim.run;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.time.Duration;
-import dev.decant.sim.machine.Dice;
-import dev.decant.sim.World;
-import dev.decant.sim.Deployment;
-import dev.decant.core.row.PlacementName;
 import dev.decant.core.plan.Placement;
+import dev.decant.core.row.PlacementName;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.World;
+import dev.decant.sim.machine.Dice;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
 /** In some runs, operators add the same few names on different rings and remove them, while others put tables there. */
 final class PlacementChanges {
     private static final double SHARE_OF_RUNS = 0.3;
@@ -51,9 +52,14 @@ final class PlacementChanges {
             operators.order("close " + name, role -> role.plans().placements().close(name));
         } else {
             for (int rivals = dice.oneOf(1, 2, 3); rivals > 0; rivals--) {
-                Placement placement = new Placement(new PlacementName(name, dice.pick(world.placements())).fullName(), false, false);
-                world.timeline().after(dice.between(Duration.ofNanos(1000), Duration.ofSeconds(1)),
-                () -> operators.order("add " + placement.name(), role -> role.plans().placements().add(placement)));
+                Placement placement =
+                        new Placement(new PlacementName(name, dice.pick(world.placements())).fullName(), false, false);
+                world.timeline()
+                        .after(
+                                dice.between(Duration.ofNanos(1000), Duration.ofSeconds(1)),
+                                () -> operators.order(
+                                        "add " + placement.name(),
+                                        role -> role.plans().placements().add(placement)));
             }
         }
     }

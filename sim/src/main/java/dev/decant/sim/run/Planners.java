@@ -1,16 +1,15 @@
 package dev.decant.sim.run;
 
-import java.util.TreeMap;
-import java.util.Map;
 import dev.decant.core.batch.Batch;
-import dev.decant.core.role.ServerRole;
-import dev.decant.sim.Member;
-import dev.decant.sim.Deployment;
 import dev.decant.core.batch.Batches;
 import dev.decant.core.plan.Plan;
-import dev.decant.sim.World;
+import dev.decant.core.role.ServerRole;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.Member;
 import dev.decant.sim.machine.Dice;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -18,17 +17,17 @@ import java.util.function.Function;
 final class Planners {
     private final Operators operators;
     private final Deployment deployment;
-private final PlacementChanges placements;
+    private final PlacementChanges placements;
     private final Dice dice;
     private final List<String> tables;
     private final Map<String, Map<String, Integer>> acceptedMoves = new TreeMap<>();
-private Plan latest;
+    private Plan latest;
     private int plans;
 
     Planners(Operators operators, Deployment deployment, List<String> tables, PlacementChanges placements) {
         this.operators = operators;
         this.deployment = deployment;
-this.placements = placements;
+        this.placements = placements;
         this.tables = tables;
         dice = deployment.world().dice();
     }
@@ -36,14 +35,14 @@ this.placements = placements;
     void act() {
         if (latest == null || dice.chance(0.5)) {
             String name = "b" + plans++;
-operators.withRivals(() -> {
-latest = draft(name);
-apply(latest);
-});
-return;
+            operators.withRivals(() -> {
+                latest = draft(name);
+                apply(latest);
+            });
+            return;
         }
         String name = latest.name();
-switch (dice.nextInt(5)) {
+        switch (dice.nextInt(5)) {
             case 0 -> apply(latest);
             case 1 -> order("pause " + name, batches -> batches.pause(name));
             case 2 -> order("cancel " + name, batches -> batches.cancel(name));
@@ -53,7 +52,7 @@ switch (dice.nextInt(5)) {
 
     /** Its shard counts are ones that single moves never ask for, or most plans would be refused for some line. */
     private Plan draft(String name) {
-StringBuilder text = new StringBuilder("batch " + name + "\n");
+        StringBuilder text = new StringBuilder("batch " + name + "\n");
         int first = dice.nextInt(tables.size());
         for (String table : tables.subList(first, Math.min(tables.size(), first + 1 + dice.nextInt(3)))) {
             text.append("%s placement=%s shards=%s retain=0s hold=%s\n"
@@ -63,22 +62,31 @@ StringBuilder text = new StringBuilder("batch " + name + "\n");
     }
 
     private void apply(Plan plan) {
-        order("apply " + plan.name(), batches -> batches.apply(plan, Operators.BY).thenRun(() -> acceptedMoves.computeIfAbsent(plan.name(), first -> new TreeMap<>()).put(plan.digest(), plan.moves().size())));
-}
+        order(
+                "apply " + plan.name(),
+                batches -> batches.apply(plan, Operators.BY)
+                        .thenRun(() -> acceptedMoves
+                                .computeIfAbsent(plan.name(), first -> new TreeMap<>())
+                                .put(plan.digest(), plan.moves().size())));
+    }
 
-/** A batch that does not count every move of every plan that was accepted under its name, in words, or empty. */
-String unaccounted() {
-for (String name : acceptedMoves.keySet()) {
-int accepted = acceptedMoves.get(name).values().stream().mapToInt(moves -> moves).sum();
-for (Member<ServerRole> server : deployment.servers()) {
-Batch batch = deployment.world().await(server.ask(role -> role.batches().status(name)));
-if (!batch.hasEnded() || batch.progress().moves().total() < accepted) {
-return "%d moves were accepted, and %s has %s".formatted(accepted, server, batch);
-}
-}
-}
-return "";
-}
+    /** A batch that does not count every move of every plan that was accepted under its name, in words, or empty. */
+    String unaccounted() {
+        for (String name : acceptedMoves.keySet()) {
+            int accepted = acceptedMoves.get(name).values().stream()
+                    .mapToInt(moves -> moves)
+                    .sum();
+            for (Member<ServerRole> server : deployment.servers()) {
+                Batch batch = deployment
+                        .world()
+                        .await(server.ask(role -> role.batches().status(name)));
+                if (!batch.hasEnded() || batch.progress().moves().total() < accepted) {
+                    return "%d moves were accepted, and %s has %s".formatted(accepted, server, batch);
+                }
+            }
+        }
+        return "";
+    }
 
     private void order(String what, Function<Batches, CompletableFuture<?>> call) {
         operators.order(what, role -> call.apply(role.batches()));

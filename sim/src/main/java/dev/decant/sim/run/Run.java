@@ -115,6 +115,6 @@ public final class Run {
         ending.heal();
         nemesis.setClocksRight();
         ending.run();
-operators.check(ending);
+        operators.check(ending);
     }
 }

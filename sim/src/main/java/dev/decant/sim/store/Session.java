@@ -1,12 +1,12 @@
 package dev.decant.sim.store;
 
-import dev.decant.core.row.Storage;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Key;
 import dev.decant.core.port.Bulk;
 import dev.decant.core.port.ChangeLog;
 import dev.decant.core.port.Ledger;
 import dev.decant.core.port.Rows;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Storage;
 import dev.decant.sim.machine.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,14 +49,14 @@ public final class Session {
     }
 
     Partition<Key, Row> partition(Storage storage) {
-return store.rows(store.locate(machine, storage));
-}
+        return store.rows(store.locate(machine, storage));
+    }
 
-Ring ring(Storage storage) {
-return store.ring(store.locate(machine, storage).placement());
-}
+    Ring ring(Storage storage) {
+        return store.ring(store.locate(machine, storage).placement());
+    }
 
-/** Carries a call to the ring, where the work must end it. */
+    /** Carries a call to the ring, where the work must end it. */
     <T> CompletableFuture<T> send(Call call, Ring ring, Consumer<Exchange<T>> work) {
         Exchange<T> exchange = new Exchange<>(store, call, ring, fateOf(call));
         Runnable arrive = () -> {

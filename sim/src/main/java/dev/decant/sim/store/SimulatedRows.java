@@ -125,7 +125,6 @@ record SimulatedRows(Session session) implements Rows {
         return session.write(call, session.ring(storage), partition.home(), parts);
     }
 
-
     /** Sorts before every key of this hash. */
     static Key edge(long hash) {
         return new Key(hash, "");

@@ -1,6 +1,5 @@
 package dev.decant.sim.store;
 
-import dev.decant.sim.machine.Machine;
 import dev.decant.core.plan.Placements;
 import dev.decant.core.port.Line;
 import dev.decant.core.port.Sheet;
@@ -10,6 +9,7 @@ import dev.decant.core.row.Row;
 import dev.decant.core.row.ShardId;
 import dev.decant.core.row.Storage;
 import dev.decant.sim.machine.Dice;
+import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.Timeline;
 import dev.decant.sim.machine.Trace;
 import java.util.ArrayList;
@@ -40,7 +40,7 @@ public final class Store {
     private final Map<String, Storage> storagesById = new HashMap<>();
     private final List<Runnable> parked = new ArrayList<>();
     private final Map<Machine, Placements> lookups = new HashMap<>();
-private Weather weather = Weather.CALM;
+    private Weather weather = Weather.CALM;
     private Saboteur saboteur = call -> Optional.empty();
     private Consumer<Call> onWrite = call -> {};
     private Consumer<Storage> onPurge = storage -> {};
@@ -86,11 +86,11 @@ private Weather weather = Weather.CALM;
     }
 
     /** From now on the process finds a storage's ring by its own list of placements, and not by the storage. */
-public void lookUpRings(Machine process, Placements placements) {
-lookups.put(process, placements);
-}
+    public void lookUpRings(Machine process, Placements placements) {
+        lookups.put(process, placements);
+    }
 
-public Replication replication() {
+    public Replication replication() {
         return replication;
     }
 
@@ -148,14 +148,14 @@ public Replication replication() {
     }
 
     /** The storage in the keyspace where this process looks for it. */
-Storage locate(Machine process, Storage storage) {
-return Optional.ofNullable(lookups.get(process))
-.flatMap(placements -> placements.resolve(PlacementName.shorten(storage.placement())))
-.map(placement -> new Storage(storage.id(), placement, storage.shards()))
-.orElse(storage);
-}
+    Storage locate(Machine process, Storage storage) {
+        return Optional.ofNullable(lookups.get(process))
+                .flatMap(placements -> placements.resolve(PlacementName.shorten(storage.placement())))
+                .map(placement -> new Storage(storage.id(), placement, storage.shards()))
+                .orElse(storage);
+    }
 
-Saboteur saboteur() {
+    Saboteur saboteur() {
         return saboteur;
     }
 

@@ -1,6 +1,5 @@
 package dev.decant.sim.story;
 
-import dev.decant.core.plan.Placement;
 import static dev.decant.sim.story.Stage.TABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,6 +7,7 @@ import dev.decant.core.Refusal;
 import dev.decant.core.catalog.Order;
 import dev.decant.core.catalog.TableRef;
 import dev.decant.core.flow.Async;
+import dev.decant.core.plan.Placement;
 import dev.decant.core.role.ServerRole;
 import dev.decant.core.row.CorruptRow;
 import dev.decant.core.row.Key;
@@ -73,7 +73,7 @@ final class Requests {
             case "create" ->
                 ok(role.tables().create(TABLE, placementIn(words), shardsIn(words), words.option("key"), BY));
             case "add" -> ok(role.plans().placements().add(new Placement(words.word(1), false, false)));
-case "drop" -> ok(role.tables().delete(tableIn(words), retain, BY));
+            case "drop" -> ok(role.tables().delete(tableIn(words), retain, BY));
             case "table" -> role.tables().describe(TABLE).thenApply(Requests::describe);
             case "move" -> {
                 Order.Terms terms = new Order.Terms(retain, words.has("held"), 0, "");

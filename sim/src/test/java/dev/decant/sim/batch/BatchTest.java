@@ -1,9 +1,5 @@
 package dev.decant.sim.batch;
 
-import dev.decant.core.port.Unavailable;
-import dev.decant.sim.store.Store;
-import dev.decant.sim.store.Call;
-import dev.decant.sim.store.Fate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,13 +17,17 @@ import dev.decant.core.flow.Async;
 import dev.decant.core.plan.Adviser;
 import dev.decant.core.plan.Plan;
 import dev.decant.core.plan.Proposal;
+import dev.decant.core.port.Unavailable;
 import dev.decant.core.role.ServerRole;
 import dev.decant.core.row.Key;
 import dev.decant.core.tables.TableStatus;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.Member;
 import dev.decant.sim.World;
+import dev.decant.sim.store.Call;
+import dev.decant.sim.store.Fate;
 import dev.decant.sim.store.Ring;
+import dev.decant.sim.store.Store;
 import dev.decant.sim.store.Weather;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -134,48 +134,60 @@ class BatchTest {
     }
 
     @ParameterizedTest
-@ValueSource(ints = {EAST, WEST})
-void twoPlansThatRaceForOneNameAreBothCarriedOut(int rivalSite) {
-start(1);
-Plan small = Plan.parse("batch b\nt0 placement=cold retain=0s");
-Plan large = Plan.parse(allToCold().replace("t0 placement=cold retain=0s", ""));
-world.await(CompletableFuture.allOf(
-deployment.serversOf(EAST).get(0).ask(server -> server.batches().apply(small, "one")),
-deployment.serversOf(rivalSite).get(0).ask(server -> server.batches().apply(large, "other"))));
-world.runFor(Duration.ofMillis(500));
-await(() -> status(EAST).state() == State.DONE);
+    @ValueSource(ints = {EAST, WEST})
+    void twoPlansThatRaceForOneNameAreBothCarriedOut(int rivalSite) {
+        start(1);
+        Plan small = Plan.parse("batch b\nt0 placement=cold retain=0s");
+        Plan large = Plan.parse(allToCold().replace("t0 placement=cold retain=0s", ""));
+        world.await(CompletableFuture.allOf(
+                deployment.serversOf(EAST).get(0).ask(server -> server.batches().apply(small, "one")),
+                deployment
+                        .serversOf(rivalSite)
+                        .get(0)
+                        .ask(server -> server.batches().apply(large, "other"))));
+        world.runFor(Duration.ofMillis(500));
+        await(() -> status(EAST).state() == State.DONE);
 
-assertThat(tablesOn("cold")).isEqualTo(TABLES);
-assertThat(status(EAST).progress().moves().total()).isEqualTo(TABLES);
-}
+        assertThat(tablesOn("cold")).isEqualTo(TABLES);
+        assertThat(status(EAST).progress().moves().total()).isEqualTo(TABLES);
+    }
 
-@Test
-void aPlanThatFailedHalfWayAndIsAppliedWithAnotherCommentLosesNoLine() {
-start(1);
-world.store().setSaboteur(call -> Optional.of(Fate.REFUSED).filter(it -> call.verb() == Call.Verb.WRITE && call.target().equals("batches")));
-assertThatThrownBy(() -> apply(EAST, allToCold())).hasCauseInstanceOf(Unavailable.class);
-world.store().setSaboteur(call -> Optional.empty());
-apply(EAST, "# second try\n" + allToCold());
-await(() -> status(EAST).state() == State.DONE);
+    @Test
+    void aPlanThatFailedHalfWayAndIsAppliedWithAnotherCommentLosesNoLine() {
+        start(1);
+        world.store()
+                .setSaboteur(call -> Optional.of(Fate.REFUSED)
+                        .filter(it ->
+                                call.verb() == Call.Verb.WRITE && call.target().equals("batches")));
+        assertThatThrownBy(() -> apply(EAST, allToCold())).hasCauseInstanceOf(Unavailable.class);
+        world.store().setSaboteur(call -> Optional.empty());
+        apply(EAST, "# second try\n" + allToCold());
+        await(() -> status(EAST).state() == State.DONE);
 
-assertThat(tablesOn("cold")).isEqualTo(TABLES);
-assertThat(status(EAST).progress().moves().total()).isEqualTo(TABLES);
-}
+        assertThat(tablesOn("cold")).isEqualTo(TABLES);
+        assertThat(status(EAST).progress().moves().total()).isEqualTo(TABLES);
+    }
 
-@Test
-void aCapSetByAFastClockGivesWayToALaterOneFromASiteThatHasNotHeardOfIt() {
-start(1);
-deployment.serversOf(WEST).get(0).machine().clocks().stepWall(Duration.ofHours(1).toNanos());
-world.store().ring(Store.CATALOG).setLag(EAST, Duration.ofSeconds(20).toNanos());
-ask(WEST, server -> server.plans().cap().set(Optional.of(1L)));
-ask(EAST, server -> server.plans().cap().set(Optional.of(2L)));
-world.runFor(Duration.ofMinutes(2));
+    @Test
+    void aCapSetByAFastClockGivesWayToALaterOneFromASiteThatHasNotHeardOfIt() {
+        start(1);
+        deployment
+                .serversOf(WEST)
+                .get(0)
+                .machine()
+                .clocks()
+                .stepWall(Duration.ofHours(1).toNanos());
+        world.store().ring(Store.CATALOG).setLag(EAST, Duration.ofSeconds(20).toNanos());
+        ask(WEST, server -> server.plans().cap().set(Optional.of(1L)));
+        ask(EAST, server -> server.plans().cap().set(Optional.of(2L)));
+        world.runFor(Duration.ofMinutes(2));
 
-assertThat(this.<Optional<Long>>ask(WEST, server -> server.plans().cap().read())).contains(2L);
-}
+        assertThat(this.<Optional<Long>>ask(WEST, server -> server.plans().cap().read()))
+                .contains(2L);
+    }
 
-@Test
-void badLinesAreNamedAndNothingStarts() {
+    @Test
+    void badLinesAreNamedAndNothingStarts() {
         start(1);
         world.store().ring("cold").setHealth(EAST, Ring.Health.FULL);
         String plan = "t0 shards=2\nnone shards=2\nt1 placement=nowhere\nt2 shards=3\nt3 placement=cold";
