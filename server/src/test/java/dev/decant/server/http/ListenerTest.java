@@ -38,7 +38,7 @@ class ListenerTest {
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
     private final Listener listener = new Listener(
             new Routes(List.of(this::addRoutes)),
-            new Gate(loop, "here", "one", new Tokens(loop, null, Tokens.digestOf("secret")), null),
+            new Gate(loop, "here", "one", new Tokens(loop, null, loop.random(), Tokens.digestOf("secret")), null),
             new Traffic(meters));
     private final InetSocketAddress address = listener.listen(
                     loop.netty(), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty())

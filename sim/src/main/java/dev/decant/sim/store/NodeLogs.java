@@ -10,6 +10,7 @@ import dev.decant.core.row.Storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The change logs of one ring's nodes. Each replica stands for two nodes here, one with the even shards and one with the
@@ -92,7 +93,7 @@ public final class NodeLogs {
         return new Mark(log.id, log.start + log.changes.size());
     }
 
-    Optional<Excerpt> read(int site, int node, Optional<String> storage, Mark from, int limit) {
+    Optional<Excerpt> read(int site, int node, Predicate<ShardId> wanted, Mark from, int limit) {
         Log log = log(site, node);
         long id = from.equals(Mark.BEGINNING) ? FIRST_LOG : from.log();
         if (id != log.id || from.position() < log.start) {
@@ -102,7 +103,7 @@ public final class NodeLogs {
         int next = (int) (from.position() - log.start);
         for (; next < log.changes.size() && found.size() < limit; next++) {
             Change change = log.changes.get(next);
-            if (storage.isEmpty() || storage.get().equals(change.shard().storage())) {
+            if (wanted.test(change.shard())) {
                 found.add(change);
             }
         }

@@ -1,6 +1,7 @@
 package dev.decant.sim.store;
 
 import dev.decant.core.port.ChangeLog;
+import dev.decant.core.row.ShardId;
 import dev.decant.core.row.Storage;
 import dev.decant.sim.store.Call.Verb;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A node's name is its number in its site. */
@@ -51,8 +53,10 @@ record SimulatedChangeLog(Session session) implements ChangeLog {
     @Override
     public CompletableFuture<Optional<Excerpt>> read(
             String placement, String node, Optional<String> storage, Mark from, int limit) {
+        Predicate<ShardId> wanted = shard -> shard.placement().equals(placement)
+                && storage.map(shard.storage()::equals).orElse(true);
         return ask(
-                Verb.CHANGES, placement, node, (logs, number) -> logs.read(session.site, number, storage, from, limit));
+                Verb.CHANGES, placement, node, (logs, number) -> logs.read(session.site, number, wanted, from, limit));
     }
 
     private <T> CompletableFuture<T> ask(
