@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -35,6 +36,7 @@ final class SampleValues {
             Map.entry(double.class, name -> numberOf(name) / 4.0),
             Map.entry(Double.class, name -> numberOf(name) / 4.0),
             Map.entry(boolean.class, name -> numberOf(name) % 2 == 1),
+            Map.entry(OptionalInt.class, name -> OptionalInt.of(numberOf(name))),
             Map.entry(Duration.class, name -> Duration.ofMillis(numberOf(name))),
             Map.entry(Instant.class, name -> Instant.ofEpochSecond(numberOf(name))),
             Map.entry(Rank.class, name -> RANK),
