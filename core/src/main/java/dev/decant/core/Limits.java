@@ -110,6 +110,31 @@ public interface Limits {
         return 16;
     }
 
+    // Changes
+
+    default int pageChanges() {
+        return 8192;
+    }
+
+    /** The keys that one listing remembers, so as not to visit them once for each replica. */
+    default int rememberedKeys() {
+        return 250_000;
+    }
+
+    default int keysPerLookUp() {
+        return 100;
+    }
+
+    /** How long to wait for a silent node's log: about as long as it takes to read a table of that size instead. */
+    default Duration logPatience(long tableBytes) {
+        return Duration.ofSeconds(Math.min(90, tableBytes / (8 << 20)));
+    }
+
+    /** A target has caught up with its source once a round of that has taken less than this. */
+    default Duration shortRound() {
+        return Duration.ofSeconds(2);
+    }
+
     // Pace. A byte counts once when it is copied, and again when it is swept.
 
     /** The steps of a move until its promotion weigh on clients about as much as this many bytes, and so does a purge. */
@@ -148,7 +173,7 @@ public interface Limits {
         return 8;
     }
 
-    /** Moves toward one ring that one mover lets out of the queue. This also caps the tables at COPIED. */
+    /** Moves toward one ring that one mover lets out of the queue. This also caps the tables on two storages. */
     default int movesAtOnce() {
         return 1024;
     }

@@ -59,13 +59,15 @@ public final class Clerk {
         if (facts.orders().noneMatch(it -> it.rank().equals(rank) && it.isPurgedIn(sites))) {
             return Async.done();
         }
+        // An expiry leaves the move that it follows, which is still the table's latest.
+        Rank kept = finished.kind() == Order.Kind.EXPIRY ? rank.firstAttempt() : rank;
         boolean earlierLivesEnded = facts.lives().stream()
                 .noneMatch(life -> life.number() < rank.life()
                         && life.isDeleted()
                         && !life.top().isPurgedIn(sites));
         int fromLife = earlierLivesEnded ? 0 : rank.life();
         List<Standing> older = facts.orders()
-                .filter(it -> rank.isAbove(it.rank()) && it.rank().life() >= fromLife)
+                .filter(it -> kept.isAbove(it.rank()) && it.rank().life() >= fromLife)
                 .toList();
         if (older.isEmpty()) {
             return Async.done();
@@ -73,7 +75,7 @@ public final class Clerk {
         return history.file(facts.table(), older)
                 // A site that got the erasure and not the files would take a repeated request for a new one.
                 .thenCompose(filed -> history.settle(facts.table(), older))
-                .thenCompose(settled -> catalog.prune(facts.table(), fromLife, rank))
+                .thenCompose(settled -> catalog.prune(facts.table(), fromLife, kept))
                 .thenRun(() -> witness.saw(Event.FACTS_PRUNED, facts.table(), older.size() + " orders"));
     }
 

@@ -32,11 +32,15 @@ public sealed interface Fact {
         }
     }
 
-    /** The site has done all that this step asks of it. */
-    record Confirmed(Rank rank, Step step, String site, long micros, Tally tally) implements Fact {
+    /**
+     * The site has done all that this step asks of it.
+     *
+     * @param primary the id of the storage that it worked from, or empty
+     */
+    record Confirmed(Rank rank, Step step, String site, long micros, String primary, Tally tally) implements Fact {
         @Override
         public Line toLine() {
-            return line(rank, "c" + keyOf(step) + site, tally.write(Wire.out().number(micros)));
+            return line(rank, "c" + keyOf(step) + site, tally.write(Wire.out().number(micros).text(primary)));
         }
     }
 
@@ -53,6 +57,14 @@ public sealed interface Fact {
         @Override
         public Line toLine() {
             return line(rank, "w", Wire.out());
+        }
+    }
+
+    /** By this site's clock, the old copy has been kept for as long as the order asked. */
+    record Elapsed(Rank rank, String site) implements Fact {
+        @Override
+        public Line toLine() {
+            return line(rank, "e" + site, Wire.out());
         }
     }
 
@@ -78,7 +90,8 @@ public sealed interface Fact {
                 case 's' -> new Reached(Order.read(rank, in), stepOf(detail));
                 case 'c' ->
                     new Confirmed(
-                            rank, stepOf(detail.substring(0, 2)), detail.substring(2), in.number(), Tally.read(in));
+                            rank, stepOf(detail.substring(0, 2)), detail.substring(2), in.number(), in.text(), Tally.read(in));
+                case 'e' -> new Elapsed(rank, detail);
                 case 'r' -> new Released(rank);
                 case 'w' -> new Waived(rank);
                 case 't' -> new Toggled(rank, HexFormat.fromHexDigits(detail));

@@ -39,7 +39,7 @@ public final class Indexes {
         return switch (order.kind()) {
             case CREATION ->
                 ledger.write(DIRECTORY, List.of(new Line(table, order.rank().life(), NOTHING)));
-            case DELETION -> Async.done();
+            case DELETION, EXPIRY -> Async.done();
             default -> ledger.write(MOVES, List.of(new Line(mirrored(order.moveId()), Fact.STAMP, encode(table))));
         };
     }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  *
  * <pre>
  * primary  = target of the highest-ranked order that reached PROMOTED
- * live set = the primary, and the target of every order above it that reached COPIED, superseded or not
+ * live set = the primary, and the target of every order above it that reached MIRRORING, superseded or not
  * </pre>
  *
  * @param orders at least one, the highest-ranked first
@@ -44,7 +44,7 @@ public record Life(List<Standing> orders) {
         // A superseded order may have been promoted in a write that failed, and that only some servers have seen.
         // Those write to its target alone, so everybody else has to keep reading it.
         Stream<Standing> joining = orders.stream()
-                .filter(it -> it.rank().isAbove(promoted.get().rank()) && it.reached(Step.COPIED))
+                .filter(it -> it.rank().isAbove(promoted.get().rank()) && it.reached(Step.MIRRORING))
                 .filter(it ->
                         Safeguard.KEEP_SUPERSEDED_LIVE.holds() || it.rank().equals(top().rank()));
         return Stream.concat(promoted.stream(), joining).toList();
@@ -79,8 +79,43 @@ public record Life(List<Standing> orders) {
 
     /** Whether it is too late to order the table back to this storage: it may be purged at any moment. */
     public boolean hasExpired(Storage storage) {
-        return highest(Step.EXPIRED).filter(it -> it.order().retires(storage)).isPresent()
-                && !primary().equals(Optional.of(storage));
+        for (Standing it : orders) {
+            // No site found this order void, so no expiry below it can have been confirmed by all.
+            if (it.reached(Step.PROMOTED) && it.order().targets(storage)) {
+                return false;
+            }
+            if (it.reached(Step.EXPIRED) && it.order().retires(storage)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The old copies that a next order must spare, since it may not cut short what an earlier one retains. */
+    public List<Order.Spared> stillRetained(List<String> sites) {
+        Standing top = top();
+        Stream<Order.Spared> own = primaryBelow(top.rank()).or(top.order()::from).stream()
+                .filter(old -> top.reached(Step.PROMOTED))
+                .map(old -> new Order.Spared(old, top.rank()));
+        return Stream.concat(top.order().spared().stream(), own)
+                .filter(it -> !primary().equals(Optional.of(it.storage())) && !hasExpired(it.storage()))
+                .filter(it -> find(it.by())
+                        .map(by -> !by.retainedBy(sites).isEmpty())
+                        // Before a purge the sites exchange all facts, so after one an unknown order is a pruned one.
+                        .orElse(!top.isPurgedIn(sites)))
+                .toList();
+    }
+
+    /** The latest order that operators see. */
+    public Standing latestMove() {
+        return orders.stream()
+                .filter(it -> it.order().kind() != Order.Kind.EXPIRY)
+                .findFirst()
+                .orElse(top());
+    }
+
+    public Optional<Standing> find(Rank rank) {
+        return orders.stream().filter(it -> it.rank().equals(rank)).findFirst();
     }
 
     /** Whether the order came too late. */

@@ -1,5 +1,6 @@
 package dev.decant.core.catalog;
 
+import java.util.List;
 import dev.decant.core.flow.Coded;
 import dev.decant.core.flow.Wire;
 import dev.decant.core.row.Storage;
@@ -11,9 +12,17 @@ import java.util.Optional;
  *
  * @param from the primary as the order's writer knew it, for display: the protocol asks the facts
  * @param target absent for a deletion
+ * @param spared the old copies that earlier orders still retain, and that this one therefore does not retire
  */
 public record Order(
-        Rank rank, Kind kind, Optional<Storage> from, Optional<Storage> target, Terms terms, Origin origin) {
+        Rank rank, Kind kind, Optional<Storage> from, Optional<Storage> target, Terms terms, Origin origin, List<Spared> spared) {
+
+    /** An old copy, and the order whose {@code retain} it is kept for. */
+    public record Spared(Storage storage, Rank by) {}
+
+    public Order(Rank rank, Kind kind, Optional<Storage> from, Optional<Storage> target, Terms terms, Origin origin) {
+        this(rank, kind, from, target, terms, origin, List.of());
+    }
     /** Why the order was given. */
     public enum Kind implements Coded {
         CREATION(1),
@@ -22,7 +31,9 @@ public record Order(
         ROLLBACK(4),
         /** Stands in for a cancel or rollback that came too late. */
         REPLACEMENT(5),
-        DELETION(6);
+        DELETION(6),
+        /** Retires a spared copy whose time is over. Operators do not see it. */
+        EXPIRY(7);
 
         private final int code;
 
@@ -70,7 +81,7 @@ public record Order(
 
     /** Whether this order gives the storage up, once it has expired. */
     public boolean retires(Storage storage) {
-        return rank.isAboveMakerOf(storage) && !targets(storage);
+        return rank.isAboveMakerOf(storage) && !targets(storage) && spared.stream().noneMatch(it -> it.storage.equals(storage));
     }
 
     Wire.Out write(Wire.Out out) {
@@ -84,7 +95,8 @@ public record Order(
                 .text(origin.site)
                 .text(origin.by)
                 .number(origin.micros)
-                .text(origin.idempotencyKey);
+                .text(origin.idempotencyKey)
+.list(spared, (each, it) -> each.storage(it.storage).text(it.by.key()));
     }
 
     static Order read(Rank rank, Wire.In in) {
@@ -94,6 +106,7 @@ public record Order(
                 in.optional(Wire.In::storage),
                 in.optional(Wire.In::storage),
                 new Terms(Duration.ofMillis(in.number()), in.flag(), in.integer(), in.text()),
-                new Origin(in.text(), in.text(), in.number(), in.text()));
+                new Origin(in.text(), in.text(), in.number(), in.text()),
+in.list(each -> new Spared(each.storage(), new Rank(each.text()))));
     }
 }

@@ -61,6 +61,11 @@ public record Rank(String key) implements Comparable<Rank> {
         return new Rank(key.substring(0, ATTEMPT_AT) + HEX.toHexDigits(attempt, 4) + HEX.toHexDigits(tieBreak));
     }
 
+    /** The operator's order that this one stands in for or follows up, or itself. */
+    public Rank firstAttempt() {
+        return new Rank(key.substring(0, ATTEMPT_AT) + FIRST_ATTEMPT);
+    }
+
     public int life() {
         return HexFormat.fromHexDigits(key, 0, NUMBER_AT);
     }

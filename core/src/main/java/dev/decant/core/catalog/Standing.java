@@ -63,6 +63,13 @@ public record Standing(Order order, Step step, List<Fact> facts) {
         return !order.terms().retain().isZero() && facts.stream().noneMatch(Fact.Waived.class::isInstance);
     }
 
+    /** The sites by whose clocks the old copy must still be kept. */
+    public List<String> retainedBy(List<String> sites) {
+        return sites.stream()
+                .filter(site -> retains() && !facts.contains(new Fact.Elapsed(rank(), site)))
+                .toList();
+    }
+
     public int toggles() {
         int count = 0;
         for (Fact fact : facts) {

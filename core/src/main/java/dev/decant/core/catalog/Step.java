@@ -10,13 +10,13 @@ import java.util.Locale;
 public enum Step implements Coded {
     /** The order outranks those before it, and nothing else has changed. */
     QUEUED(0x10),
-    /** The move has begun. A site confirms it unless the order came too late and is void. */
+    /** No client depends on the target. A site confirms it once it has filled the target, unless the order is void. */
     CREATED(0x20),
-    /** The bulk copy runs. A site confirms it when its share is done. Safety does not rest on the copy. */
+    /** The target joins the live set. A site confirms it once all its servers write to both, and it has swept. */
     MIRRORING(0x30),
-    /** The target joins the live set. A site confirms it after its sweep. */
+    /** In every site the target has all that the primary has there. A site confirms it once it has compared the sites. */
     COPIED(0x40),
-    /** Every site has swept. Written only for a held move, which waits here. */
+    /** No site's target lacks a write that any site acknowledged before it confirmed MIRRORING. A held move waits here. */
     CONSISTENT(0x50),
     /** The target is the primary. The old one is kept as it is, for a rollback. */
     PROMOTED(0x60),

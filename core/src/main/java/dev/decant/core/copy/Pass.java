@@ -18,7 +18,7 @@ public record Pass(String table, String job, String label, Kind kind, Storage fr
         LOAD(1),
         /** Fills the target in every site, through ordinary writes. */
         COPY(2),
-        /** Makes sure that this site's quorum of the target has all that its quorum of the source has. */
+        /** Makes sure that this site's quorum of each storage has all that its quorum of the other has. */
         SWEEP(3),
         /** Makes sure that every site's quorum of one storage has all that any site's has. */
         SETTLE(4);

@@ -1,5 +1,8 @@
 package dev.decant.core.copy;
 
+import java.util.function.Function;
+import dev.decant.core.row.Storage;
+import dev.decant.core.flow.Gate;
 import dev.decant.core.Event;
 import dev.decant.core.Limits;
 import dev.decant.core.Settings;
@@ -25,15 +28,22 @@ import java.util.stream.IntStream;
  * Runs passes. The first stretch tells a table's size, as hashes are uniform. A small table ends there, having written
  * nothing but its rows. A larger one is cut into slices with checkpoints, and a huge one is offered to the crew.
  */
-public final class Passes {
+public final class Passes implements Copier {
     private static final int MAX_SLICES = 1024;
     private static final long UNKNOWN = -1;
+    /** What a key that is looked up by itself counts as, in the pace. */
+    private static final long KEY_BYTES = 1024;
+    /** Statements about single keys spend their time on the way, mostly to other sites. */
+    private static final int LOOK_UPS_A_CALL = 16;
+    private static final int LOOK_UPS_AT_ONCE = 128;
 
     private final Ports ports;
     private final Limits limits;
     private final Crew crew;
     private final Pace pace;
     private final Checkpoints checkpoints;
+    private final KeyCopier keys;
+    private final Gate lookUps = new Gate(() -> LOOK_UPS_AT_ONCE);
     private final Set<Pass> helped = new HashSet<>();
     private long copiedBytes;
 
@@ -43,9 +53,10 @@ public final class Passes {
         this.crew = crew;
         this.pace = pace;
         this.checkpoints = new Checkpoints(ports, settings);
+        this.keys = new KeyCopier(ports, limits);
     }
 
-    /** Done when the whole span is, whoever did it. Fails once it is no longer wanted. */
+    @Override
     public CompletableFuture<Tally> run(Pass pass, BooleanSupplier wanted) {
         return begin(pass, wanted).thenApply(tally -> {
             if (pass.kind() != Pass.Kind.SETTLE) {
@@ -53,6 +64,21 @@ public final class Passes {
             }
             return tally;
         });
+    }
+
+    @Override
+    public CompletableFuture<Void> sweep(Storage from, Storage to, List<Long> hashes) {
+        return paced(keys.group(hashes, from, to), group -> keys.sweep(from, to, group));
+    }
+
+    @Override
+    public CompletableFuture<Void> settle(Storage storage, List<Long> hashes) {
+        return paced(keys.group(hashes, storage, storage), group -> keys.settle(storage, group));
+    }
+
+    private CompletableFuture<Void> paced(List<List<Long>> groups, Function<List<Long>, CompletableFuture<Void>> work) {
+        return Async.forEach(groups, LOOK_UPS_A_CALL, group -> pace.pay(() -> group.size() * KEY_BYTES)
+                .thenCompose(paid -> lookUps.pass(() -> work.apply(group))));
     }
 
     /** Does this mover's slices of the passes that others offer. */
@@ -68,6 +94,7 @@ public final class Passes {
         return copiedBytes;
     }
 
+    @Override
     public Optional<String> obstacle() {
         return pace.isThrottling() ? Optional.of("its turn: the copy is throttled") : Optional.empty();
     }

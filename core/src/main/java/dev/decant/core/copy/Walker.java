@@ -14,9 +14,7 @@ import dev.decant.core.row.Row;
 import dev.decant.core.row.Span;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** Does the next stretch of a pass: through the bulk port where it can, and page by page where it cannot. */
 final class Walker {
@@ -24,12 +22,12 @@ final class Walker {
     private static final int PAGES_WITHOUT_BULK = 16;
 
     private static final int DOUBTS_AT_ONCE = 8;
-    private static final int KEYS_AT_ONCE = 48;
 
     private final Ports ports;
     private final Limits limits;
     private final Pass pass;
     private final PageSize size;
+    private final KeyCopier keys;
     private int pagesWithoutBulk;
 
     Walker(Ports ports, Limits limits, Pass pass) {
@@ -37,6 +35,7 @@ final class Walker {
         this.limits = limits;
         this.pass = pass;
         this.size = new PageSize(limits, ports.witness());
+        this.keys = new KeyCopier(ports, limits);
     }
 
     /** About the most that the next stretch will cover. */
@@ -105,37 +104,10 @@ final class Walker {
         if (!Safeguard.SWEEP_DOUBTS.holds()) {
             return CompletableFuture.completedFuture(stretch);
         }
-        return Async.forEach(inPages(stretch), 1, this::carry)
+        List<Long> hashes = stretch.lacking().stream().map(Key::hash).toList();
+        return Async.forEach(keys.group(hashes, pass.from(), pass.to()), 1, group -> keys.sweep(pass.from(), pass.to(), group))
                 .thenCompose(carried -> Async.forEach(stretch.unproven(), DOUBTS_AT_ONCE, this::sweepAll))
                 .thenApply(swept -> stretch);
-    }
-
-    private List<List<Key>> inPages(Stretch stretch) {
-        List<Key> keys = stretch.lacking();
-        long fit = limits.pageBytes() * stretch.rows() / Math.max(1, stretch.bytes());
-        int size = (int) Math.max(1, Math.min(fit, KEYS_AT_ONCE));
-        return IntStream.iterate(0, from -> from < keys.size(), from -> from + size)
-                .mapToObj(from -> keys.subList(from, Math.min(keys.size(), from + size)))
-                .toList();
-    }
-
-    /**
-     * Mostly the rows that clients wrote during the copy. The keys are neighbours, so they share a read and a write. It
-     * is an ordinary write, which also reaches the sites that swept before the row had come to them.
-     */
-    private CompletableFuture<Void> carry(List<Key> keys) {
-        return Async.map(keys, key -> ports.rows().read(pass.from(), key))
-                .thenCompose(found -> fillIn(found.stream()
-                        .flatMap(Optional::stream)
-                        .map(row -> CorruptRow.check(pass.from(), row))
-                        .toList()));
-    }
-
-    private CompletableFuture<Void> fillIn(List<Row> lacking) {
-        if (!lacking.isEmpty()) {
-            ports.witness().saw(Event.SWEEP_FOUND_ROWS, pass.subject(), lacking.size() + " rows");
-        }
-        return write(lacking);
     }
 
     private CompletableFuture<Void> sweepAll(Span span) {
@@ -146,23 +118,14 @@ final class Walker {
     }
 
     private CompletableFuture<Stretch> copyPage(Span rest) {
-        return sourcePage(rest).thenCompose(page -> write(page.rows()).thenApply(written -> stretchOf(page)));
+        return sourcePage(rest).thenCompose(page -> keys.write(pass.to(), page.rows()).thenApply(written -> stretchOf(page)));
     }
 
     /** Two sorted streams side by side. The source is read first: a write that it shows is then not missed in vain. */
     private CompletableFuture<Stretch> sweepPage(Span rest) {
         return sourcePage(rest)
                 .thenCompose(source -> targetRows(rest.endingAt(source.end()))
-                        .thenCompose(target -> {
-                            List<Row> lacking = Row.lackingIn(target, source.rows());
-                            // Whatever is not about to be replaced is about to be promoted.
-                            target.stream()
-                                    .filter(row -> !row.isIntact()
-                                            && lacking.stream()
-                                                    .noneMatch(it -> it.key().equals(row.key())))
-                                    .forEach(row -> CorruptRow.check(pass.to(), row));
-                            return fillIn(lacking);
-                        })
+.thenCompose(target -> keys.reconcile(pass.from(), source.rows(), pass.to(), target))
                         .thenApply(written -> stretchOf(source)));
     }
 
@@ -184,14 +147,6 @@ final class Walker {
                                     rest[0] = span.startingAt(page.end());
                                 }))
                 .thenApply(ended -> found);
-    }
-
-    /** Deletion markers go along: without them, an older document that arrives late would come back to life. */
-    private CompletableFuture<Void> write(List<Row> rows) {
-        List<Row> carried = Safeguard.KEEP_DELETION_MARKERS.holds()
-                ? rows
-                : rows.stream().filter(row -> !row.isDeletion()).toList();
-        return carried.isEmpty() ? Async.done() : ports.rows().write(pass.to(), carried);
     }
 
     private static Stretch stretchOf(Page page) {

@@ -1,5 +1,7 @@
 package dev.decant.core.move;
 
+import java.time.Duration;
+import dev.decant.core.catalog.Rank;
 import dev.decant.core.catalog.Step;
 import java.util.List;
 
@@ -14,8 +16,14 @@ public sealed interface Action {
     /** Write the step, do this site's part of it, and confirm it. */
     record Confirm(Step step) implements Work {}
 
-    /** Write that every site is consistent, for a move that goes no further by itself. */
-    record Hold() implements Work {}
+    /** Write a step that no site has to confirm. */
+    record Reach(Step step) implements Work {}
+
+    /** Write that, by this site's clock, the order's old copy has been kept for long enough. */
+    record EndRetention(Rank rank) implements Work {}
+
+    /** Order the expiry of the spared copies whose time is over. */
+    record ExpireSpared() implements Work {}
 
     /** The order is finished: file and prune the older ones, and take it off the agenda. */
     record Close() implements Work {}
@@ -29,7 +37,10 @@ public sealed interface Action {
 
     record AwaitRelease() implements Action {}
 
-    record AwaitRetention(long untilMicros) implements Action {}
+    record AwaitRetention(Rank rank, Duration length, long untilMicros) implements Action {}
+
+    /** The retention is over here, but not yet by the clocks of these sites. */
+    record AwaitClocks(List<String> sites) implements Action {}
 
     record Finished() implements Action {}
 }

@@ -1,5 +1,8 @@
 package dev.decant.core.move;
 
+import dev.decant.core.catalog.Rank;
+import java.util.HashMap;
+import java.util.Map;
 import dev.decant.core.Limits;
 import dev.decant.core.port.Loop;
 import java.time.Duration;
@@ -19,6 +22,7 @@ final class Job {
     private Object stuckAt = List.of();
     private long stuckSince;
     private long sentAt;
+    private final Map<Rank, Long> retainedSince = new HashMap<>();
 
     Job(Loop loop, Limits limits, String table) {
         this.loop = loop;
@@ -79,6 +83,11 @@ final class Job {
         }
         long stuck = Math.max(now - stuckSince, limits.firstRetry().toNanos());
         return Duration.ofNanos(Math.min(stuck, limits.lastRetry().toNanos()));
+    }
+
+    /** For how long this job has seen the order's old copy being retained. */
+    Duration retainedFor(Rank rank) {
+        return Duration.ofNanos(loop.nanos() - retainedSince.computeIfAbsent(rank, first -> loop.nanos()));
     }
 
     /** True at most once in each such time for which the job stays stuck at the same point. */

@@ -1,5 +1,8 @@
 package dev.decant.core.move;
 
+import dev.decant.core.catalog.Fact;
+import java.util.Comparator;
+import java.util.Optional;
 import dev.decant.core.Safeguard;
 import dev.decant.core.catalog.Life;
 import dev.decant.core.catalog.Order;
@@ -46,29 +49,71 @@ public record Planner(String site, List<String> sites) {
         Standing top = life.top();
         long confirmedHere = top.confirmation(top.step(), site).orElseThrow().micros();
         return switch (top.step()) {
-            // The order is void in no site, and all of them are there to take part.
+            // The order is void in no site, and each has filled its target.
             case CREATED -> new Action.Confirm(Step.MIRRORING);
-            // Only what was written meanwhile is left for the sweeps to carry.
-            case MIRRORING -> new Action.Confirm(Step.COPIED);
             // In every site, the target has all that was acknowledged there, and gets every new write.
-            case COPIED -> top.isHeld() ? new Action.Hold() : new Action.Confirm(Step.PROMOTED);
+            case MIRRORING -> new Action.Confirm(isFirstStorage(top) ? Step.PROMOTED : Step.COPIED);
+            // Nothing that is still on its way between sites is needed any more.
+            case COPIED -> new Action.Reach(Step.CONSISTENT);
             // No server reads the old storage any more.
             case PROMOTED -> {
-                long retain = top.order().terms().retain().toMillis() * 1000;
                 if (top.order().kind() == Order.Kind.CREATION
                         && life.storages(sites).size() == 1) {
                     yield close(top, wallMicros - confirmedHere);
                 }
-                boolean retained = top.retains() && wallMicros < confirmedHere + retain;
-                yield retained ? new Action.AwaitRetention(confirmedHere + retain) : new Action.Confirm(Step.EXPIRED);
+                yield top.retainedBy(sites).isEmpty()
+                        ? new Action.Confirm(Step.EXPIRED)
+                        : retain(List.of(top), confirmedHere, wallMicros);
             }
             // Every site wrote the expiry and then saw no higher order, so any cancel still to come is void everywhere.
             case EXPIRED -> new Action.Confirm(Step.DROPPED);
             // Every site knows that, so none will count on a retired storage again.
             case DROPPED -> new Action.Confirm(Step.PURGED);
-            case PURGED -> close(top, wallMicros - confirmedHere);
+            case PURGED ->
+                top.order().spared().isEmpty()
+                        ? close(top, wallMicros - confirmedHere)
+                        : retainSpared(life, confirmedHere, wallMicros);
             case QUEUED, CONSISTENT -> throw new IllegalStateException("no site confirms " + top.step());
         };
+    }
+
+    /** A creation that met no rival in any site has nothing to compare. */
+    private static boolean isFirstStorage(Standing top) {
+        return top.order().kind() == Order.Kind.CREATION
+                && top.confirmations().stream().allMatch(it -> it.primary().isEmpty());
+    }
+
+    private Action retainSpared(Life life, long confirmedHere, long wallMicros) {
+        List<Order.Spared> retained = life.stillRetained(sites);
+        if (!retained.containsAll(life.top().order().spared())) {
+            return isHome(life.top()) ? new Action.ExpireSpared() : new Action.Finished();
+        }
+        List<Standing> orders =
+                retained.stream().flatMap(it -> life.find(it.by()).stream()).toList();
+        return retain(orders, confirmedHere, wallMicros);
+    }
+
+    /**
+     * Each site times a retention by its own clock, from its own confirmation of the promotion, and it ends when all say
+     * so. A wrong clock can then only make it longer.
+     */
+    private Action retain(List<Standing> orders, long latestStart, long wallMicros) {
+        Optional<Action.AwaitRetention> soonest = orders.stream()
+                .filter(it -> it.retainedBy(sites).contains(site))
+                .map(it -> {
+                    Duration length = it.order().terms().retain();
+                    long start = it.confirmation(Step.PROMOTED, site)
+                            .map(Fact.Confirmed::micros)
+                            .orElse(latestStart);
+                    return new Action.AwaitRetention(it.rank(), length, start + length.toMillis() * 1000);
+                })
+                .min(Comparator.comparingLong(Action.AwaitRetention::untilMicros));
+        if (soonest.isEmpty()) {
+            return new Action.AwaitClocks(orders.get(0).retainedBy(sites));
+        }
+        return wallMicros < soonest.get().untilMicros()
+                ? soonest.get()
+                : new Action.EndRetention(soonest.get().rank());
     }
 
     private Action close(Standing top, long finishedForMicros) {

@@ -1,5 +1,7 @@
 package dev.decant.core.move;
 
+import dev.decant.core.copy.Copier;
+import dev.decant.core.catalog.Rank;
 import dev.decant.core.Event;
 import dev.decant.core.Safeguard;
 import dev.decant.core.Settings;
@@ -10,11 +12,8 @@ import dev.decant.core.catalog.Life;
 import dev.decant.core.catalog.Order;
 import dev.decant.core.catalog.Step;
 import dev.decant.core.catalog.Tally;
-import dev.decant.core.copy.Pass;
-import dev.decant.core.copy.Passes;
 import dev.decant.core.flow.Async;
 import dev.decant.core.port.Ports;
-import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;
 import java.time.Duration;
 import java.util.List;
@@ -32,16 +31,16 @@ public final class Steps {
     private final Settings settings;
     private final Books books;
     private final Announcer announcer;
-    private final Passes passes;
+    private final Copier copier;
     private final Purge purge;
     private final Destinations destinations;
 
-    public Steps(Ports ports, Settings settings, Books books, Announcer announcer, Passes passes, Purge purge) {
+    public Steps(Ports ports, Settings settings, Books books, Announcer announcer, Copier copier, Purge purge) {
         this.ports = ports;
         this.settings = settings;
         this.books = books;
         this.announcer = announcer;
-        this.passes = passes;
+        this.copier = copier;
         this.purge = purge;
         this.destinations = new Destinations(ports, settings.limits());
     }
@@ -70,11 +69,11 @@ public final class Steps {
         return written.thenRun(() -> ports.witness().saw(Event.STEP_REACHED, turn.subject(), step.toString()));
     }
 
-    /** From COPIED on, clients need the target. It must not join while its ring is down in any site. */
+    /** From MIRRORING on, clients need the target. It must not join while its ring is down in any site. */
     private CompletableFuture<Void> mayReach(Turn turn, Step step) {
         Optional<Storage> joining =
                 turn.order().target().filter(target -> source(turn.life()).isPresent());
-        if (step != Step.COPIED || turn.life().top().reached(step) || joining.isEmpty()) {
+        if (step != Step.MIRRORING || turn.life().top().reached(step) || joining.isEmpty()) {
             return Async.done();
         }
         return destinations.answeredLately(joining.get());
@@ -82,7 +81,7 @@ public final class Steps {
 
     private CompletableFuture<Void> shakeHands(Turn turn, Step step, Facts known) {
         // Only these change the live set, which is all that servers go by. The others are a matter between movers.
-        if (step != Step.COPIED && step != Step.PROMOTED) {
+        if (step != Step.MIRRORING && step != Step.PROMOTED) {
             return Async.done();
         }
         turn.mayWaitFor(announcer::obstacle);
@@ -91,6 +90,10 @@ public final class Steps {
     }
 
     private CompletableFuture<Facts> lookAgain(Turn turn, Step step, Facts known) {
+        // The comparison needs to know what each site swept from, and the step may have got here before that.
+        if (step == Step.COPIED && sweptFrom(turn.life()).isEmpty()) {
+            return books.catalog().settle(known.table());
+        }
         // A site may hold copied rows of a superseded order that it never heard of, and miss the tombstones too. So
         // whoever may be the first to purge gives every site the facts that any has.
         if (step == Step.PURGED
@@ -113,10 +116,14 @@ public final class Steps {
         if (step == Step.CREATED && life.isVoid(order) && Safeguard.VOID_CHECK.holds()) {
             return replace(turn, life);
         }
-        turn.mayWaitFor(passes::obstacle);
+        // Every site has confirmed the step, this one too.
+        if (life.top().step() != step && life.top().reached(step)) {
+            return Async.done();
+        }
+        turn.mayWaitFor(copier::obstacle);
         return work(turn, step, life).thenCompose(tally -> {
             Fact confirmed = new Fact.Confirmed(
-                    order.rank(), step, settings.site(), ports.loop().wallMicros(), tally);
+                    order.rank(), step, settings.site(), ports.loop().wallMicros(), idOf(life.primary()), tally);
             return books.clerk()
                     .record(turn.table(), confirmed)
                     .thenRun(() -> ports.witness().saw(Event.STEP_CONFIRMED, turn.subject(), step.toString()));
@@ -125,8 +132,9 @@ public final class Steps {
 
     private CompletableFuture<Tally> work(Turn turn, Step step, Life life) {
         return switch (step) {
-            case MIRRORING -> source(life).map(from -> copy(turn, from)).orElse(NO_WORK);
-            case COPIED -> source(life).map(from -> sweep(turn, from)).orElse(NO_WORK);
+            case CREATED -> source(life).map(from -> prefill(turn, from)).orElseGet(() -> mirror(turn).skipPrefill());
+            case MIRRORING -> source(life).map(from -> sweep(turn, from)).orElse(NO_WORK);
+            case COPIED -> compareSites(turn, life);
             case PURGED -> purge(turn, life).thenApply(purged -> Tally.NONE);
             default -> NO_WORK;
         };
@@ -137,39 +145,42 @@ public final class Steps {
         return life.primary().filter(primary -> !life.top().order().targets(primary));
     }
 
-    private CompletableFuture<Tally> copy(Turn turn, Storage from) {
-        Storage to = turn.order().target().orElseThrow();
+    private CompletableFuture<Tally> prefill(Turn turn, Storage from) {
         // Asked now, the answer is there by the time a short copy ends.
-        Async.bestEffort(destinations.answeredLately(to));
-        if (!turn.order().rank().made(to)) {
-            // A rollback's target lacks only what was written since it was the primary.
-            return run(turn, Step.MIRRORING, Pass.Kind.SWEEP, from, Span.ALL);
-        }
-        if (ports.bulk().serves(from.placement()) && ports.bulk().serves(to.placement())) {
-            return run(turn, Step.MIRRORING, Pass.Kind.LOAD, from, Span.ALL);
-        }
-        // These writes reach every site, so each site copies only its share.
-        Span share = Span.slice(
-                settings.sites().indexOf(settings.site()), settings.sites().size());
-        return run(turn, Step.MIRRORING, Pass.Kind.COPY, from, share);
+        Async.bestEffort(destinations.answeredLately(turn.order().target().orElseThrow()));
+        return mirror(turn).prefill(from);
     }
 
     private CompletableFuture<Tally> sweep(Turn turn, Storage from) {
         boolean sweeps = Safeguard.SWEEP_EVERY_SITE.holds() || settings.sites().indexOf(settings.site()) == 0;
-        return sweeps ? run(turn, Step.COPIED, Pass.Kind.SWEEP, from, Span.ALL) : NO_WORK;
+        return sweeps ? mirror(turn).sweep(from).thenApply(swept -> Tally.NONE) : NO_WORK;
     }
 
-    private CompletableFuture<Tally> run(Turn turn, Step step, Pass.Kind kind, Storage from, Span span) {
-        Order order = turn.order();
-        Pass pass = new Pass(
-                turn.table(),
-                order.moveId(),
-                step.toString(),
-                kind,
-                from,
-                order.target().orElseThrow(),
-                span);
-        return passes.run(pass, turn::isWanted);
+    private CompletableFuture<Tally> compareSites(Turn turn, Life life) {
+        if (!Safeguard.COMPARE_SITES.holds()) {
+            return NO_WORK;
+        }
+        Optional<Storage> sweptFrom = sweptFrom(life);
+        if (sweptFrom.isEmpty()) {
+            ports.witness().saw(Event.SITES_SWEPT_APART, turn.subject(), "so every row is compared");
+        }
+        return mirror(turn).compareSites(sweptFrom).thenApply(compared -> Tally.NONE);
+    }
+
+    /** The primary, if every site swept from it. They differ when only some have met an earlier order's promotion. */
+    private Optional<Storage> sweptFrom(Life life) {
+        return life.primary().filter(primary -> settings.sites().stream().allMatch(site -> life.top()
+                .confirmation(Step.MIRRORING, site)
+                .filter(it -> it.primary().equals(primary.id()))
+                .isPresent()));
+    }
+
+    private static String idOf(Optional<Storage> storage) {
+        return storage.map(Storage::id).orElse("");
+    }
+
+    private Mirror mirror(Turn turn) {
+        return new Mirror(ports, settings, copier, turn);
     }
 
     private CompletableFuture<Void> purge(Turn turn, Life life) {
@@ -177,6 +188,10 @@ public final class Steps {
         List<Storage> retired = life.storages(settings.sites()).stream()
                 .filter(turn.order()::retires)
                 .toList();
+        // A spared copy may still be rolled back to.
+        if (turn.order().spared().isEmpty()) {
+            Async.bestEffort(new Baselines(ports, settings.limits()).forget(turn.table(), turn.order().rank()));
+        }
         return Async.forEach(retired, 1, storage -> purge.purge(turn.subject(), storage, first));
     }
 
@@ -187,17 +202,37 @@ public final class Steps {
     private CompletableFuture<Void> replace(Turn turn, Life life) {
         Order late = turn.order();
         ports.witness().saw(Event.ORDER_VOID, turn.subject(), "its target has expired");
-        Optional<Storage> primary = life.primaryBelow(late.rank());
-        Order replacement = new Order(
-                Safeguard.REPLACEMENT_RANK.holds()
-                        ? late.rank().justAbove(ports.loop().random().nextInt())
-                        : late.rank().next(ports.loop()),
-                Order.Kind.REPLACEMENT,
+        Rank rank = Safeguard.REPLACEMENT_RANK.holds()
+                ? late.rank().justAbove(ports.loop().random().nextInt())
+                : late.rank().next(ports.loop());
+        Order replacement = stay(rank, Order.Kind.REPLACEMENT, life.primaryBelow(late.rank()), life);
+        return books.clerk().place(turn.table(), new Fact.Reached(replacement, Step.CREATED));
+    }
+
+    CompletableFuture<Void> endRetention(Turn turn, Rank rank) {
+        return books.clerk().record(turn.table(), new Fact.Elapsed(rank, settings.site()));
+    }
+
+    /**
+     * The finished order's promotion is confirmed everywhere, and this one has the same target. So it starts at its
+     * expiry, which races a rollback as any other does.
+     */
+    CompletableFuture<Void> expireSpared(Turn turn) {
+        Rank rank = turn.order().rank().justAbove(ports.loop().random().nextInt());
+        Order expiry = stay(rank, Order.Kind.EXPIRY, turn.order().target(), turn.life());
+        ports.witness().saw(Event.KEPT_COPY_EXPIRED, turn.subject(), "its retention is over");
+        return books.clerk().place(turn.table(), new Fact.Reached(expiry, Step.EXPIRED));
+    }
+
+    private Order stay(Rank rank, Order.Kind kind, Optional<Storage> primary, Life life) {
+        return new Order(
+                rank,
+                kind,
                 primary,
                 primary,
                 Order.Terms.retaining(Duration.ZERO),
-                new Order.Origin(settings.site(), settings.name(), ports.loop().wallMicros(), ""));
-        return books.clerk().place(turn.table(), new Fact.Reached(replacement, Step.CREATED));
+                new Order.Origin(settings.site(), settings.name(), ports.loop().wallMicros(), ""),
+                life.stillRetained(settings.sites()));
     }
 
     /** The last confirmations may not have reached every site, and nobody would send them once the agenda is clear. */

@@ -47,6 +47,9 @@ final class Turn {
         if (action instanceof Action.Admit) {
             return Step.CREATED;
         }
+        if (action instanceof Action.Reach reach) {
+            return reach.step();
+        }
         return action instanceof Action.Confirm confirm
                 ? confirm.step()
                 : life.top().step();

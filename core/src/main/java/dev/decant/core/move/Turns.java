@@ -69,8 +69,14 @@ public final class Turns {
             return confirmAll(job, turns, owned);
         }
         announcer.notice(facts, action instanceof Action.Finished || action instanceof Action.Close);
-        if (action instanceof Action.Hold) {
-            return work(job, turns.get(0), owned, steps.reach(turns.get(0), Step.CONSISTENT));
+        if (action instanceof Action.Reach reach) {
+            return work(job, turns.get(0), owned, steps.reach(turns.get(0), reach.step()));
+        }
+        if (action instanceof Action.EndRetention ended) {
+            return work(job, turns.get(0), owned, steps.endRetention(turns.get(0), ended.rank()));
+        }
+        if (action instanceof Action.ExpireSpared) {
+            return work(job, turns.get(0), owned, steps.expireSpared(turns.get(0)));
         }
         return action instanceof Action.Close
                 ? close(job, turns)
@@ -103,7 +109,7 @@ public final class Turns {
                 .thenCompose(admitted -> {
                     job.setBusy(admitted);
                     if (admitted) {
-                        return work(job, turn, owned, steps.confirm(turn, Step.CREATED));
+                        return work(job, turn, owned, steps.reach(turn, Step.CREATED));
                     }
                     if (othersPress) {
                         return act(job, turn.facts(), others, owned);
@@ -117,13 +123,27 @@ public final class Turns {
     /** What each life of the table needs, the most pressing first. */
     private List<Turn> plan(Job job, Facts facts) {
         return facts.driven().stream()
-                .map(life -> new Turn(facts, life, planner.next(life, loop.wallMicros())))
+                .map(life -> new Turn(facts, life, next(job, life)))
                 .filter(turn -> !(turn.action() instanceof Action.Finished))
                 .filter(turn -> !(turn.action() instanceof Action.Close)
                         || job.mayClose()
                         || turn.life().orders().size() > 1)
                 .sorted(Comparator.comparingInt(turn -> urgency(turn.action())))
                 .toList();
+    }
+
+    /** A wall clock that was set back must not keep an old copy for longer than this mover has itself seen it kept. */
+    private Action next(Job job, Life life) {
+        Action action = planner.next(life, loop.wallMicros());
+        return action instanceof Action.AwaitRetention retention && leftOf(job, retention) <= 0
+                ? new Action.EndRetention(retention.rank())
+                : action;
+    }
+
+    /** In milliseconds, by whichever clock says less. */
+    private long leftOf(Job job, Action.AwaitRetention retention) {
+        long byWallClock = (retention.untilMicros() - loop.wallMicros()) / 1000 + 1;
+        return Math.min(byWallClock, retention.length().minus(job.retainedFor(retention.rank())).toMillis());
     }
 
     private static int urgency(Action action) {
@@ -181,8 +201,14 @@ public final class Turns {
             Async.bestEffort(books.catalog().settle(job.table()));
         }
         if (turn.action() instanceof Action.AwaitRetention retention) {
-            long leftMillis = Math.max(0, retention.untilMicros() - loop.wallMicros()) / 1000 + 1;
-            return Duration.ofMillis(Math.min(leftMillis, limits.slowPoll().toMillis()));
+            return Duration.ofMillis(
+                    Math.max(1, Math.min(leftOf(job, retention), limits.slowPoll().toMillis())));
+        }
+        if (turn.action() instanceof Action.AwaitClocks) {
+            if (job.isTimeToSend(limits.sendAgainAfter())) {
+                Async.bestEffort(books.catalog().settle(job.table()));
+            }
+            return backOff;
         }
         return limits.slowPoll();
     }

@@ -44,8 +44,8 @@ public interface Bulk {
     CompletableFuture<Stretch> load(Storage from, Storage to, Span span, long bytes);
 
     /**
-     * Outside the doubts that it returns, a quorum of the target's replicas has on disk, intact, every row that a
-     * quorum of the source's had when it was called, or a later version of it. Safety rests on this.
+     * Outside the doubts that it returns, a quorum of each storage's replicas has on disk, intact, every row that a
+     * quorum of the other's had when it was called, or a later version of it. Safety rests on this.
      */
     CompletableFuture<Stretch> compare(Storage from, Storage to, Span span, long bytes);
 

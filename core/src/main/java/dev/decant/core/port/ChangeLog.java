@@ -50,7 +50,7 @@ public interface ChangeLog {
     /** This site's nodes that are replicas of the storage, up or down, each with the shards that it holds. */
     CompletableFuture<Map<String, List<Integer>>> replicas(Storage storage);
 
-    /** Where the node's log ends now. */
+    /** Where the node's log ends now: every row that the node showed or acknowledged before the call lies before it. */
     CompletableFuture<Mark> mark(String placement, String node);
 
     /**

@@ -1,5 +1,8 @@
 package dev.decant.core.row;
 
+import java.util.List;
+import java.util.Comparator;
+import java.util.ArrayList;
 /** The keys whose hash is at least {@code from} and below {@code to}. */
 public record Span(long from, long to) {
     public static final Span ALL = new Span(0, 1L << Key.HASH_BITS);
@@ -22,6 +25,27 @@ public record Span(long from, long to) {
 
     public Span endingAt(long hash) {
         return new Span(from, hash);
+    }
+
+    /** The part that lies in the other span too. */
+    public Span within(Span other) {
+        long start = Math.max(from, other.from);
+        return new Span(start, Math.max(start, Math.min(to, other.to)));
+    }
+
+    /** The same hashes in as few spans as can be, in order. */
+    public static List<Span> union(List<Span> spans) {
+        List<Span> union = new ArrayList<>();
+        for (Span span :
+                spans.stream().sorted(Comparator.comparingLong(Span::from)).toList()) {
+            int last = union.size() - 1;
+            if (last >= 0 && span.from <= union.get(last).to) {
+                union.set(last, union.get(last).endingAt(Math.max(span.to, union.get(last).to)));
+            } else if (!span.isEmpty()) {
+                union.add(span);
+            }
+        }
+        return union;
     }
 
     public boolean contains(long hash) {

@@ -33,12 +33,14 @@ public final class Moves {
     private final Books books;
     private final Desk desk;
     private final Statuses statuses;
+    private final List<String> sites;
 
     public Moves(Ports ports, Settings settings, Books books, Desk desk) {
         this.ports = ports;
         this.books = books;
         this.desk = desk;
         this.statuses = new Statuses(ports, settings);
+        this.sites = settings.sites();
     }
 
     public CompletableFuture<MoveStatus> start(TableRef table, MoveRequest request, String by) {
@@ -65,7 +67,7 @@ public final class Moves {
                     Storage back = Statuses.from(facts, move).orElseThrow();
                     Life life = facts.current().orElseThrow(() -> Refusal.noTable(table));
                     if (life.top().order().targets(back)) {
-                        return statuses.ofMove(facts, life.top());
+                        return statuses.ofMove(facts, life.latestMove());
                     }
                     if (!Statuses.isUndoable(facts, move, back)) {
                         throw conflict("old-copy-expired", "the old copy has expired; start a new move instead");
@@ -85,7 +87,7 @@ public final class Moves {
                             Optional.of(back),
                             Order.Terms.retaining(
                                     rollback ? move.order().terms().retain() : Duration.ZERO),
-                            desk.origin(by, ""));
+                            desk.origin(by, ""), life.stillRetained(sites));
                     return place(facts, order, Step.CREATED);
                 }));
     }
@@ -153,7 +155,7 @@ public final class Moves {
         }
         Rank rank = life.top().rank().next(ports.loop());
         Optional<Storage> target = Optional.of(rank.newStorage(placement, shards));
-        return new Order(rank, Order.Kind.MOVE, Optional.of(primary), target, request.terms(), origin);
+        return new Order(rank, Order.Kind.MOVE, Optional.of(primary), target, request.terms(), origin, life.stillRetained(sites));
     }
 
     /** A site may hear of a table's move before it hears that the table's creation was promoted. */
@@ -171,13 +173,20 @@ public final class Moves {
         return desk.change(
                 table,
                 known -> withMove(known, id, (facts, move) -> {
-                    if (!facts.isDriven(move.rank())) {
+                    if (!facts.isDriven(move.rank()) && !isRetaining(facts, move)) {
                         throw conflict("move-superseded", "a later order has taken over from move " + id);
                     }
                     return change.apply(move)
                             .map(fact -> desk.record(facts, fact).thenApply(after -> plainStatus(after, move.rank())))
                             .orElseGet(() -> statuses.ofMove(facts, move));
                 }));
+    }
+
+    /** A move that a later one has followed can still be told to give up its old copy. */
+    private boolean isRetaining(Facts facts, Standing move) {
+        return facts.current().stream()
+                .flatMap(life -> life.stillRetained(sites).stream())
+                .anyMatch(spared -> spared.by().equals(move.rank()));
     }
 
     private static Optional<Fact> toggle(Standing move) {

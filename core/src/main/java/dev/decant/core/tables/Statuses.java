@@ -1,5 +1,6 @@
 package dev.decant.core.tables;
 
+import dev.decant.core.catalog.Order;
 import dev.decant.core.Refusal;
 import dev.decant.core.Settings;
 import dev.decant.core.catalog.Fact;
@@ -39,8 +40,8 @@ final class Statuses {
 
     CompletableFuture<TableStatus> ofTable(Facts facts) {
         Life life = facts.current().orElseThrow(() -> Refusal.noTable(facts.table()));
-        CompletableFuture<Optional<MoveStatus>> move = from(facts, life.top()).isPresent()
-                ? ofMove(facts, life.top()).thenApply(Optional::of)
+        CompletableFuture<Optional<MoveStatus>> move = from(facts, life.latestMove()).isPresent()
+                ? ofMove(facts, life.latestMove()).thenApply(Optional::of)
                 : CompletableFuture.completedFuture(Optional.empty());
         return move.thenApply(latest -> new TableStatus(
                 TableRef.of(facts.table(), life.number()), life.primary(), life.storages(sites), latest));
@@ -52,9 +53,9 @@ final class Statuses {
         CompletableFuture<List<String>> noted = active
                 ? notes.about(move).exceptionally(failure -> List.of())
                 : CompletableFuture.completedFuture(List.of());
-        CompletableFuture<List<Checkpoint>> copying = move.step() == Step.MIRRORING
+        CompletableFuture<List<Checkpoint>> copying = move.step() == Step.CREATED
                 ? checkpoints
-                        .everywhere(move.order().moveId(), Step.MIRRORING.toString())
+                        .everywhere(move.order().moveId(), Step.CREATED.toString())
                         .exceptionally(failure -> List.of())
                 : CompletableFuture.completedFuture(List.of());
         return noted.thenCombine(copying, (obstacles, slices) -> ofMove(facts, move, obstacles, slices));
@@ -72,7 +73,7 @@ final class Statuses {
                 !driven && !purged,
                 driven && !purged && move.isPaused(),
                 isUndoable(facts, move, from),
-                driven ? waitingFor(facts.lifeOf(move.rank()).orElseThrow(), obstacles) : Optional.empty(),
+                driven && !purged ? waitingFor(facts.lifeOf(move.rank()).orElseThrow(), obstacles) : Optional.empty(),
                 progress(move, slices),
                 move.confirmations());
     }
@@ -82,7 +83,7 @@ final class Statuses {
         return facts.lifeOf(move.rank())
                 .flatMap(life -> life.primaryBelow(move.rank()))
                 .or(move.order()::from)
-                .filter(from -> !move.order().isDeletion());
+                .filter(from -> !move.order().isDeletion() && move.order().kind() != Order.Kind.EXPIRY);
     }
 
     static boolean isUndoable(Facts facts, Standing move, Storage from) {
@@ -104,6 +105,9 @@ final class Statuses {
             return Optional.of("the old copy's retention to end, at "
                     + Instant.ofEpochSecond(retention.untilMicros() / 1_000_000));
         }
+        if (action instanceof Action.AwaitClocks clocks) {
+            return Optional.of("the old copy's retention to end by the clocks of " + String.join(", ", clocks.sites()));
+        }
         if (top.step() == Step.QUEUED && obstacles.isEmpty()) {
             return Optional.of("its turn among the moves to placement "
                     + top.order().target().orElseThrow().placement());
@@ -119,8 +123,9 @@ final class Statuses {
 
     private static String taskOf(Step step) {
         return switch (step) {
-            case MIRRORING -> "finish the copy";
-            case COPIED -> "finish the sweep";
+            case CREATED -> "finish the copy";
+            case MIRRORING -> "finish the sweep";
+ case COPIED -> "compare the sites";
             case PURGED -> "finish the purge";
             default -> "confirm \"" + step + "\"";
         };
@@ -128,7 +133,7 @@ final class Statuses {
 
     private MoveStatus.Progress progress(Standing move, List<Checkpoint> slices) {
         List<Fact.Confirmed> finished = move.confirmations().stream()
-                .filter(it -> it.step() == Step.MIRRORING)
+                .filter(it -> it.step() == Step.CREATED)
                 .toList();
         List<String> finishedSites = finished.stream().map(Fact.Confirmed::site).toList();
         Tally sum = Tally.NONE;
@@ -143,7 +148,7 @@ final class Statuses {
         }
         // Where each site copies the whole table, the sum counts every row once a site.
         long copies = Math.max(1, Math.round(share * sites.size()));
-        double fraction = move.reached(Step.COPIED) ? 1 : Math.min(1, sum.covered() / copies);
+        double fraction = move.reached(Step.MIRRORING) ? 1 : Math.min(1, sum.covered() / copies);
         return new MoveStatus.Progress(sum.rows() / copies, sum.bytes() / copies, fraction);
     }
 }

@@ -114,8 +114,8 @@ public final class Tables {
                 Optional.of(rank.newStorage(placement, shards)),
                 Order.Terms.retaining(Duration.ZERO),
                 origin);
-        // There is nothing to copy, but COPIED must be confirmed: a racing creation may already hold writes.
-        Step first = Safeguard.CREATION_CONFIRMS_COPIED.holds() ? Step.COPIED : Step.PROMOTED;
+        // There is nothing to copy, but MIRRORING must be confirmed: a racing creation may already hold writes.
+        Step first = Safeguard.CREATION_CONFIRMS_MIRRORING.holds() ? Step.MIRRORING : Step.PROMOTED;
         return desk.place(facts, order, first).thenCompose(statuses::ofTable).thenApply(it -> new Created(it, true));
     }
 

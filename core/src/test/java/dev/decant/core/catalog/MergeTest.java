@@ -14,14 +14,14 @@ class MergeTest {
 
     @Test
     void aTargetIsNothingThenLiveThenThePrimary() {
-        assertThat(facts(exists, reached(first, MIRRORING)).view().live()).containsExactly(target(created));
-        assertThat(facts(exists, reached(first, COPIED)).view().live()).containsExactly(target(created), target(first));
+        assertThat(facts(exists, reached(first, CREATED)).view().live()).containsExactly(target(created));
+        assertThat(facts(exists, reached(first, MIRRORING)).view().live()).containsExactly(target(created), target(first));
         assertThat(facts(exists, reached(first, PROMOTED)).view().live()).containsExactly(target(first));
     }
 
     @Test
     void aSupersededTargetStaysLiveAsItsPromotionMayYetSurface() {
-        Facts facts = facts(exists, reached(first, COPIED), reached(second, COPIED));
+        Facts facts = facts(exists, reached(first, MIRRORING), reached(second, MIRRORING));
         assertThat(facts.view().live()).containsExactlyInAnyOrder(target(created), target(first), target(second));
     }
 
@@ -66,7 +66,7 @@ class MergeTest {
 
     @Test
     void aConfirmationCountsForNothingWithoutItsOrder() {
-        assertThat(facts(exists, confirmed(first, COPIED, "b")).orders()).hasSize(1);
+        assertThat(facts(exists, confirmed(first, MIRRORING, "b")).orders()).hasSize(1);
     }
 
     @Test

@@ -44,7 +44,7 @@ public final class Orders {
     }
 
     public static Fact confirmed(Order order, Step step, String site) {
-        return new Fact.Confirmed(order.rank(), step, site, 1_000_000, Tally.NONE);
+        return new Fact.Confirmed(order.rank(), step, site, 1_000_000, "", Tally.NONE);
     }
 
     public static Facts facts(Fact... facts) {

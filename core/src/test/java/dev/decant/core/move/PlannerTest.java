@@ -31,14 +31,14 @@ class PlannerTest {
             Step step = steps.get(i);
             assertThat(next("a", at(move, step, "b"))).isEqualTo(new Action.Confirm(step));
             assertThat(next("a", at(move, step, "a"))).isEqualTo(new Action.AwaitSites(step, List.of("b")));
-            assertThat(next("a", at(move, step, "a", "b"))).isEqualTo(new Action.Confirm(steps.get(i + 1)));
+            assertThat(next("a", at(move, step, "a", "b"))).isEqualTo(step == COPIED ? new Action.Reach(CONSISTENT) : new Action.Confirm(steps.get(i + 1)));
         }
     }
 
     @Test
     void aHeldMoveStopsAtConsistentUntilReleased() {
         Order held = move(2, 1, new Order.Terms(Duration.ZERO, true, 0, ""));
-        assertThat(next("a", at(held, COPIED, "a", "b"))).isEqualTo(new Action.Hold());
+        assertThat(next("a", at(held, COPIED, "a", "b"))).isEqualTo(new Action.Reach(CONSISTENT));
         assertThat(next("a", at(held, CONSISTENT))).isEqualTo(new Action.AwaitRelease());
         assertThat(next("a", at(held, CONSISTENT).with(new Fact.Released(held.rank()))))
                 .isEqualTo(new Action.Confirm(PROMOTED));
@@ -52,11 +52,17 @@ class PlannerTest {
     }
 
     @Test
-    void theOldCopyIsRetainedFromThisSitesConfirmation() {
-        Facts promoted = at(move(2, 1, Order.Terms.retaining(Duration.ofSeconds(5))), PROMOTED, "a", "b");
-        assertThat(next("a", promoted)).isEqualTo(new Action.AwaitRetention(6_000_000));
+    void theOldCopyIsRetainedUntilEverySitesClockSaysThatItsTimeIsOver() {
+        Duration retain = Duration.ofSeconds(5);
+        Facts promoted = at(move(2, 1, Order.Terms.retaining(retain)), PROMOTED, "a", "b");
+        assertThat(next("a", promoted)).isEqualTo(new Action.AwaitRetention(move.rank(), retain, 6_000_000));
         assertThat(new Planner("a", SITES).next(promoted.lives().get(0), 6_000_000))
-                .isEqualTo(new Action.Confirm(EXPIRED));
+                .isEqualTo(new Action.EndRetention(move.rank()));
+
+        Facts overInA = promoted.with(new Fact.Elapsed(move.rank(), "a"));
+        assertThat(next("a", overInA)).isEqualTo(new Action.AwaitClocks(List.of("b")));
+        assertThat(next("b", overInA)).isInstanceOf(Action.AwaitRetention.class);
+        assertThat(next("a", overInA.with(new Fact.Elapsed(move.rank(), "b")))).isEqualTo(new Action.Confirm(EXPIRED));
     }
 
     @Test

@@ -1,5 +1,11 @@
 package dev.decant.sim.check;
 
+import dev.decant.core.catalog.Step;
+import dev.decant.core.catalog.Order;
+import dev.decant.core.catalog.Rank;
+import java.util.TreeMap;
+import java.util.HashSet;
+import java.util.Set;
 import dev.decant.core.Event;
 import dev.decant.core.catalog.Catalog;
 import dev.decant.core.catalog.Fact;
@@ -38,6 +44,9 @@ public final class Auditor {
         final History history;
         final Orders orders;
         final Passed[] passed = new Passed[world.sites().size()];
+        /** When each site first sent its confirmation of MIRRORING, for orders that are not consistent yet. */
+        final Map<Rank, Map<Integer, History.Start>> mirroringConfirmed = new HashMap<>();
+        final Set<Rank> consistent = new HashSet<>();
         Optional<Storage> lastPrimary = Optional.empty();
         long purges;
 
@@ -52,6 +61,7 @@ public final class Auditor {
     private final Map<String, Table> tables = new HashMap<>();
     private final Map<Storage, String> owners = new HashMap<>();
     private final Map<String, Long> paths = new HashMap<>();
+    private final Set<Storage> purged = new HashSet<>();
     private long moves;
 
     public Auditor(Deployment deployment) {
@@ -61,6 +71,7 @@ public final class Auditor {
         deployment.afterEachServerTask(this::inspect);
         world.store().onWrite(call -> world.check(() -> sent(call)));
         world.store().onPurge(storage -> {
+            purged.add(storage);
             table(owners.get(storage)).purges++;
             deployment.servers().forEach(server -> inspect(server.machine(), server.role()));
         });
@@ -77,20 +88,23 @@ public final class Auditor {
         return paths;
     }
 
-    /** The steps that a call writes, if it writes facts. The news lies beside them, under a name that no table has. */
+    /** The steps that a call writes, if it writes facts. */
     public static List<Fact.Reached> stepsIn(Call call) {
+        return factsIn(call, Fact.Reached.class);
+    }
+
+    /** The news lies beside the facts, under a name that no table has. */
+    private static <T extends Fact> List<T> factsIn(Call call, Class<T> kind) {
         if (call.verb() != Call.Verb.WRITE
                 || tableOf(call).isEmpty()
                 || tableOf(call).startsWith("!")) {
             return List.of();
         }
-        List<Fact.Reached> steps = new ArrayList<>();
-        for (Object line : call.payload()) {
-            if (Fact.of((Line) line) instanceof Fact.Reached reached) {
-                steps.add(reached);
-            }
-        }
-        return steps;
+        return call.payload().stream()
+                .map(line -> Fact.of((Line) line))
+                .filter(kind::isInstance)
+                .map(kind::cast)
+                .toList();
     }
 
     /** The table whose facts a call reads or writes, or empty. */
@@ -178,12 +192,38 @@ public final class Auditor {
             if (step.order().isDeletion()) {
                 table.history.deletionSent(step.rank().life());
             }
+            if (step.step() == Step.CONSISTENT && table.consistent.add(step.rank())) {
+                expectConsistent(table, step.order());
+            }
+        }
+        for (Fact.Confirmed confirmed : factsIn(call, Fact.Confirmed.class)) {
+            Table table = table(tableOf(call));
+            if (confirmed.step() == Step.MIRRORING) {
+                table.mirroringConfirmed
+                        .computeIfAbsent(confirmed.rank(), rank -> new TreeMap<>())
+                        .computeIfAbsent(world.sites().indexOf(confirmed.site()), table.history::start);
+            }
         }
         if (call.verb() == Call.Verb.WRITE && call.target() instanceof Storage storage) {
             for (Object sent : call.payload()) {
                 if (sent instanceof Row row && row.isDeletion()) {
                     history(owners.get(storage)).markerSent(row.key(), row.version());
                 }
+            }
+        }
+    }
+
+    /** No site's target may lack a write that any site acknowledged before that site confirmed MIRRORING. */
+    private void expectConsistent(Table table, Order order) {
+        Storage target = order.target().orElseThrow();
+        for (int site = 0; site < world.sites().size() && !purged.contains(target); site++) {
+            int holder = site;
+            for (History.Start confirmed : table.mirroringConfirmed.get(order.rank()).values()) {
+                table.history.expectAcknowledged(
+                        confirmed,
+                        order.rank().life(),
+                        key -> world.store().assured(holder, target, key).map(Row::version),
+                        "the consistent storage " + target + " in " + world.sites().get(site));
             }
         }
     }

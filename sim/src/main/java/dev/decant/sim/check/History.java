@@ -27,6 +27,8 @@ public final class History {
     /** When and where a request began. */
     public record Start(int site, long tick) {}
 
+    private record Acknowledgement(Start at, int life, Key key, Version version) {}
+
     /** A put, or a delete, which has no document. */
     public static final class Write {
         private final Start start;
@@ -57,6 +59,7 @@ public final class History {
     private final Map<Integer, Map<Key, Register[]>> lives = new TreeMap<>();
     private final Map<String, Write> puts = new HashMap<>();
     private final Map<Key, NavigableSet<Version>> markers = new HashMap<>();
+    private final List<Acknowledgement> acknowledgements = new ArrayList<>();
     private final long[] rises;
     private final List<Map<Integer, Long>> firstServed = new ArrayList<>();
     private int deletedUpTo;
@@ -99,6 +102,7 @@ public final class History {
             markerSent(write.key, version);
         }
         write.acknowledgedIn = life;
+        acknowledgements.add(new Acknowledgement(start(write.start.site), life, write.key, version));
         identify(write, version);
         raise(life, write.key, write.start.site, new Floor(++tick, version, "P2", "acknowledged"));
     }
@@ -160,6 +164,25 @@ public final class History {
                 for (int to = 0; to < sites.size(); to++) {
                     raise(life, key, to, new Floor(++tick, version, "P1", "repaired from " + sites.get(from)));
                 }
+            }
+        }
+    }
+
+    /** Fails unless {@code held} shows every write that the site had acknowledged by then, or a later one. */
+    public void expectAcknowledged(Start then, int life, Function<Key, Optional<Version>> held, String holder) {
+        for (Acknowledgement it : acknowledgements) {
+            if (it.at.site == then.site
+                    && it.at.tick < then.tick
+                    && it.life == life
+                    && held.apply(it.key).orElse(Register.NOTHING).compareTo(it.version) < 0) {
+                throw new Violation(
+                        "P1",
+                        "%s acknowledged %s/%s at %s, but %s lacks it",
+                        sites.get(then.site),
+                        table,
+                        it.key.text(),
+                        it.version,
+                        holder);
             }
         }
     }

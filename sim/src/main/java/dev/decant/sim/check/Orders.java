@@ -71,7 +71,7 @@ public final class Orders {
      */
     public void expectOutcome(Optional<Storage> primary) {
         for (Order order : sent.descendingMap().values()) {
-            if (order.kind() == Order.Kind.REPLACEMENT) {
+            if (order.kind() == Order.Kind.REPLACEMENT || order.kind() == Order.Kind.EXPIRY) {
                 continue;
             }
             if (order.target().equals(primary) || voided.contains(order.moveId())) {

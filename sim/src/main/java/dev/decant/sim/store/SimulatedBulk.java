@@ -1,5 +1,7 @@
 package dev.decant.sim.store;
 
+import java.util.TreeMap;
+import java.util.Map;
 import dev.decant.core.port.Bulk;
 import dev.decant.core.row.CorruptRow;
 import dev.decant.core.row.Key;
@@ -32,22 +34,31 @@ record SimulatedBulk(Session session) implements Bulk {
         });
     }
 
-    /** It looks no further than it must: a row that only one replica of the source has raises no doubt. */
+    /** It looks no further than it must: a row that only one replica has raises no doubt. */
     @Override
     public CompletableFuture<Stretch> compare(Storage from, Storage to, Span span, long bytes) {
         Partition<Key, Row> source = session.partition(from);
         Partition<Key, Row> target = session.partition(to);
         return cover(Verb.COMPARE, from, to, Replicas.ofSite(session.site), span, bytes, (row, doubts) -> {
             Partition.Cell<Key, Row> has = target.assured(session.site, row.key());
-            boolean isBehind = target.newer(has, source.assured(session.site, row.key())) != has;
+            Partition.Cell<Key, Row> had = source.assured(session.site, row.key());
+            boolean differs = target.newer(has, had) != has || source.newer(had, has) != had;
             Span doubt = new Span(row.key().hash(), row.key().hash() + 1);
             boolean isDamaged = has != null && !has.value().isIntact();
-            if (isBehind && !isDamaged && session.store.dice.chance(0.7)) {
+            if (differs && !isDamaged && session.store.dice.chance(0.7)) {
                 doubts.lacking().add(row.key());
-            } else if ((isBehind || isDamaged) && !doubts.unproven().contains(doubt)) {
+            } else if ((differs || isDamaged) && !doubts.unproven().contains(doubt)) {
                 doubts.unproven().add(doubt);
             }
         });
+    }
+
+    private List<Row> rowsIn(Storage storage, int replicas, Span span) {
+        Key first = SimulatedRows.edge(span.from());
+        Key end = SimulatedRows.edge(span.to());
+        return Store.values(session.partition(storage)
+                .read(replicas, first, true, end, Integer.MAX_VALUE, session.site)
+                .cells());
     }
 
     private CompletableFuture<Stretch> cover(
@@ -63,15 +74,14 @@ record SimulatedBulk(Session session) implements Bulk {
                 exchange.fail("cannot use ring " + destination + ", which is " + health);
                 return;
             }
-            List<Row> rows = Store.values(session.partition(from)
-                    .read(
-                            replicas,
-                            SimulatedRows.edge(span.from()),
-                            true,
-                            SimulatedRows.edge(span.to()),
-                            Integer.MAX_VALUE,
-                            session.site)
-                    .cells());
+            boolean meetsGhosts = verb == Verb.LOAD && exchange.fate() == Fate.GHOST;
+            int asked = meetsGhosts ? session.store.ring(from.placement()).avoidedReplica(session.site) : replicas;
+            Map<Key, Row> byKey = new TreeMap<>();
+            if (verb == Verb.COMPARE) {
+                rowsIn(to, replicas, span).stream().filter(Row::isIntact).forEach(row -> byKey.put(row.key(), row));
+            }
+            rowsIn(from, asked, span).forEach(row -> byKey.put(row.key(), row));
+            List<Row> rows = List.copyOf(byKey.values());
             exchange.next(() -> {
                 try {
                     boolean isIdle = verb == Verb.LOAD && exchange.fate() == Fate.SKIMPED;

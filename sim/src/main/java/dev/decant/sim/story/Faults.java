@@ -1,5 +1,6 @@
 package dev.decant.sim.story;
 
+import java.util.stream.IntStream;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Row;
 import dev.decant.core.row.Storage;
@@ -26,6 +27,8 @@ record Faults(Stage stage, Traps traps) {
             case "cut" -> store.replication().cutOff(stage.site(words.word(1)), true, true);
             case "lag" -> store.ring(words.word(1)).setLag(stage.site(words.after("in")), nanos(words.after("by")));
             case "kill" -> store.ring(words.word(1)).setHealth(stage.site(words.after("in")), Ring.Health.DEAD);
+            case "lose-logs" -> IntStream.range(0, words.number("replicas", 1))
+                    .forEach(replica -> store.ring(words.word(1)).logs().restart(stage.site(words.after("in")), replica));
             case "heal" -> store.heal();
             case "surface" -> store.ring(words.word(1)).repair();
             case "spoil" -> spoil(Key.of(words.word(1)), words.after("in"));
