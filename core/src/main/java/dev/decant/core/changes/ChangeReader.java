@@ -136,8 +136,11 @@ public final class ChangeReader {
         }
 
         CompletableFuture<Void> giveUp(String node, List<Span> spans) {
-            ports.witness().saw(Event.CHANGES_UNKNOWN, "", "node " + node + " cannot tell about " + storage);
-            if (Safeguard.EVERY_REPLICAS_LOG.holds()) {
+            boolean wasMarked = from.of(node).isPresent();
+            if (wasMarked) {
+                ports.witness().saw(Event.CHANGES_UNKNOWN, "", "node " + node + " cannot tell about " + storage);
+            }
+            if (!wasMarked || Safeguard.EVERY_REPLICAS_LOG.holds()) {
                 replicas.get(node).forEach(shard -> spans.add(storage.spanOf(shard)));
             }
             return Async.done();
