@@ -34,7 +34,6 @@ public enum Event {
     STORAGE_PURGED,
     STRAGGLERS_PURGED,
     TABLE_REPAIRED,
-    REPAIR_REPEATED,
     TRAIL_FOLLOWED,
     STEP_FAILED,
     /** A bug: something failed that was not a port. It halts one move or one request, never the process. */

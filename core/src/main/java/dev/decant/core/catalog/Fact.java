@@ -40,7 +40,10 @@ public sealed interface Fact {
     record Confirmed(Rank rank, Step step, String site, long micros, String primary, Tally tally) implements Fact {
         @Override
         public Line toLine() {
-            return line(rank, "c" + keyOf(step) + site, tally.write(Wire.out().number(micros).text(primary)));
+            return line(
+                    rank,
+                    "c" + keyOf(step) + site,
+                    tally.write(Wire.out().number(micros).text(primary)));
         }
     }
 
@@ -90,7 +93,12 @@ public sealed interface Fact {
                 case 's' -> new Reached(Order.read(rank, in), stepOf(detail));
                 case 'c' ->
                     new Confirmed(
-                            rank, stepOf(detail.substring(0, 2)), detail.substring(2), in.number(), in.text(), Tally.read(in));
+                            rank,
+                            stepOf(detail.substring(0, 2)),
+                            detail.substring(2),
+                            in.number(),
+                            in.text(),
+                            Tally.read(in));
                 case 'e' -> new Elapsed(rank, detail);
                 case 'r' -> new Released(rank);
                 case 'w' -> new Waived(rank);

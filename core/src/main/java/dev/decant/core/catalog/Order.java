@@ -1,10 +1,10 @@
 package dev.decant.core.catalog;
 
-import java.util.List;
 import dev.decant.core.flow.Coded;
 import dev.decant.core.flow.Wire;
 import dev.decant.core.row.Storage;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -15,7 +15,13 @@ import java.util.Optional;
  * @param spared the old copies that earlier orders still retain, and that this one therefore does not retire
  */
 public record Order(
-        Rank rank, Kind kind, Optional<Storage> from, Optional<Storage> target, Terms terms, Origin origin, List<Spared> spared) {
+        Rank rank,
+        Kind kind,
+        Optional<Storage> from,
+        Optional<Storage> target,
+        Terms terms,
+        Origin origin,
+        List<Spared> spared) {
 
     /** An old copy, and the order whose {@code retain} it is kept for. */
     public record Spared(Storage storage, Rank by) {}
@@ -81,7 +87,9 @@ public record Order(
 
     /** Whether this order gives the storage up, once it has expired. */
     public boolean retires(Storage storage) {
-        return rank.isAboveMakerOf(storage) && !targets(storage) && spared.stream().noneMatch(it -> it.storage.equals(storage));
+        return rank.isAboveMakerOf(storage)
+                && !targets(storage)
+                && spared.stream().noneMatch(it -> it.storage.equals(storage));
     }
 
     Wire.Out write(Wire.Out out) {
@@ -96,7 +104,7 @@ public record Order(
                 .text(origin.by)
                 .number(origin.micros)
                 .text(origin.idempotencyKey)
-.list(spared, (each, it) -> each.storage(it.storage).text(it.by.key()));
+                .list(spared, (each, it) -> each.storage(it.storage).text(it.by.key()));
     }
 
     static Order read(Rank rank, Wire.In in) {
@@ -107,6 +115,6 @@ public record Order(
                 in.optional(Wire.In::storage),
                 new Terms(Duration.ofMillis(in.number()), in.flag(), in.integer(), in.text()),
                 new Origin(in.text(), in.text(), in.number(), in.text()),
-in.list(each -> new Spared(each.storage(), new Rank(each.text()))));
+                in.list(each -> new Spared(each.storage(), new Rank(each.text()))));
     }
 }

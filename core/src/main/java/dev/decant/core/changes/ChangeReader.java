@@ -67,13 +67,18 @@ public final class ChangeReader {
 
     /** How far the repair has followed the replicas' logs. */
     public CompletableFuture<Marks> repairCursors() {
-        return replicas().thenCompose(replicas -> replicas.isEmpty()
-                ? CompletableFuture.completedFuture(Marks.NONE)
-                : new RepairCursors(ports, limits).load(storage.placement()).thenApply(cursors -> {
-                    SortedMap<String, Mark> byNode = new TreeMap<>();
-                    replicas.keySet().forEach(node -> byNode.put(node, cursors.getOrDefault(node, Mark.BEGINNING)));
-                    return new Marks(byNode);
-                }));
+        return replicas()
+                .thenCompose(replicas -> replicas.isEmpty()
+                        ? CompletableFuture.completedFuture(Marks.NONE)
+                        : new RepairCursors(ports, limits)
+                                .load(storage.placement())
+                                .thenApply(cursors -> {
+                                    SortedMap<String, Mark> byNode = new TreeMap<>();
+                                    replicas.keySet()
+                                            .forEach(node ->
+                                                    byNode.put(node, cursors.getOrDefault(node, Mark.BEGINNING)));
+                                    return new Marks(byNode);
+                                }));
     }
 
     public CompletableFuture<Boolean> coversEveryReplica(Marks marks) {
@@ -153,7 +158,8 @@ public final class ChangeReader {
                     continue;
                 }
                 if (change.source() == Source.FILE) {
-                    changed.add(change.span().within(storage.spanOf(change.shard().index())));
+                    changed.add(
+                            change.span().within(storage.spanOf(change.shard().index())));
                 } else if (visited.add(change.span().from())) {
                     hashes.add(change.span().from());
                 }
@@ -168,10 +174,12 @@ public final class ChangeReader {
     private CompletableFuture<Marks> mark(Predicate<String> worthWaitingFor) {
         SortedMap<String, Mark> byNode = new TreeMap<>();
         return replicas()
-                .thenCompose(replicas -> Async.map(List.copyOf(replicas.keySet()), node -> ask(
-                                () -> ports.changeLog().mark(storage.placement(), node),
-                                ports.loop().nanos() + (worthWaitingFor.test(node) ? patience.toNanos() : 0))
-                        .thenAccept(mark -> mark.ifPresent(it -> byNode.put(node, it)))))
+                .thenCompose(replicas -> Async.map(
+                        List.copyOf(replicas.keySet()),
+                        node -> ask(
+                                        () -> ports.changeLog().mark(storage.placement(), node),
+                                        ports.loop().nanos() + (worthWaitingFor.test(node) ? patience.toNanos() : 0))
+                                .thenAccept(mark -> mark.ifPresent(it -> byNode.put(node, it)))))
                 .thenApply(asked -> new Marks(byNode));
     }
 
@@ -185,9 +193,11 @@ public final class ChangeReader {
 
     /** Empty if the node has not answered by the deadline. */
     private <T> CompletableFuture<Optional<T>> ask(Supplier<CompletableFuture<T>> call, long deadline) {
-        return call.get().thenApply(Optional::of).exceptionallyCompose(failure -> ports.loop().nanos() >= deadline
-                ? CompletableFuture.completedFuture(Optional.empty())
-                : Async.sleep(ports.loop(), limits.firstRetry()).thenCompose(woken -> ask(call, deadline)));
+        return call.get()
+                .thenApply(Optional::of)
+                .exceptionallyCompose(failure -> ports.loop().nanos() >= deadline
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : Async.sleep(ports.loop(), limits.firstRetry()).thenCompose(woken -> ask(call, deadline)));
     }
 
     /** None where the ring keeps no logs. */

@@ -1,12 +1,12 @@
 package dev.decant.core.changes;
 
-import java.util.UUID;
 import dev.decant.core.flow.Wire;
 import dev.decant.core.port.ChangeLog.Mark;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 
 /** A mark in the log of each replica of a storage. Of a node that has none here, nothing is known. */
 public record Marks(SortedMap<String, Mark> byNode) {
@@ -22,9 +22,11 @@ public record Marks(SortedMap<String, Mark> byNode) {
     }
 
     public Wire.Out write(Wire.Out out) {
-        return out.list(byNode.entrySet(), (each, entry) -> each.text(entry.getKey())
-                .number(entry.getValue().log())
-                .number(entry.getValue().position()));
+        return out.list(
+                byNode.entrySet(),
+                (each, entry) -> each.text(entry.getKey())
+                        .number(entry.getValue().log())
+                        .number(entry.getValue().position()));
     }
 
     public static Marks read(Wire.In in) {

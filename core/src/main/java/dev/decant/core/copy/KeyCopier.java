@@ -42,9 +42,11 @@ final class KeyCopier {
     }
 
     CompletableFuture<Void> sweep(Storage from, Storage to, List<Long> group) {
-        return halving(group, hashes -> lookUp(from, hashes)
-                .thenCompose(
-                        source -> lookUp(to, hashes).thenCompose(target -> reconcile(from, source, to, target))));
+        return halving(
+                group,
+                hashes -> lookUp(from, hashes)
+                        .thenCompose(source ->
+                                lookUp(to, hashes).thenCompose(target -> reconcile(from, source, to, target))));
     }
 
     CompletableFuture<Void> settle(Storage storage, List<Long> group) {

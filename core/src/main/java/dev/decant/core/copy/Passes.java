@@ -1,19 +1,18 @@
 package dev.decant.core.copy;
 
-import java.util.function.Function;
-import dev.decant.core.row.Storage;
-import dev.decant.core.flow.Gate;
 import dev.decant.core.Event;
 import dev.decant.core.Limits;
 import dev.decant.core.Settings;
 import dev.decant.core.catalog.Tally;
 import dev.decant.core.copy.Checkpoints.Checkpoint;
 import dev.decant.core.flow.Async;
+import dev.decant.core.flow.Gate;
 import dev.decant.core.flow.Routine;
 import dev.decant.core.port.Bulk.Stretch;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Unavailable;
 import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -35,6 +35,7 @@ public final class Passes implements Copier {
     private static final long KEY_BYTES = 1024;
     /** Statements about single keys spend their time on the way, mostly to other sites. */
     private static final int LOOK_UPS_A_CALL = 16;
+
     private static final int LOOK_UPS_AT_ONCE = 128;
 
     private final Ports ports;
@@ -77,8 +78,11 @@ public final class Passes implements Copier {
     }
 
     private CompletableFuture<Void> paced(List<List<Long>> groups, Function<List<Long>, CompletableFuture<Void>> work) {
-        return Async.forEach(groups, LOOK_UPS_A_CALL, group -> pace.pay(() -> group.size() * KEY_BYTES)
-                .thenCompose(paid -> lookUps.pass(() -> work.apply(group))));
+        return Async.forEach(
+                groups,
+                LOOK_UPS_A_CALL,
+                group -> pace.pay(() -> group.size() * KEY_BYTES)
+                        .thenCompose(paid -> lookUps.pass(() -> work.apply(group))));
     }
 
     /** Does this mover's slices of the passes that others offer. */

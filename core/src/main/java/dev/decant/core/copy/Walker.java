@@ -105,7 +105,10 @@ final class Walker {
             return CompletableFuture.completedFuture(stretch);
         }
         List<Long> hashes = stretch.lacking().stream().map(Key::hash).toList();
-        return Async.forEach(keys.group(hashes, pass.from(), pass.to()), 1, group -> keys.sweep(pass.from(), pass.to(), group))
+        return Async.forEach(
+                        keys.group(hashes, pass.from(), pass.to()),
+                        1,
+                        group -> keys.sweep(pass.from(), pass.to(), group))
                 .thenCompose(carried -> Async.forEach(stretch.unproven(), DOUBTS_AT_ONCE, this::sweepAll))
                 .thenApply(swept -> stretch);
     }
@@ -118,14 +121,15 @@ final class Walker {
     }
 
     private CompletableFuture<Stretch> copyPage(Span rest) {
-        return sourcePage(rest).thenCompose(page -> keys.write(pass.to(), page.rows()).thenApply(written -> stretchOf(page)));
+        return sourcePage(rest)
+                .thenCompose(page -> keys.write(pass.to(), page.rows()).thenApply(written -> stretchOf(page)));
     }
 
     /** Two sorted streams side by side. The source is read first: a write that it shows is then not missed in vain. */
     private CompletableFuture<Stretch> sweepPage(Span rest) {
         return sourcePage(rest)
                 .thenCompose(source -> targetRows(rest.endingAt(source.end()))
-.thenCompose(target -> keys.reconcile(pass.from(), source.rows(), pass.to(), target))
+                        .thenCompose(target -> keys.reconcile(pass.from(), source.rows(), pass.to(), target))
                         .thenApply(written -> stretchOf(source)));
     }
 

@@ -1,8 +1,8 @@
 package dev.decant.core.move;
 
-import java.time.Duration;
 import dev.decant.core.catalog.Rank;
 import dev.decant.core.catalog.Step;
+import java.time.Duration;
 import java.util.List;
 
 /** What one site does next about one order. */

@@ -55,8 +55,7 @@ final class Baselines {
     }
 
     CompletableFuture<Void> save(String table, Baseline baseline) {
-        Wire.Out value =
-                Wire.out().storage(baseline.from).storage(baseline.to).flag(baseline.verified);
+        Wire.Out value = Wire.out().storage(baseline.from).storage(baseline.to).flag(baseline.verified);
         baseline.toMarks.write(baseline.fromMarks.write(baseline.tally.write(value)));
         String key = baseline.rank.key() + baseline.from.id() + (baseline.verified ? "v" : "l");
         return ports.ledger().write(sheetOf(table), List.of(new Line(key, Fact.STAMP, value.seal())));

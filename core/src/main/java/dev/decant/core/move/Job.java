@@ -1,12 +1,12 @@
 package dev.decant.core.move;
 
-import dev.decant.core.catalog.Rank;
-import java.util.HashMap;
-import java.util.Map;
 import dev.decant.core.Limits;
+import dev.decant.core.catalog.Rank;
 import dev.decant.core.port.Loop;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** What a mover remembers about a table between two turns. Forgetting it only costs time. */
 final class Job {
@@ -85,9 +85,10 @@ final class Job {
         return Duration.ofNanos(Math.min(stuck, limits.lastRetry().toNanos()));
     }
 
-    /** For how long this job has seen the order's old copy being retained. */
+    /** For how long this job has seen the order wait for a retention, which began before that. */
     Duration retainedFor(Rank rank) {
-        return Duration.ofNanos(loop.nanos() - retainedSince.computeIfAbsent(rank, first -> loop.nanos()));
+        return Duration.ofNanos(
+                loop.nanos() - retainedSince.computeIfAbsent(rank.firstAttempt(), first -> loop.nanos()));
     }
 
     /** True at most once in each such time for which the job stays stuck at the same point. */

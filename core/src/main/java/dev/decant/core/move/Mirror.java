@@ -1,6 +1,5 @@
 package dev.decant.core.move;
 
-import dev.decant.core.copy.Copier;
 import dev.decant.core.Limits;
 import dev.decant.core.Safeguard;
 import dev.decant.core.Settings;
@@ -8,6 +7,7 @@ import dev.decant.core.catalog.Step;
 import dev.decant.core.catalog.Tally;
 import dev.decant.core.changes.ChangeReader;
 import dev.decant.core.changes.Marks;
+import dev.decant.core.copy.Copier;
 import dev.decant.core.copy.Pass;
 import dev.decant.core.flow.Async;
 import dev.decant.core.move.Baselines.Baseline;
@@ -122,8 +122,8 @@ final class Mirror {
                             .orElseGet(() -> markTarget(source, fromMarks))
                             .thenApply(toMarks ->
                                     new Baseline(turn.order().rank(), from, to, tally, fromMarks, toMarks, false)))
-                    .thenCompose(baseline ->
-                            baselines.save(turn.table(), baseline).thenApply(saved -> baseline));
+                    .thenCompose(
+                            baseline -> baselines.save(turn.table(), baseline).thenApply(saved -> baseline));
         });
     }
 
@@ -165,7 +165,8 @@ final class Mirror {
             return settleSource(round, baseline)
                     .thenCompose(settled -> sweep(round, baseline.from()))
                     .thenCompose(swept -> {
-                        boolean wasShort = ports.loop().nanos() - began < limits.shortRound().toNanos();
+                        boolean wasShort = ports.loop().nanos() - began
+                                < limits.shortRound().toNanos();
                         return catchUp(baseline.verifiedAt(until), wasShort ? 0 : roundsLeft - 1);
                     });
         });
@@ -182,10 +183,10 @@ final class Mirror {
     private CompletableFuture<Tally> saveFirst(Baseline baseline) {
         return baselines
                 .of(turn.table())
-                .thenCompose(known -> known.stream()
-                                .anyMatch(it -> it.verified() && it.rank().equals(baseline.rank()))
-                        ? Async.done()
-                        : baselines.save(turn.table(), baseline))
+                .thenCompose(known ->
+                        known.stream().anyMatch(it -> it.verified() && it.rank().equals(baseline.rank()))
+                                ? Async.done()
+                                : baselines.save(turn.table(), baseline))
                 .thenApply(saved -> baseline.tally());
     }
 
@@ -254,7 +255,9 @@ final class Mirror {
     private ChangeReader readerOf(Storage storage, List<Baseline> known) {
         return readerOf(
                 storage,
-                latest(known, it -> it.from().equals(storage) && it.tally().bytes() > 0).map(Baseline::tally).orElse(Tally.NONE));
+                latest(known, it -> it.from().equals(storage) && it.tally().bytes() > 0)
+                        .map(Baseline::tally)
+                        .orElse(Tally.NONE));
     }
 
     private ChangeReader readerOf(Storage storage, Tally size) {

@@ -1,15 +1,15 @@
 package dev.decant.core.move;
 
-import dev.decant.core.catalog.Fact;
-import java.util.Comparator;
-import java.util.Optional;
 import dev.decant.core.Safeguard;
+import dev.decant.core.catalog.Fact;
 import dev.decant.core.catalog.Life;
 import dev.decant.core.catalog.Order;
 import dev.decant.core.catalog.Standing;
 import dev.decant.core.catalog.Step;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The state machine of a move: from the facts and the time, what this site does next about a life's top order. Movers
@@ -85,12 +85,12 @@ public record Planner(String site, List<String> sites) {
 
     private Action retainSpared(Life life, long confirmedHere, long wallMicros) {
         List<Order.Spared> retained = life.stillRetained(sites);
-        if (!retained.containsAll(life.top().order().spared())) {
-            return isHome(life.top()) ? new Action.ExpireSpared() : new Action.Finished();
-        }
         List<Standing> orders =
                 retained.stream().flatMap(it -> life.find(it.by()).stream()).toList();
-        return retain(orders, confirmedHere, wallMicros);
+        Action next = orders.isEmpty() ? new Action.Finished() : retain(orders, confirmedHere, wallMicros);
+        boolean someAreOver = !retained.containsAll(life.top().order().spared());
+        // Those that are over here are recorded first, so that one expiry takes them all.
+        return someAreOver && isHome(life.top()) && !(next instanceof Action.Work) ? new Action.ExpireSpared() : next;
     }
 
     /**

@@ -1,7 +1,5 @@
 package dev.decant.core.move;
 
-import dev.decant.core.copy.Copier;
-import dev.decant.core.catalog.Rank;
 import dev.decant.core.Event;
 import dev.decant.core.Safeguard;
 import dev.decant.core.Settings;
@@ -10,8 +8,10 @@ import dev.decant.core.catalog.Fact;
 import dev.decant.core.catalog.Facts;
 import dev.decant.core.catalog.Life;
 import dev.decant.core.catalog.Order;
+import dev.decant.core.catalog.Rank;
 import dev.decant.core.catalog.Step;
 import dev.decant.core.catalog.Tally;
+import dev.decant.core.copy.Copier;
 import dev.decant.core.flow.Async;
 import dev.decant.core.port.Ports;
 import dev.decant.core.row.Storage;
@@ -132,7 +132,10 @@ public final class Steps {
 
     private CompletableFuture<Tally> work(Turn turn, Step step, Life life) {
         return switch (step) {
-            case CREATED -> source(life).map(from -> prefill(turn, from)).orElseGet(() -> mirror(turn).skipPrefill());
+            case CREATED ->
+                source(life)
+                        .map(from -> prefill(turn, from))
+                        .orElseGet(() -> mirror(turn).skipPrefill());
             case MIRRORING -> source(life).map(from -> sweep(turn, from)).orElse(NO_WORK);
             case COPIED -> compareSites(turn, life);
             case PURGED -> purge(turn, life).thenApply(purged -> Tally.NONE);
@@ -169,10 +172,12 @@ public final class Steps {
 
     /** The primary, if every site swept from it. They differ when only some have met an earlier order's promotion. */
     private Optional<Storage> sweptFrom(Life life) {
-        return life.primary().filter(primary -> settings.sites().stream().allMatch(site -> life.top()
-                .confirmation(Step.MIRRORING, site)
-                .filter(it -> it.primary().equals(primary.id()))
-                .isPresent()));
+        return life.primary()
+                .filter(primary -> settings.sites().stream()
+                        .allMatch(site -> life.top()
+                                .confirmation(Step.MIRRORING, site)
+                                .filter(it -> it.primary().equals(primary.id()))
+                                .isPresent()));
     }
 
     private static String idOf(Optional<Storage> storage) {
@@ -190,7 +195,8 @@ public final class Steps {
                 .toList();
         // A spared copy may still be rolled back to.
         if (turn.order().spared().isEmpty()) {
-            Async.bestEffort(new Baselines(ports, settings.limits()).forget(turn.table(), turn.order().rank()));
+            Async.bestEffort(new Baselines(ports, settings.limits())
+                    .forget(turn.table(), turn.order().rank()));
         }
         return Async.forEach(retired, 1, storage -> purge.purge(turn.subject(), storage, first));
     }

@@ -135,15 +135,17 @@ public final class Turns {
     /** A wall clock that was set back must not keep an old copy for longer than this mover has itself seen it kept. */
     private Action next(Job job, Life life) {
         Action action = planner.next(life, loop.wallMicros());
-        return action instanceof Action.AwaitRetention retention && leftOf(job, retention) <= 0
+        return action instanceof Action.AwaitRetention retention && leftOf(job, life, retention) <= 0
                 ? new Action.EndRetention(retention.rank())
                 : action;
     }
 
     /** In milliseconds, by whichever clock says less. */
-    private long leftOf(Job job, Action.AwaitRetention retention) {
+    private long leftOf(Job job, Life life, Action.AwaitRetention retention) {
         long byWallClock = (retention.untilMicros() - loop.wallMicros()) / 1000 + 1;
-        return Math.min(byWallClock, retention.length().minus(job.retainedFor(retention.rank())).toMillis());
+        return Math.min(
+                byWallClock,
+                retention.length().minus(job.retainedFor(life.top().rank())).toMillis());
     }
 
     private static int urgency(Action action) {
@@ -201,8 +203,11 @@ public final class Turns {
             Async.bestEffort(books.catalog().settle(job.table()));
         }
         if (turn.action() instanceof Action.AwaitRetention retention) {
-            return Duration.ofMillis(
-                    Math.max(1, Math.min(leftOf(job, retention), limits.slowPoll().toMillis())));
+            return Duration.ofMillis(Math.max(
+                    1,
+                    Math.min(
+                            leftOf(job, turn.life(), retention),
+                            limits.slowPoll().toMillis())));
         }
         if (turn.action() instanceof Action.AwaitClocks) {
             if (job.isTimeToSend(limits.sendAgainAfter())) {

@@ -70,8 +70,8 @@ public final class MoverRole {
                 new Turns(ports.loop(), settings, crowd, books, announcer, steps, overseer));
 
         Catalog forRepairs = new Catalog(ports, limits);
-        TableRepair routine = tableRepair(forRepairs, new Pace(ports.loop(), 1, limits::routineRepairBytesPerSecond));
-        TableRepair urgent = tableRepair(forRepairs, governor.repairPace());
+        TableRepair routine = tableRepair(new Pace(ports.loop(), 1, limits::routineRepairBytesPerSecond));
+        TableRepair urgent = tableRepair(governor.repairPace());
         continuousRepair =
                 new ContinuousRepair(ports, settings, forRepairs, crew, routine, urgent, governor.repairPace());
 
@@ -118,7 +118,7 @@ public final class MoverRole {
         return cap.lastRead().map(site -> Math.max(1, site / crew.size())).orElse(Pace.UNLIMITED);
     }
 
-    private TableRepair tableRepair(Catalog catalog, Pace pace) {
-        return new TableRepair(catalog, new Passes(ports, settings, crew, pace), ports.witness());
+    private TableRepair tableRepair(Pace pace) {
+        return new TableRepair(new Passes(ports, settings, crew, pace), ports.witness());
     }
 }

@@ -1,8 +1,9 @@
 package dev.decant.core.row;
 
-import java.util.List;
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
 /** The keys whose hash is at least {@code from} and below {@code to}. */
 public record Span(long from, long to) {
     public static final Span ALL = new Span(0, 1L << Key.HASH_BITS);

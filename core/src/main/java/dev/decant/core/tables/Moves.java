@@ -87,7 +87,8 @@ public final class Moves {
                             Optional.of(back),
                             Order.Terms.retaining(
                                     rollback ? move.order().terms().retain() : Duration.ZERO),
-                            desk.origin(by, ""), life.stillRetained(sites));
+                            desk.origin(by, ""),
+                            life.stillRetained(sites));
                     return place(facts, order, Step.CREATED);
                 }));
     }
@@ -155,7 +156,14 @@ public final class Moves {
         }
         Rank rank = life.top().rank().next(ports.loop());
         Optional<Storage> target = Optional.of(rank.newStorage(placement, shards));
-        return new Order(rank, Order.Kind.MOVE, Optional.of(primary), target, request.terms(), origin, life.stillRetained(sites));
+        return new Order(
+                rank,
+                Order.Kind.MOVE,
+                Optional.of(primary),
+                target,
+                request.terms(),
+                origin,
+                life.stillRetained(sites));
     }
 
     /** A site may hear of a table's move before it hears that the table's creation was promoted. */

@@ -1,11 +1,11 @@
 package dev.decant.core.tables;
 
-import dev.decant.core.catalog.Order;
 import dev.decant.core.Refusal;
 import dev.decant.core.Settings;
 import dev.decant.core.catalog.Fact;
 import dev.decant.core.catalog.Facts;
 import dev.decant.core.catalog.Life;
+import dev.decant.core.catalog.Order;
 import dev.decant.core.catalog.Standing;
 import dev.decant.core.catalog.Step;
 import dev.decant.core.catalog.TableRef;
@@ -40,9 +40,10 @@ final class Statuses {
 
     CompletableFuture<TableStatus> ofTable(Facts facts) {
         Life life = facts.current().orElseThrow(() -> Refusal.noTable(facts.table()));
-        CompletableFuture<Optional<MoveStatus>> move = from(facts, life.latestMove()).isPresent()
-                ? ofMove(facts, life.latestMove()).thenApply(Optional::of)
-                : CompletableFuture.completedFuture(Optional.empty());
+        CompletableFuture<Optional<MoveStatus>> move =
+                from(facts, life.latestMove()).isPresent()
+                        ? ofMove(facts, life.latestMove()).thenApply(Optional::of)
+                        : CompletableFuture.completedFuture(Optional.empty());
         return move.thenApply(latest -> new TableStatus(
                 TableRef.of(facts.table(), life.number()), life.primary(), life.storages(sites), latest));
     }
@@ -125,7 +126,7 @@ final class Statuses {
         return switch (step) {
             case CREATED -> "finish the copy";
             case MIRRORING -> "finish the sweep";
- case COPIED -> "compare the sites";
+            case COPIED -> "compare the sites";
             case PURGED -> "finish the purge";
             default -> "confirm \"" + step + "\"";
         };

@@ -15,7 +15,8 @@ class MergeTest {
     @Test
     void aTargetIsNothingThenLiveThenThePrimary() {
         assertThat(facts(exists, reached(first, CREATED)).view().live()).containsExactly(target(created));
-        assertThat(facts(exists, reached(first, MIRRORING)).view().live()).containsExactly(target(created), target(first));
+        assertThat(facts(exists, reached(first, MIRRORING)).view().live())
+                .containsExactly(target(created), target(first));
         assertThat(facts(exists, reached(first, PROMOTED)).view().live()).containsExactly(target(first));
     }
 

@@ -31,7 +31,8 @@ class PlannerTest {
             Step step = steps.get(i);
             assertThat(next("a", at(move, step, "b"))).isEqualTo(new Action.Confirm(step));
             assertThat(next("a", at(move, step, "a"))).isEqualTo(new Action.AwaitSites(step, List.of("b")));
-            assertThat(next("a", at(move, step, "a", "b"))).isEqualTo(step == COPIED ? new Action.Reach(CONSISTENT) : new Action.Confirm(steps.get(i + 1)));
+            assertThat(next("a", at(move, step, "a", "b")))
+                    .isEqualTo(step == COPIED ? new Action.Reach(CONSISTENT) : new Action.Confirm(steps.get(i + 1)));
         }
     }
 

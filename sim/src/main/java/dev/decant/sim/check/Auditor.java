@@ -1,14 +1,11 @@
 package dev.decant.sim.check;
 
-import dev.decant.core.catalog.Step;
-import dev.decant.core.catalog.Order;
-import dev.decant.core.catalog.Rank;
-import java.util.TreeMap;
-import java.util.HashSet;
-import java.util.Set;
 import dev.decant.core.Event;
 import dev.decant.core.catalog.Catalog;
 import dev.decant.core.catalog.Fact;
+import dev.decant.core.catalog.Order;
+import dev.decant.core.catalog.Rank;
+import dev.decant.core.catalog.Step;
 import dev.decant.core.catalog.View;
 import dev.decant.core.port.Line;
 import dev.decant.core.role.ServerRole;
@@ -23,9 +20,12 @@ import dev.decant.sim.machine.Machine;
 import dev.decant.sim.store.Call;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Watches a deployment. It does not wait for a client to meet a wrong answer: after every event that could matter, it
@@ -46,6 +46,7 @@ public final class Auditor {
         final Passed[] passed = new Passed[world.sites().size()];
         /** When each site first sent its confirmation of MIRRORING, for orders that are not consistent yet. */
         final Map<Rank, Map<Integer, History.Start>> mirroringConfirmed = new HashMap<>();
+
         final Set<Rank> consistent = new HashSet<>();
         Optional<Storage> lastPrimary = Optional.empty();
         long purges;
@@ -218,12 +219,14 @@ public final class Auditor {
         Storage target = order.target().orElseThrow();
         for (int site = 0; site < world.sites().size() && !purged.contains(target); site++) {
             int holder = site;
-            for (History.Start confirmed : table.mirroringConfirmed.get(order.rank()).values()) {
+            for (History.Start confirmed :
+                    table.mirroringConfirmed.get(order.rank()).values()) {
                 table.history.expectAcknowledged(
                         confirmed,
                         order.rank().life(),
                         key -> world.store().assured(holder, target, key).map(Row::version),
-                        "the consistent storage " + target + " in " + world.sites().get(site));
+                        "the consistent storage " + target + " in "
+                                + world.sites().get(site));
             }
         }
     }

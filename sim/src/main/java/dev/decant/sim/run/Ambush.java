@@ -56,7 +56,14 @@ final class Ambush implements Saboteur {
         boolean haunted = dice.chance(0.1);
         step = haunted
                 ? Step.PROMOTED
-                : dice.oneOf(Step.CREATED, Step.MIRRORING, Step.COPIED, Step.PROMOTED, Step.PROMOTED, Step.EXPIRED, Step.DROPPED);
+                : dice.oneOf(
+                        Step.CREATED,
+                        Step.MIRRORING,
+                        Step.COPIED,
+                        Step.PROMOTED,
+                        Step.PROMOTED,
+                        Step.EXPIRED,
+                        Step.DROPPED);
         window = Duration.ofMillis(haunted ? 300 : dice.oneOf(10, 200, 3_000));
         ghostSteps = haunted ? 0.7 : dice.oneOf(0.0, 0.0, 0.2, 0.5);
         ghostOrders = dice.oneOf(0.0, 0.0, 0.1, 0.4);

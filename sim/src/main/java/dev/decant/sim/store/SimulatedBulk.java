@@ -1,7 +1,5 @@
 package dev.decant.sim.store;
 
-import java.util.TreeMap;
-import java.util.Map;
 import dev.decant.core.port.Bulk;
 import dev.decant.core.row.CorruptRow;
 import dev.decant.core.row.Key;
@@ -11,6 +9,8 @@ import dev.decant.core.row.Storage;
 import dev.decant.sim.store.Call.Verb;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 

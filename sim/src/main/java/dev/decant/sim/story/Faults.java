@@ -1,6 +1,5 @@
 package dev.decant.sim.story;
 
-import java.util.stream.IntStream;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Row;
 import dev.decant.core.row.Storage;
@@ -10,6 +9,7 @@ import dev.decant.sim.store.Ring;
 import dev.decant.sim.store.Store;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The commands of a story that break things, and mend them. None of them answers. */
 record Faults(Stage stage, Traps traps) {
@@ -27,8 +27,10 @@ record Faults(Stage stage, Traps traps) {
             case "cut" -> store.replication().cutOff(stage.site(words.word(1)), true, true);
             case "lag" -> store.ring(words.word(1)).setLag(stage.site(words.after("in")), nanos(words.after("by")));
             case "kill" -> store.ring(words.word(1)).setHealth(stage.site(words.after("in")), Ring.Health.DEAD);
-            case "lose-logs" -> IntStream.range(0, words.number("replicas", 1))
-                    .forEach(replica -> store.ring(words.word(1)).logs().restart(stage.site(words.after("in")), replica));
+            case "lose-logs" ->
+                IntStream.range(0, words.number("replicas", 1))
+                        .forEach(replica ->
+                                store.ring(words.word(1)).logs().restart(stage.site(words.after("in")), replica));
             case "heal" -> store.heal();
             case "surface" -> store.ring(words.word(1)).repair();
             case "spoil" -> spoil(Key.of(words.word(1)), words.after("in"));
