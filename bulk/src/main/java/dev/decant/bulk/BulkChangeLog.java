@@ -34,7 +34,7 @@ record BulkChangeLog(BulkClient client) implements ChangeLog {
             Map<String, List<Integer>> shards = new TreeMap<>();
             for (Span rest = Span.ALL; !rest.isEmpty(); ) {
                 Layout layout =
-                        client.ring(storage.placement()).locate(storage, rest).layout();
+                        client.locate(storage, rest).layout();
                 for (Span shard : Spans.byShard(List.of(rest.endingAt(layout.end())), storage)) {
                     for (Address node : layout.at(shard.from()).holders().replicas()) {
                         shards.computeIfAbsent(node.toString(), first -> new ArrayList<>())

@@ -70,7 +70,7 @@ public final class BulkClient implements Bulk, AutoCloseable {
     @Override
     public CompletableFuture<Stretch> load(Storage from, Storage to, Span span, long bytes) {
         return call(() -> {
-            Reach reach = reach(from, to, span, bytes);
+            Reach reach = Reach.ofLoad(locate(from, span), locate(to, span), span, bytes);
             Replicas source = reach.source();
             Replicas target = reach.target();
             Map<Holders, List<Span>> byTarget = new LinkedHashMap<>();
@@ -97,12 +97,12 @@ public final class BulkClient implements Bulk, AutoCloseable {
     @Override
     public CompletableFuture<Stretch> compare(Storage from, Storage to, Span span, long bytes) {
         return call(() -> {
-            Reach reach = reach(from, to, span, bytes);
+            Reach reach = Reach.ofComparison(locate(from, span), locate(to, span), span, bytes);
             Stretch stretch = new Comparison(reach).run();
             // A quorum of the replicas that were proves nothing about the replicas that are.
             for (Replicas before : List.of(reach.source(), reach.target())) {
                 Storage storage = before.shelf().storage();
-                if (!ring(storage.placement()).locate(storage, span).layout().equals(before.layout())) {
+                if (!locate(storage, span).layout().equals(before.layout())) {
                     throw new Unavailable("the ring of " + storage + " changed during a comparison");
                 }
             }
@@ -165,8 +165,8 @@ public final class BulkClient implements Bulk, AutoCloseable {
                 .failures();
     }
 
-    private Reach reach(Storage from, Storage to, Span span, long bytes) {
-        return Reach.of(ring(from.placement()), from, ring(to.placement()), to, span, bytes);
+    Replicas locate(Storage storage, Span span) {
+        return ring(storage.placement()).locate(storage, span);
     }
 
     Ring ring(String placement) {

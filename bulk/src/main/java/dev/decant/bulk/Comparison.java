@@ -1,6 +1,9 @@
 package dev.decant.bulk;
 
 import static java.util.concurrent.CompletableFuture.supplyAsync;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 import dev.decant.bulk.BulkNode.Digest;
 import dev.decant.bulk.BulkNode.Stamp;
@@ -14,34 +17,41 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Proves that a quorum of the target's replicas has every row that a quorum of the source's had, or says where it
+ * Proves that a quorum of each storage's replicas has every row that a quorum of the other's had, or says where it
  * cannot.
  *
- * <p>Any two quorums of the source meet, and a replica that answers never loses a row or goes back to an older version.
+ * <p>Any two quorums of a storage meet, and a replica that answers never loses a row or goes back to an older version.
  * So whichever quorum answers, and however long after the call began, it shows every such row or a later version. It is
- * enough that a quorum of the target has all that it shows, and that is tried in two ways:
+ * enough that a quorum of the other storage has what it shows, and that is tried in two ways:
  *
  * <ol>
  *   <li>Both quorums digest small buckets. Where all the digests are equal, all hold the same rows.
- *   <li>Elsewhere, mostly because a client wrote in the meantime, the replicas list their versions. The source goes
- *       first, so that a write which reaches both storages cannot look missing from the target.
+ *   <li>Elsewhere, mostly because a client wrote in the meantime, the replicas list their versions. The source lists
+ *       before the target, and if need be after it too, so that a write which reaches both does not look missing.
  * </ol>
  */
 final class Comparison {
     private static final int ROWS_A_BUCKET = 16;
     private static final int MAX_BUCKETS = 16_384;
 
-    /** No more than twice this many rows are listed at once. A bucket that has more stays unproven. */
+    /**
+     * No more than twice this many rows are listed at once. A bucket that has more stays unproven, and so
+     * does every unequal one once this many keys are in doubt.
+     */
     private static final int MAX_LISTED_ROWS = 8_192;
 
     private final Reach reach;
     private final Replicas source;
     private final Replicas target;
-    private final List<Key> lacking = new ArrayList<>();
+    private final SortedSet<Key> lacking = new TreeSet<>();
     private final List<Span> unproven = new ArrayList<>();
 
     Comparison(Reach reach) {
@@ -55,7 +65,7 @@ final class Comparison {
         CompletableFuture<List<List<Digest>>> digesting = supplyAsync(
                 () -> target.poll(buckets, Holders::lastingQuorum, Holders::lastingQuorum, BulkNode::digest),
                 target.executor());
-        List<List<Digest>> ofSource = source.poll(buckets, Holders::quorum, Holders::quorum, BulkNode::digest);
+        List<List<Digest>> ofSource = source.poll(buckets, Holders::lastingQuorum, Holders::lastingQuorum, BulkNode::digest);
         List<List<Digest>> ofTarget = Threads.await(digesting);
 
         Tally seen = Tally.NONE;
@@ -72,7 +82,7 @@ final class Comparison {
                     .mapToLong(digest -> digest.tally().rows())
                     .max()
                     .orElseThrow();
-            if (rows > MAX_LISTED_ROWS) {
+            if (rows > MAX_LISTED_ROWS || lacking.size() > MAX_LISTED_ROWS) {
                 unproven.add(buckets.get(i));
                 continue;
             }
@@ -86,7 +96,7 @@ final class Comparison {
         }
         compareVersions(unequal);
 
-        return new Stretch(reach.span().to(), seen.rows(), seen.bytes(), lacking, Spans.joined(unproven));
+        return new Stretch(reach.span().to(), seen.rows(), seen.bytes(), List.copyOf(lacking), Spans.joined(unproven));
     }
 
     private List<Span> evenBuckets() {
@@ -101,49 +111,62 @@ final class Comparison {
     }
 
     private void compareVersions(List<Span> buckets) {
-        List<List<List<Stamp>>> ofSource = source.poll(buckets, Holders::quorum, Holders::quorum, BulkNode::stamps);
-        List<Debt> debts = new ArrayList<>();
+        List<Listing> ofSource = Listing.of(source, buckets);
+        List<Listing> ofTarget = Listing.of(target, buckets);
+        List<Span> unsettled = new ArrayList<>();
+        List<Map<Key, Version>> owedBySource = new ArrayList<>();
         for (int i = 0; i < buckets.size(); i++) {
-            TreeMap<Key, Version> newest = new TreeMap<>();
-            ofSource.get(i).stream()
-                    .flatMap(List::stream)
-                    .forEach(stamp -> newest.merge(stamp.key(), stamp.version(), Comparison::later));
-            debts.add(new Debt(buckets.get(i), newest));
-        }
-        settle(debts);
-        debts.forEach(debt -> lacking.addAll(debt.owed().keySet()));
-    }
-
-    /** Strikes out the rows that a quorum of the target has. All its replicas are asked, as one may have missed a load. */
-    private void settle(List<Debt> debts) {
-        List<List<List<Stamp>>> ofTarget = target.poll(
-                debts.stream().map(Debt::bucket).toList(),
-                Holders::lastingQuorum,
-                holders -> holders.replicas().size(),
-                BulkNode::stamps);
-        for (int i = 0; i < debts.size(); i++) {
-            Debt debt = debts.get(i);
-            debt.strikeOut(ofTarget.get(i), target.holders(debt.bucket()).lastingQuorum());
-        }
-    }
-
-    /** The versions in a bucket of the source that the target has not been seen to have. */
-    private record Debt(Span bucket, TreeMap<Key, Version> owed) {
-        void strikeOut(List<List<Stamp>> replicas, int quorum) {
-            Map<Key, Integer> holders = new HashMap<>();
-            for (List<Stamp> replica : replicas) {
-                for (Stamp stamp : replica) {
-                    Version due = owed.get(stamp.key());
-                    if (due != null && stamp.version().compareTo(due) >= 0) {
-                        holders.merge(stamp.key(), 1, Integer::sum);
-                    }
-                }
+            lacking.addAll(ofTarget.get(i).missing(ofSource.get(i).due()).keySet());
+            Map<Key, Version> owed = ofSource.get(i).missing(ofTarget.get(i).due());
+            if (!owed.isEmpty()) {
+                unsettled.add(buckets.get(i));
+                owedBySource.add(owed);
             }
-            owed.keySet().removeIf(key -> holders.getOrDefault(key, 0) >= quorum);
+        }
+        List<Listing> ofSourceAgain = Listing.of(source, unsettled);
+        for (int i = 0; i < unsettled.size(); i++) {
+            lacking.addAll(ofSourceAgain.get(i).missing(owedBySource.get(i)).keySet());
         }
     }
 
-    private static Version later(Version one, Version other) {
-        return one.compareTo(other) >= 0 ? one : other;
+    /** For each key of one bucket, its versions on the replicas that answered, the latest first. */
+    private record Listing(Holders holders, int answers, Map<Key, List<Version>> versions) {
+        /** All replicas are asked, as one may have missed a load. */
+        static List<Listing> of(Replicas storage, List<Span> buckets) {
+            List<List<List<Stamp>>> stamps = storage.poll(
+                    buckets, Holders::lastingQuorum, holders -> holders.replicas().size(), BulkNode::stamps);
+            return IntStream.range(0, buckets.size())
+                    .mapToObj(i -> of(storage.holders(buckets.get(i)), stamps.get(i)))
+                    .toList();
+        }
+
+        private static Listing of(Holders holders, List<List<Stamp>> replicas) {
+            Map<Key, List<Version>> versions = replicas.stream()
+                    .flatMap(List::stream)
+                    .sorted(Comparator.comparing(Stamp::version).reversed())
+                    .collect(groupingBy(Stamp::key, mapping(Stamp::version, toList())));
+            return new Listing(holders, replicas.size(), versions);
+        }
+
+        /** The latest versions that a quorum may have had, if the replicas that did not answer had them too. */
+        Map<Key, Version> due() {
+            int copies = Math.max(1, holders.quorum() - (holders.replicas().size() - answers));
+            Map<Key, Version> due = new HashMap<>();
+            versions.keySet().forEach(key -> latestOn(copies, key).ifPresent(version -> due.put(key, version)));
+            return due;
+        }
+
+        /** Those of the versions that no quorum has been seen to have reached. */
+        Map<Key, Version> missing(Map<Key, Version> due) {
+            Map<Key, Version> missing = new HashMap<>(due);
+            missing.keySet().removeIf(key -> latestOn(holders.lastingQuorum(), key)
+                    .filter(held -> held.compareTo(due.get(key)) >= 0)
+                    .isPresent());
+            return missing;
+        }
+
+        private Optional<Version> latestOn(int copies, Key key) {
+            return versions.getOrDefault(key, List.of()).stream().skip(copies - 1).findFirst();
+        }
     }
 }

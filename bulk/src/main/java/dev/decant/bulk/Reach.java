@@ -8,19 +8,36 @@ import dev.decant.core.row.Storage;
 
 /** The start of a span that one call takes on: who holds it at both ends, and about how much is in it. */
 record Reach(Replicas source, Replicas target, Span span, long rows, long bytes) {
-    /** Hashes are uniform, so a few rows tell how far {@code bytes} will go. Only the cost rests on the estimate. */
-    static Reach of(Ring fromRing, Storage from, Ring toRing, Storage to, Span span, long bytes) {
-        Replicas source = fromRing.locate(from, span);
-        Replicas target = toRing.locate(to, span);
-        Layout.Run first = source.layout().runs().get(0);
-        Sample sample =
-                source.nodes().askAny(first.holders().replicas(), node -> node.sample(source.shelf(), first.span()));
+    /** Hashes are uniform, so a few rows tell how far a number of bytes will go. Only the cost rests on the estimate. */
+    private record Density(double rowsPerHash, double bytesPerHash) {
+        static Density of(Replicas storage) {
+            Layout.Run first = storage.layout().runs().get(0);
+            Sample sample = storage.nodes()
+                    .askAny(first.holders().replicas(), node -> node.sample(storage.shelf(), first.span()));
+            double sampled = sample.end() - first.span().from();
+            // One more, or a sample that met no row would promise that there are none.
+            Tally met = sample.tally().plus(new Tally(1, 0));
+            return new Density(met.rows() / sampled, met.weight() / sampled);
+        }
 
-        double sampled = sample.end() - span.from();
-        // One more, or a sample that met no row would promise that there are none.
-        Tally met = sample.tally().plus(new Tally(1, 0));
-        double rowsPerHash = met.rows() / sampled;
-        double bytesPerHash = met.weight() / sampled;
+        Density max(Density other) {
+            return new Density(Math.max(rowsPerHash, other.rowsPerHash), Math.max(bytesPerHash, other.bytesPerHash));
+        }
+    }
+
+    static Reach ofLoad(Replicas source, Replicas target, Span span, long bytes) {
+        return of(source, target, span, bytes, Density.of(source));
+    }
+
+    /** A comparison reads both storages, and either may have far more rows than the other. */
+    static Reach ofComparison(Replicas source, Replicas target, Span span, long bytes) {
+        return of(source, target, span, bytes, Density.of(source).max(Density.of(target)));
+    }
+
+    private static Reach of(Replicas source, Replicas target, Span span, long bytes, Density density) {
+        Storage to = target.shelf().storage();
+        double rowsPerHash = density.rowsPerHash();
+        double bytesPerHash = density.bytesPerHash();
         long end = Math.min(source.layout().end(), target.layout().end());
         // Large shards go one by one: a file of one partition overlaps no other, and need not be compacted soon.
         Span shard = to.spanOf(to.shardOf(span.from()));

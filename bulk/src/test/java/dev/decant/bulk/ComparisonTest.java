@@ -27,7 +27,7 @@ class ComparisonTest {
     private FakeRing target = new FakeRing(3, 8);
 
     @Property(tries = 60)
-    void whatIsNotDoubtedIsOnAQuorumOfTheTarget(@ForAll long seed) {
+    void whatIsNotDoubtedIsOnAQuorumOfBothOrOfNeither(@ForAll long seed) {
         Random random = new Random(seed);
         source = new FakeRing(3 + random.nextInt(4), 1 << random.nextInt(5));
         target = new FakeRing(3 + random.nextInt(4), 1 << random.nextInt(5));
@@ -46,19 +46,19 @@ class ComparisonTest {
         List<Span> doubts = doubts();
         for (Key key : KEYS) {
             for (Version version : List.of(OLD, NEW)) {
-                if (source.replicasWith(key, version) >= 2 && doubts.stream().noneMatch(d -> d.contains(key.hash()))) {
-                    assertThat(target.replicasWith(key, version)).isGreaterThanOrEqualTo(2);
+                if (doubts.stream().noneMatch(d -> d.contains(key.hash()))) {
+                    assertThat(target.replicasWith(key, version) >= 2).isEqualTo(source.replicasWith(key, version) >= 2);
                 }
             }
         }
     }
 
     @Example
-    void aTargetThatIsAheadOrHasOneEmptyReplicaLeavesNoDoubt() {
+    void oneReplicaThatIsAheadOrEmptyLeavesNoDoubt() {
         KEYS.forEach(key -> source.put(key, OLD, 0, 1, 2));
         KEYS.forEach(key -> target.put(key, OLD, 0, 2));
         target.put(KEY, NEW, 0);
-        target.put(Key.of("written since"), NEW, 0, 1, 2);
+        source.put(Key.of("on one replica"), NEW, 1);
 
         assertThat(doubts()).isEmpty();
     }
@@ -68,6 +68,24 @@ class ComparisonTest {
         copyAll();
         source.put(KEY, NEW, 1, 2);
         target.put(KEY, NEW, 1);
+
+        assertThat(doubts()).containsExactly(JUST_THAT_KEY);
+    }
+
+    @Example
+    void aWriteThatOnlyTheTargetHasIsDoubtedAlone() {
+        copyAll();
+        target.put(KEY, NEW, 1, 2);
+
+        assertThat(doubts()).containsExactly(JUST_THAT_KEY);
+    }
+
+    @Example
+    void whileANodeIsJoiningTheSourceItsQuorumIsNotEnoughEither() {
+        copyAll();
+        target.put(KEY, NEW, 0, 1, 2);
+        source.put(KEY, NEW, 0, 1);
+        source.joining = List.of(FakeRing.address(9));
 
         assertThat(doubts()).containsExactly(JUST_THAT_KEY);
     }
@@ -100,7 +118,7 @@ class ComparisonTest {
     private List<Span> doubts() {
         List<Span> doubts = new ArrayList<>();
         for (Span rest = Span.ALL; !rest.isEmpty(); ) {
-            Reach reach = Reach.of(source.ring(), source.storage, target.ring(), target.storage, rest, 300_000);
+            Reach reach = Reach.ofComparison(source.ring().locate(source.storage, rest), target.ring().locate(target.storage, rest), rest, 300_000);
             doubts.addAll(new Comparison(reach).run().doubts());
             rest = rest.startingAt(reach.span().to());
         }

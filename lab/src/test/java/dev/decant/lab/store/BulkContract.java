@@ -67,6 +67,21 @@ abstract class BulkContract {
     }
 
     @Test
+    void aComparisonDoubtsEveryRowThatOnlyTheTargetHasAndGoesInStepsThroughThem() {
+        write(from, rows.subList(0, 2));
+        write(to, rows);
+        write(to, List.of(row(rows.get(0).key().text(), 11, 1)));
+
+        List<Stretch> stretches = whole((bulk, span) -> bulk.compare(from, to, span, STEP_BYTES / 4));
+
+        List<Span> doubts = stretches.stream().flatMap(stretch -> stretch.doubts().stream()).toList();
+        assertThat(rows)
+                .filteredOn(row -> !row.equals(rows.get(1)))
+                .allMatch(row -> doubts.stream().anyMatch(doubt -> doubt.contains(row.key().hash())));
+        assertThat(stretches).allMatch(stretch -> stretch.lacking().size() < rows.size() / 2);
+    }
+
+    @Test
     void aComparisonFailsAtABadChecksum() {
         Row good = row("damaged", 10, 1);
         write(from, List.of(new Row(good.key(), good.micros() + 1, good.cell())));
