@@ -35,8 +35,9 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- For a channel's file descriptor, as in a node. -->
-          <argLine>--add-opens=java.base/java.io=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED</argLine>
+          <!-- As in a node. Cassandra's engine can be started only once in a process. -->
+          <argLine>@../cluster/src/main/resources/dev/decant/cluster/layout/cassandra.args -Ddecant.log=ERROR</argLine>
+          <reuseForks>false</reuseForks>
         </configuration>
       </plugin>
       <plugin>

@@ -113,7 +113,7 @@ class CassandraStoreIT {
     }
 
     @Nested
-    class Changes extends ChangeLogContract {
+    class Changes extends ChangeLogCases {
         Changes() {
             super(store);
         }

@@ -167,7 +167,7 @@ abstract class ChangeLogContract {
                 .toList();
     }
 
-    private void assertCoveredByAQuorum(int site, Map<String, Mark> marks, List<Row> expected) {
+    void assertCoveredByAQuorum(int site, Map<String, Mark> marks, List<Row> expected) {
         assertThat(logsWith(site, marks, expected)).allMatch(count -> count >= 2);
     }
 

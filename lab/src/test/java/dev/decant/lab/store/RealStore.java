@@ -143,6 +143,13 @@ final class RealStore implements Subject, AutoCloseable {
         }
     }
 
+    /** Nothing on the machine vouches for the disk any more. */
+    void reboot(Member... nodes) throws IOException {
+        for (Member node : nodes) {
+            Files.delete(cluster.dir().resolve("run").resolve(node.name()).resolve("pulse"));
+        }
+    }
+
     void awaitSettling() {
         for (int site = 0; site < cluster.sites().size(); site++) {
             callUntilAnswered(site, each -> each.ledger().settle(Sheet.everywhere("probe"), "", 1));

@@ -110,7 +110,7 @@ abstract class RestartCases {
         write();
         cluster.cut(a.site());
         kill(a, b, c);
-        reboot(a, b, c);
+        store.reboot(a, b, c);
 
         start(a, b, c);
         assertEveryRowIsRead();
@@ -135,7 +135,7 @@ abstract class RestartCases {
         kill(c);
         writeAndPutBack(old);
         cluster.cut(a.site());
-        reboot(c);
+        store.reboot(c);
 
         start(a, b, c);
         awaitReady(c);
@@ -167,14 +167,7 @@ abstract class RestartCases {
         kill(a, b);
         new Disk(a).putBack(old.get(0));
         new Disk(b).putBack(old.get(1));
-        reboot(a, b);
-    }
-
-    /** Nothing on the machine vouches for the disk any more. */
-    private void reboot(Member... nodes) throws IOException {
-        for (Member node : nodes) {
-            Files.delete(cluster.dir().resolve("run").resolve(node.name()).resolve("pulse"));
-        }
+        store.reboot(a, b);
     }
 
     private void settle() {

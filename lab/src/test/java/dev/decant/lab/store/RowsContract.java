@@ -5,6 +5,7 @@ import static dev.decant.lab.store.Samples.rows;
 import static dev.decant.lab.store.Samples.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.decant.core.row.ShardId;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Page;
 import dev.decant.core.row.Row;
@@ -27,6 +28,22 @@ abstract class RowsContract {
 
     RowsContract(Subject subject) {
         this.subject = subject;
+    }
+
+    @Test
+    void aLookUpGivesJustTheRowsOfItsHashesInKeyOrder() {
+        Storage single = storage("hot", 1);
+        List<Row> all = Samples.sorted(List.of(
+                Samples.row("a", 1, 1), Samples.row("b", 1, 1), Row.deletion(Key.of("c"), new Version(1, 1))));
+        subject.call(0, ports -> ports.rows().write(single, all));
+        ShardId shard = new ShardId("hot", single.id(), 0);
+        long last = all.get(2).key().hash();
+        List<Long> hashes = List.of(last, 7L, all.get(0).key().hash(), last);
+
+        assertThat(subject.<List<Row>>call(0, ports -> ports.rows().lookUp(shard, hashes)))
+                .containsExactly(all.get(0), all.get(2));
+        assertThat(subject.<List<Row>>call(0, ports -> ports.rows().lookUp(shard, List.of())))
+                .isEmpty();
     }
 
     @Test

@@ -1,0 +1,199 @@
+package dev.decant.lab.store;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.cluster.LocalCluster;
+import dev.decant.cluster.Member;
+import dev.decant.core.port.ChangeLog.Change;
+import dev.decant.core.port.ChangeLog.Mark;
+import dev.decant.core.port.ChangeLog.Source;
+import dev.decant.core.port.Unavailable;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.ShardId;
+import dev.decant.core.row.Storage;
+import dev.decant.core.row.Version;
+import dev.decant.lab.faults.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The contract on real nodes, and what restarts and lost disks may not do to it. */
+@Timeout(600)
+abstract class ChangeLogCases extends ChangeLogContract {
+    private static final int DOCUMENT_BYTES = 10_000;
+
+    private final RealStore store;
+    private final LocalCluster cluster;
+    private final Member a;
+    private final Member b;
+    private final Member c;
+
+    ChangeLogCases(RealStore store) {
+        super(store);
+        this.store = store;
+        this.cluster = store.cluster;
+        this.a = store.nodes(0).get(0);
+        this.b = store.nodes(0).get(1);
+        this.c = store.nodes(0).get(2);
+    }
+
+    @AfterEach
+    void awaitTheSite() {
+        start(Stream.of(a, b, c).filter(node -> !cluster.isRunning(node.name())).toArray(Member[]::new));
+    }
+
+    @Test
+    void aKillKeepsTheLogAndTheWritesThatItHadOnlyInMemory() {
+        Storage origin = Samples.storage("hot", 1);
+        write(0, origin, List.of(Samples.row("loaded before the marks", 1, 1)));
+        load(origin, storage);
+        Map<String, Mark> marks = marks(0);
+        write(0, storage, rows);
+
+        String dead = name(a);
+        Stream.of(a, b, c).forEach(node -> cluster.kill(node.name()));
+        assertThatThrownBy(() -> read(0, dead, marks.get(dead))).hasCauseInstanceOf(Unavailable.class);
+        start(a, b, c);
+
+        assertCoveredByAQuorum(0, marks, rows);
+        assertThat(changesOf(a, marks)).noneMatch(change -> change.source() == Source.FILE);
+    }
+
+    @Test
+    void aCleanStopKeepsTheLogAcrossARebootAndTheCatchUpIsInIt() throws IOException {
+        Map<String, Mark> marks = marks(0);
+        Storage origin = Samples.storage("hot", 1);
+        cluster.terminate(a.name());
+        store.callUntilAnswered(0, ports -> ports.rows().write(origin, rows));
+        // A load leaves no hints, and its writer forgets it when killed: only a stream can bring these rows.
+        load(origin, storage);
+        cluster.kill(b.name());
+        cluster.kill(c.name());
+
+        store.reboot(a);
+        start(a, b, c);
+
+        List<Change> changes = changesOf(a, marks);
+        assertThat(rows).allMatch(row -> covers(changes, row));
+    }
+
+    /** The commit log numbers its segments by the clock, or after the last one in its folder if that is later. */
+    @Test
+    void aCommitLogWhosePositionsGoBackLosesNoChange() throws IOException {
+        Path commitLog = Path.of(a.dataDir(), "commitlog");
+        cluster.terminate(a.name());
+        Files.createFile(commitLog.resolve("CommitLog-8-" + 2 * System.currentTimeMillis() + ".log"));
+        store.reboot(a);
+        start(a);
+        write(0, storage, Samples.rows(rows.size(), 1));
+        Map<String, Mark> marks = marks(0);
+
+        cluster.terminate(a.name());
+        Disk.list(commitLog).forEach(Disk::delete);
+        store.reboot(a);
+        start(a);
+        // Now a quorum must include it.
+        cluster.kill(b.name());
+        store.callUntilAnswered(0, ports -> ports.rows().write(storage, rows));
+
+        List<Change> changes = changesOf(a, marks);
+        assertThat(rows).allMatch(row -> covers(changes, row));
+    }
+
+    @Test
+    void aLossOfPowerOrAnOldDiskMakesAMarkUnknown() throws IOException {
+        cluster.terminate(a.name());
+        Path old = new Disk(a).snapshot();
+        start(a);
+        Map<String, Mark> marks = marks(0);
+        write(0, storage, rows);
+
+        cluster.kill(a.name());
+        cluster.kill(b.name());
+        // A disk from a clean stop, put back over a reboot, is the one that looks most like a good one.
+        new Disk(a).putBack(old);
+        store.reboot(a);
+        store.reboot(b);
+        start(a, b);
+        write(0, storage, Samples.rows(1_000, 11));
+
+        assertThat(read(0, name(a), marks.get(name(a)))).isEmpty();
+        assertThat(read(0, name(b), marks.get(name(b)))).isEmpty();
+        assertThat(read(0, name(b), Mark.BEGINNING)).isEmpty();
+        assertThat(read(0, name(c), marks.get(name(c)))).isPresent();
+    }
+
+    @Test
+    void aLogThatOverflowsForgetsItsOldestMarks() throws IOException {
+        Path settings = cluster.dir().resolve("conf").resolve(c.name()).resolve("node.properties");
+        Files.writeString(settings, "\nchange.log.mib=1\n", APPEND);
+        cluster.terminate(c.name());
+        start(c);
+        Map<String, Mark> old = marks(0);
+
+        Storage busy = Samples.storage("hot", 1);
+        for (int round = 1; round <= 30; round++) {
+            write(0, busy, Samples.rows(1_000, round));
+        }
+        Map<String, Mark> recent = marks(0);
+        write(0, storage, rows);
+
+        assertThat(read(0, name(c), old.get(name(c)))).isEmpty();
+        assertCoveredByAQuorum(0, recent, rows);
+    }
+
+    @Test
+    void settlingRowsThatAllSitesHaveSendsNoDocumentBetweenThem() {
+        Random random = new Random(1);
+        List<Row> documents = IntStream.range(0, 100)
+                .mapToObj(n -> {
+                    byte[] document = new byte[DOCUMENT_BYTES];
+                    random.nextBytes(document);
+                    return Row.document(Key.of("key-" + n), new Version(1, n), document);
+                })
+                .toList();
+        List<Long> hashes = documents.stream().map(row -> row.key().hash()).toList();
+        Storage origin = Samples.storage("hot", 1);
+        write(0, origin, documents);
+        ShardId shard = new ShardId("hot", origin.id(), 0);
+        store.call(0, ports -> ports.rows().settle(shard, hashes));
+
+        // The least of several, since the first write may still be on its way to a third replica.
+        LongStream sent = LongStream.range(0, 5).map(again -> {
+            long before = cluster.crossSiteBytes();
+            store.call(0, ports -> ports.rows().settle(shard, hashes));
+            return cluster.crossSiteBytes() - before;
+        });
+
+        assertThat(sent.min().orElseThrow()).isLessThan(documents.size() * DOCUMENT_BYTES / 10);
+    }
+
+    private List<Change> changesOf(Member node, Map<String, Mark> marks) {
+        return read(0, name(node), marks.get(name(node))).orElseThrow();
+    }
+
+    private String name(Member node) {
+        return store.<List<String>>callUntilAnswered(0, ports -> ports.changeLog().nodes("hot")).stream()
+                .filter(name -> name.startsWith(node.address() + ":"))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private void start(Member... nodes) {
+        List.of(nodes).forEach(node -> cluster.start(node.name()));
+        List.of(nodes).forEach(node -> cluster.awaitReady(node.name()));
+        store.awaitSettling();
+    }
+}
