@@ -33,8 +33,7 @@ record BulkChangeLog(BulkClient client) implements ChangeLog {
         return client.call(() -> {
             Map<String, List<Integer>> shards = new TreeMap<>();
             for (Span rest = Span.ALL; !rest.isEmpty(); ) {
-                Layout layout =
-                        client.locate(storage, rest).layout();
+                Layout layout = client.locate(storage, rest).layout();
                 for (Span shard : Spans.byShard(List.of(rest.endingAt(layout.end())), storage)) {
                     for (Address node : layout.at(shard.from()).holders().replicas()) {
                         shards.computeIfAbsent(node.toString(), first -> new ArrayList<>())

@@ -14,15 +14,15 @@ import dev.decant.core.row.Key;
 import dev.decant.core.row.Span;
 import dev.decant.core.row.Version;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Comparator;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Proves that a quorum of each storage's replicas has every row that a quorum of the other's had, or says where it
@@ -65,7 +65,8 @@ final class Comparison {
         CompletableFuture<List<List<Digest>>> digesting = supplyAsync(
                 () -> target.poll(buckets, Holders::lastingQuorum, Holders::lastingQuorum, BulkNode::digest),
                 target.executor());
-        List<List<Digest>> ofSource = source.poll(buckets, Holders::lastingQuorum, Holders::lastingQuorum, BulkNode::digest);
+        List<List<Digest>> ofSource =
+                source.poll(buckets, Holders::lastingQuorum, Holders::lastingQuorum, BulkNode::digest);
         List<List<Digest>> ofTarget = Threads.await(digesting);
 
         Tally seen = Tally.NONE;
@@ -134,7 +135,10 @@ final class Comparison {
         /** All replicas are asked, as one may have missed a load. */
         static List<Listing> of(Replicas storage, List<Span> buckets) {
             List<List<List<Stamp>>> stamps = storage.poll(
-                    buckets, Holders::lastingQuorum, holders -> holders.replicas().size(), BulkNode::stamps);
+                    buckets,
+                    Holders::lastingQuorum,
+                    holders -> holders.replicas().size(),
+                    BulkNode::stamps);
             return IntStream.range(0, buckets.size())
                     .mapToObj(i -> of(storage.holders(buckets.get(i)), stamps.get(i)))
                     .toList();
@@ -159,14 +163,17 @@ final class Comparison {
         /** Those of the versions that no quorum has been seen to have reached. */
         Map<Key, Version> missing(Map<Key, Version> due) {
             Map<Key, Version> missing = new HashMap<>(due);
-            missing.keySet().removeIf(key -> latestOn(holders.lastingQuorum(), key)
-                    .filter(held -> held.compareTo(due.get(key)) >= 0)
-                    .isPresent());
+            missing.keySet()
+                    .removeIf(key -> latestOn(holders.lastingQuorum(), key)
+                            .filter(held -> held.compareTo(due.get(key)) >= 0)
+                            .isPresent());
             return missing;
         }
 
         private Optional<Version> latestOn(int copies, Key key) {
-            return versions.getOrDefault(key, List.of()).stream().skip(copies - 1).findFirst();
+            return versions.getOrDefault(key, List.of()).stream()
+                    .skip(copies - 1)
+                    .findFirst();
         }
     }
 }

@@ -47,7 +47,8 @@ class ComparisonTest {
         for (Key key : KEYS) {
             for (Version version : List.of(OLD, NEW)) {
                 if (doubts.stream().noneMatch(d -> d.contains(key.hash()))) {
-                    assertThat(target.replicasWith(key, version) >= 2).isEqualTo(source.replicasWith(key, version) >= 2);
+                    assertThat(target.replicasWith(key, version) >= 2)
+                            .isEqualTo(source.replicasWith(key, version) >= 2);
                 }
             }
         }
@@ -118,7 +119,11 @@ class ComparisonTest {
     private List<Span> doubts() {
         List<Span> doubts = new ArrayList<>();
         for (Span rest = Span.ALL; !rest.isEmpty(); ) {
-            Reach reach = Reach.ofComparison(source.ring().locate(source.storage, rest), target.ring().locate(target.storage, rest), rest, 300_000);
+            Reach reach = Reach.ofComparison(
+                    source.ring().locate(source.storage, rest),
+                    target.ring().locate(target.storage, rest),
+                    rest,
+                    300_000);
             doubts.addAll(new Comparison(reach).run().doubts());
             rest = rest.startingAt(reach.span().to());
         }

@@ -107,7 +107,8 @@ final class CqlRows implements Rows {
                         .thenApply(select -> select.bind(Shard.idBytes(shard.storage()), shard.index(), hashes)
                                 .setPageSize(Integer.MAX_VALUE)
                                 .setConsistencyLevel(level))
-                        .thenCompose(bound -> table.keyspace().execute(bound, level.isDcLocal() ? Pace.HEAVY : Pace.FAR)));
+                        .thenCompose(
+                                bound -> table.keyspace().execute(bound, level.isDcLocal() ? Pace.HEAVY : Pace.FAR)));
     }
 
     @Override

@@ -74,10 +74,12 @@ abstract class BulkContract {
 
         List<Stretch> stretches = whole((bulk, span) -> bulk.compare(from, to, span, STEP_BYTES / 4));
 
-        List<Span> doubts = stretches.stream().flatMap(stretch -> stretch.doubts().stream()).toList();
+        List<Span> doubts =
+                stretches.stream().flatMap(stretch -> stretch.doubts().stream()).toList();
         assertThat(rows)
                 .filteredOn(row -> !row.equals(rows.get(1)))
-                .allMatch(row -> doubts.stream().anyMatch(doubt -> doubt.contains(row.key().hash())));
+                .allMatch(row -> doubts.stream()
+                        .anyMatch(doubt -> doubt.contains(row.key().hash())));
         assertThat(stretches).allMatch(stretch -> stretch.lacking().size() < rows.size() / 2);
     }
 

@@ -185,7 +185,9 @@ abstract class ChangeLogCases extends ChangeLogContract {
     }
 
     private String name(Member node) {
-        return store.<List<String>>callUntilAnswered(0, ports -> ports.changeLog().nodes("hot")).stream()
+        return store
+                .<List<String>>callUntilAnswered(0, ports -> ports.changeLog().nodes("hot"))
+                .stream()
                 .filter(name -> name.startsWith(node.address() + ":"))
                 .findAny()
                 .orElseThrow();

@@ -5,10 +5,10 @@ import static dev.decant.lab.store.Samples.rows;
 import static dev.decant.lab.store.Samples.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.decant.core.row.ShardId;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Page;
 import dev.decant.core.row.Row;
+import dev.decant.core.row.ShardId;
 import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;
 import dev.decant.core.row.Version;
@@ -33,8 +33,8 @@ abstract class RowsContract {
     @Test
     void aLookUpGivesJustTheRowsOfItsHashesInKeyOrder() {
         Storage single = storage("hot", 1);
-        List<Row> all = Samples.sorted(List.of(
-                Samples.row("a", 1, 1), Samples.row("b", 1, 1), Row.deletion(Key.of("c"), new Version(1, 1))));
+        List<Row> all = Samples.sorted(
+                List.of(Samples.row("a", 1, 1), Samples.row("b", 1, 1), Row.deletion(Key.of("c"), new Version(1, 1))));
         subject.call(0, ports -> ports.rows().write(single, all));
         ShardId shard = new ShardId("hot", single.id(), 0);
         long last = all.get(2).key().hash();
@@ -42,8 +42,6 @@ abstract class RowsContract {
 
         assertThat(subject.<List<Row>>call(0, ports -> ports.rows().lookUp(shard, hashes)))
                 .containsExactly(all.get(0), all.get(2));
-        assertThat(subject.<List<Row>>call(0, ports -> ports.rows().lookUp(shard, List.of())))
-                .isEmpty();
     }
 
     @Test

@@ -43,7 +43,8 @@ final class SSTableChanges implements INotificationConsumer {
             watched.addAll(stores);
             stores.forEach(store -> store.getTracker().subscribe(this));
             covered.addAll(folder.coveredAtStart().orElseGet(this::present));
-            stores.forEach(store -> uncovered(store).forEach(this::log));
+            stores.forEach(this::logUncovered);
+            // Even with no table yet, or the next start could not continue the log.
             cover(List.of());
         }
     }

@@ -2,9 +2,6 @@ package dev.decant.node.bulk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
-import org.apache.cassandra.db.CassandraWriteContext;
-import org.apache.cassandra.utils.StorageCompatibilityMode;
 import dev.decant.bulk.LoggedChange;
 import dev.decant.core.port.ChangeLog.Mark;
 import dev.decant.core.port.ChangeLog.Source;
@@ -17,16 +14,15 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.cassandra.config.Config;
+import java.util.stream.Stream;
 import org.apache.cassandra.config.DatabaseDescriptor;
-import org.apache.cassandra.config.ParameterizedClass;
 import org.apache.cassandra.cql3.statements.schema.CreateTableStatement;
+import org.apache.cassandra.db.CassandraWriteContext;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.db.Mutation;
@@ -57,8 +53,7 @@ class ChangeRecorderTest {
     private static final Storage OTHER = new Storage("b".repeat(32), "hot", 1);
     private static final AtomicInteger KEYSPACES = new AtomicInteger();
 
-    private static final String CONFIG =
-            """
+    private static final String CONFIG = """
             partitioner: Murmur3Partitioner
             endpoint_snitch: SimpleSnitch
             listen_address: 127.0.0.1
@@ -178,10 +173,12 @@ class ChangeRecorderTest {
             writing = new FutureTask<>(() -> write(4), null);
             Thread writer = new Thread(writing);
             writer.start();
-            while (Stream.of(writer.getStackTrace()).noneMatch(frame -> frame.getMethodName().equals("reportWrite"))) {
+            while (Stream.of(writer.getStackTrace())
+                    .noneMatch(frame -> frame.getMethodName().equals("reportWrite"))) {
                 Thread.onSpinWait();
             }
-            assertThat(new Scans(table, STORAGE).sample(Span.ALL).tally().rows()).isOne();
+            assertThat(new Scans(table, STORAGE).sample(Span.ALL).tally().rows())
+                    .isOne();
         }
         writing.get();
     }
@@ -197,8 +194,7 @@ class ChangeRecorderTest {
                 flush();
                 return null;
             });
-            store.apply(
-                    update(table, STORAGE, 4), new CassandraWriteContext(write, null), true);
+            store.apply(update(table, STORAGE, 4), new CassandraWriteContext(write, null), true);
         }
         flushing.get();
 
@@ -255,7 +251,10 @@ class ChangeRecorderTest {
 
         logFolder = atTheKill;
         start(History.UNTOUCHED);
+        Mark afterTheStart = folder.log().mark();
+        start(History.UNTOUCHED);
 
+        assertThat(read(afterTheStart)).isEmpty();
         assertThat(read(mark)).containsExactly(change(STORAGE, 7, 8, Source.FILE));
     }
 
@@ -282,8 +281,8 @@ class ChangeRecorderTest {
                                 + " PRIMARY KEY ((storage, shard), hash, key))",
                         keyspace)
                 .build();
-        Schema.instance.transform(
-                schema -> schema.withAddedOrUpdated(KeyspaceMetadata.create(keyspace, KeyspaceParams.simple(1), Tables.of(rows))));
+        Schema.instance.transform(schema -> schema.withAddedOrUpdated(
+                KeyspaceMetadata.create(keyspace, KeyspaceParams.simple(1), Tables.of(rows))));
         return RowTable.of(keyspace);
     }
 
@@ -304,7 +303,8 @@ class ChangeRecorderTest {
     }
 
     private void importFrom(RowTable other) {
-        String from = other.store().getDirectories().getDirectoryForNewSSTables().path();
+        String from =
+                other.store().getDirectories().getDirectoryForNewSSTables().path();
         assertThat(store.importNewSSTables(Set.of(from), false, false, false, false, false, false, true))
                 .isEmpty();
     }

@@ -188,7 +188,9 @@ class NodeChangeLogTest {
 
         assertThat(segment.file())
                 .hasFileName("v1-00000000000000ab-0000000000000001-0000000000000002-0000000000000003.changes");
-        assertThat(HexFormat.of().formatHex(entry.array())).isEqualTo("0123456789abcdef0123456789abcdefea40a1350000000400000000000000050000000000000006024d996a95");
+        assertThat(HexFormat.of().formatHex(entry.array()))
+                .isEqualTo(
+                        "0123456789abcdef0123456789abcdefea40a1350000000400000000000000050000000000000006024d996a95");
     }
 
     /** As after a kill: nothing is closed. */
