@@ -13,7 +13,9 @@ import dev.decant.cluster.rig.Addresses;
 import dev.decant.cluster.rig.Link;
 import dev.decant.cluster.rig.Rig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +69,12 @@ final class Blueprint {
                 new NodeFiles(topology, credentials, ring, node, folder.data(node.name()), folder.run(node.name()))
                         .render(sizing.node(), launch, Jars.heapMeter())
                         .writeTo(launch.folder());
+                if (!shape.keepsHints()) {
+                    Files.writeString(
+                            launch.folder().resolve("cassandra.yaml"),
+                            "hinted_handoff_enabled: false\n",
+                            StandardOpenOption.APPEND);
+                }
             }
         }
     }

@@ -68,6 +68,8 @@ public final class Shape {
             description = "Less CPU in the first minutes, less speed after (default: on few cores).")
     private boolean frugal;
 
+    private boolean hints = true;
+
     public Shape sites(int count) {
         sites = count;
         return this;
@@ -127,6 +129,16 @@ public final class Shape {
     public Shape frugal(boolean cheap) {
         frugal = cheap;
         return this;
+    }
+
+    /** Without hints, what a node cannot send to another at once is never sent: for fault tests. */
+    public Shape hints(boolean kept) {
+        hints = kept;
+        return this;
+    }
+
+    boolean keepsHints() {
+        return hints;
     }
 
     boolean isFrugal() {

@@ -1,10 +1,13 @@
 package dev.decant.lab.faults;
 
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.servererrors.UnavailableException;
 import dev.decant.cassandra.RingConfig;
 import dev.decant.cassandra.Sessions;
 import dev.decant.cassandra.Wiring;
@@ -30,6 +33,24 @@ public final class Cql implements AutoCloseable {
                         .setConsistencyLevel(ConsistencyLevel.LOCAL_QUORUM)
                         .setTimeout(Duration.ofMinutes(1)))
                 .all();
+    }
+
+    /** For the only node of its site: whether it knows of no second live replica, and so sends nothing to other sites. */
+    public boolean seesOtherSitesDown() {
+        try {
+            session.execute(SimpleStatement.newInstance(
+                            "SELECT * FROM system_distributed.view_build_status WHERE keyspace_name = 'none' AND view_name = 'none'")
+                    .setConsistencyLevel(ConsistencyLevel.TWO)
+                    .setTimeout(Duration.ofSeconds(1)));
+            return false;
+        } catch (DriverException e) {
+            return Stream.concat(
+                            Stream.of(e),
+                            e instanceof AllNodesFailedException all
+                                    ? all.getAllErrors().values().stream().flatMap(List::stream)
+                                    : Stream.empty())
+                    .anyMatch(UnavailableException.class::isInstance);
+        }
     }
 
     /** Runs the statement once for each value, many at a time. */

@@ -3,12 +3,14 @@ package dev.decant.lab.faults;
 import dev.decant.cluster.Shape;
 import java.time.Duration;
 
-/** The two clusters that scenarios run on. One with the parts of both would need 36 storage nodes. */
+/** The clusters that scenarios run on. One with both replicas and rings would need 36 storage nodes. */
 public enum Layout {
     /** One ring, with three replicas in each site. */
     REPLICAS,
     /** A ring for each placement and one for the catalog, with one replica in each site. */
-    RINGS;
+    RINGS,
+    /** The same, on nodes that keep no hints. */
+    RINGS_WITHOUT_HINTS;
 
     Shape shape(Form form) {
         Shape shape = new Shape()
@@ -22,6 +24,6 @@ public enum Layout {
         }
         return this == REPLICAS
                 ? shape.nodes(3).sharedRing(true)
-                : shape.nodes(1).catalogRing(true);
+                : shape.nodes(1).catalogRing(true).hints(this == RINGS);
     }
 }

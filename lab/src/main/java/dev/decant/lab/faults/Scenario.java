@@ -10,6 +10,7 @@ import dev.decant.lab.faults.scenario.Overload;
 import dev.decant.lab.faults.scenario.SilentNode;
 import dev.decant.lab.faults.scenario.Sleepers;
 import dev.decant.lab.faults.scenario.Soak;
+import dev.decant.lab.faults.scenario.StrandedWrites;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -20,6 +21,8 @@ public enum Scenario {
     STALE_SERVERS(Layout.RINGS, Sleepers::staleServers),
     LAG(Layout.RINGS, Networks::lag),
     LONG_LAG(Layout.RINGS, Networks::longLag),
+    STRANDED(Layout.RINGS, StrandedWrites::withHints),
+    STRANDED_NO_HINTS(Layout.RINGS_WITHOUT_HINTS, StrandedWrites::withoutHints),
     KILL_EACH_STEP(Layout.REPLICAS, Crashes::atEachStep),
     LOST_HINTS(Layout.REPLICAS, Crashes::lostHints),
     SITE_CRASH(Layout.REPLICAS, Crashes::wholeSite),

@@ -21,10 +21,22 @@ public final class Subject {
         this.site = site;
     }
 
+    /** The same table, for an operator in that site. */
+    public Subject in(String name) {
+        return new Subject(
+                trial,
+                moves,
+                trial.load().clients().get(trial.sites().indexOf(name)).site());
+    }
+
     /** To another shard count, keeping the old copy for no time. */
     public Move start(String placement, boolean hold) {
+        return start(placement, Optional.of("0s"), hold);
+    }
+
+    public Move start(String placement, Optional<String> retain, boolean hold) {
         int shards = until("the table to be shown", () -> moves.latest(site)).shards() == 8 ? 2 : 8;
-        return order("a move", () -> moves.start(site, placement, shards, "0s", hold));
+        return order("a move", () -> moves.start(site, placement, shards, retain, hold));
     }
 
     public Move cancel(Move move) {

@@ -220,6 +220,11 @@ public final class Trial {
         return subjects.get(index);
     }
 
+    /** The first of such further tables. */
+    public Subject subjectOf(Load further) {
+        return new Subject(this, further.moves(0), further.clients().get(0).site());
+    }
+
     public RandomGenerator random() {
         return random;
     }

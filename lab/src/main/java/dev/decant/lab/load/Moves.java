@@ -1,6 +1,7 @@
 package dev.decant.lab.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.decant.lab.history.Entry.Order;
 import dev.decant.lab.history.Entry.Sighting;
 import dev.decant.lab.history.Recorder;
@@ -31,12 +32,15 @@ public final class Moves {
         this.recorder = recorder;
     }
 
-    public Optional<Move> start(Site site, String placement, int shards, String retain, boolean hold) {
-        return post(
-                site,
-                "/moves",
-                "{\"placement\":\"%s\",\"shards\":%d,\"retain\":\"%s\",\"hold\":%b}"
-                        .formatted(placement, shards, retain, hold));
+    /** @param retain absent for the default */
+    public Optional<Move> start(Site site, String placement, int shards, Optional<String> retain, boolean hold) {
+        ObjectNode body = Answer.JSON
+                .createObjectNode()
+                .put("placement", placement)
+                .put("shards", shards)
+                .put("hold", hold);
+        retain.ifPresent(time -> body.put("retain", time));
+        return post(site, "/moves", body.toString());
     }
 
     /** @param verb cancel, promote, pause or resume */

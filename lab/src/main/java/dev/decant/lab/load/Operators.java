@@ -162,7 +162,10 @@ public final class Operators implements AutoCloseable {
             int shards = 1 << random.nextInt(5);
             String retain = next == Plan.ROLL_BACK || next == Plan.MOVE_ON ? ROLLBACK_WINDOW : "0s";
             boolean hold = next == Plan.HOLD || (next == Plan.CANCEL && random.nextBoolean());
-            follow(moves.start(site, placement, shards == last.shards() ? 32 : shards, retain, hold), "moves", next);
+            follow(
+                    moves.start(site, placement, shards == last.shards() ? 32 : shards, Optional.of(retain), hold),
+                    "moves",
+                    next);
         }
 
         private void follow(Optional<Move> accepted, String newKind, Plan newPlan) {

@@ -29,10 +29,10 @@ public final class Crashes {
             List<Member> victims = new ArrayList<>(trial.cluster().processes(Role.MOVER, site));
             victims.add(trial.cluster().processes(Role.SERVER, site).get(turn / 2 % 2));
             // A storage node is slow to start, so the short form kills one only once.
-            if (trial.form() == Form.LONG || step.equals("copied")) {
+            if (trial.form() == Form.LONG || step.equals("mirroring")) {
                 victims.add(trial.stage().nodes(site, "hot").get(turn % 3));
             }
-            // Only a held move is ever at this step, and the operators hold one only by chance.
+            // Only a held move stays at this step, and the operators hold one only by chance.
             Subject subject = trial.subject(0);
             Optional<Move> held =
                     step.equals("consistent") ? Optional.of(subject.start("cold", true)) : Optional.empty();
@@ -97,7 +97,7 @@ public final class Crashes {
             List<Member> victims = trial.cluster().processes().stream()
                     .filter(member -> member.site().equals(site))
                     .toList();
-            trial.catchMoveIn("copied");
+            trial.catchMoveIn("mirroring");
             trial.lap();
             victims.parallelStream().forEach(trial.stage()::kill);
             trial.pass(2, 15);

@@ -40,7 +40,7 @@ public final class Destinations {
         Logs logs = Logs.ofMovers(trial.cluster(), trial.lastSite());
         destination.forEach(trial.stage()::kill);
         trial.pass(4, 10);
-        trial.demand(!subject.status(move).reached("copied"), "the move was past its copy before the fault");
+        trial.demand(!subject.status(move).reached("mirroring"), "the move was past its copy before the fault");
         trial.cluster().lag("cold", Duration.ZERO);
         trial.stage().revive(destination);
         subject.await(move, "purged");
@@ -66,7 +66,7 @@ public final class Destinations {
         Move move = subject.tell(subject.start("cold", true), "pause");
         movers.forEach(mover -> trial.cluster().resume(mover.name()));
         trial.pass(1, 30);
-        trial.expect(!subject.status(move).reached("copied"), "a paused move went on");
+        trial.expect(!subject.status(move).reached("mirroring"), "a paused move went on");
         return move;
     }
 
@@ -78,7 +78,7 @@ public final class Destinations {
         Move stuck = subject.await(
                 move, "say what it waits for", now -> !now.waitingFor().isEmpty());
         trial.note("the move is " + stuck.state() + ", and waits for: " + stuck.waitingFor());
-        trial.expect(!stuck.reached("copied"), "the move came to depend on a destination that takes no writes");
+        trial.expect(!stuck.reached("mirroring"), "the move came to depend on a destination that takes no writes");
         Move cancel = subject.await(subject.cancel(move), "promoted");
         trial.note("its cancel is " + cancel.state());
         Stats stats = trial.lap();

@@ -10,6 +10,8 @@ import dev.decant.lab.load.Move;
 import dev.decant.lab.load.Persist;
 import dev.decant.lab.load.Stats;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Sites that hear each other late or never, and clocks that disagree. */
 public final class Networks {
@@ -32,48 +34,54 @@ public final class Networks {
     }
 
     /**
-     * Documents cross between sites late while facts cross at once. So moves that retain nothing purge their source
-     * before other sites' writes to it have arrived.
+     * Documents cross between sites late while facts cross at once. One move is caught with two live storages, and one
+     * is ordered during the lag. The destination's lag ends first, so the caught move, which retains nothing, purges its
+     * source before other sites' writes to it have arrived.
      */
     private static void lag(Trial trial, Duration lag, int times) {
-        Subject subject = trial.subject(0);
-        int before = trial.operators().promoted();
+        Subject caught = trial.subject(0);
+        Subject later = trial.subject(1);
+        Move mirroring = startAndHoldAtMirroring(trial, caught);
+        trial.lap();
         trial.cluster().lag("hot", lag);
+        trial.cluster().lag("cold", lag);
         long began = System.nanoTime();
-        trial.pass(2, 2);
-        Move move = sweepUnderLag(trial, subject, lag);
         trial.pass(2, 5);
-        subject.await(subject.tell(move, "promote"), "purged");
-        Duration took = Duration.ofNanos(System.nanoTime() - began);
-        trial.note("a move was purged %d s into a lag of %d s".formatted(took.toSeconds(), lag.toSeconds()));
-        trial.demand(took.compareTo(lag) < 0, "the move waited for replication");
-        Persist.sleep(lag.multipliedBy(times).plus(lag.dividedBy(10)).minus(took));
-        trial.note((trial.operators().promoted() - before) + " moves were promoted during the lag");
-        trial.expectServed("during the lag", trial.lap(), 0.999);
-    }
-
-    /**
-     * A move reaches COPIED only while its destination answers from every site. So that lag first holds the move after
-     * its copy, until there are rows to carry. Then it lifts for a moment, in which a paused server holds back one
-     * site's sweep.
-     */
-    private static Move sweepUnderLag(Trial trial, Subject subject, Duration lag) {
-        trial.cluster().lag("cold", lag);
-        trial.pass(2, 3);
-        Move move = subject.await(subject.start("cold", true), "mirroring");
-        trial.pass(1, 3);
-        Member server = trial.cluster().processes(Role.SERVER, trial.lastSite()).get(0);
-        trial.cluster().pause(server.name());
-        trial.cluster().lag("cold", Duration.ZERO);
-        subject.await(move, "copied");
-        trial.cluster().lag("cold", lag);
         Logs logs = Logs.ofMovers(trial.cluster(), trial.lastSite());
-        trial.cluster().resume(server.name());
-        subject.await(move, "consistent");
-        long found = logs.sweepsThatFoundRows(move);
+        Movers.resume(trial, trial.lastSite());
+        Move ordered = later.start("cold", false);
+        caught.await(mirroring, "copied");
+        long found = logs.sweepsThatFoundRows(mirroring);
         trial.note(found + " sweeps carried rows to a lagging destination");
         trial.demand(found > 0, "no sweep carried rows to a lagging destination");
-        return move;
+
+        Persist.sleep(lag.multipliedBy(times).plus(lag.dividedBy(10)).minusNanos(System.nanoTime() - began));
+        for (Move move : List.of(caught.status(mirroring), later.status(ordered))) {
+            trial.note("a move is " + move.state() + ", and waits for: " + move.waitingFor());
+            trial.expect(move.isOver() || !move.waitingFor().isEmpty(), "a move does not say what it waits for");
+        }
+        trial.expectServed("during the lag", trial.lap(), 1);
+
+        trial.cluster().lag("cold", Duration.ZERO);
+        caught.await(mirroring, "purged");
+        trial.cluster().lag("hot", Duration.ZERO);
+        long ended = System.nanoTime();
+        trial.rest();
+        later.await(ordered, "purged");
+        Duration took = Duration.ofNanos(System.nanoTime() - ended);
+        trial.note("every move had ended %.1f s after the lag".formatted(took.toMillis() / 1e3));
+        trial.demand(took.compareTo(Duration.ofMinutes(2)) < 0, "moves took over 2 minutes after the lag");
+        trial.expectServed("after the lag", trial.lap(), 1);
+        trial.operators().rest(false);
+    }
+
+    private static Move startAndHoldAtMirroring(Trial trial, Subject subject) {
+        List<Move> started = new ArrayList<>();
+        Movers.holdLastSiteAfterCreated(
+                trial,
+                () -> started.add(subject.in(trial.lastSite()).start("cold", false)),
+                () -> List.of(subject.status(started.get(0))));
+        return subject.await(started.get(0), "mirroring");
     }
 
     /** A site is cut off. It serves on, and moves wait for it and say so. */

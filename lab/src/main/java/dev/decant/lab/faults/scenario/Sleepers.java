@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 /** Processes that stop for a while, and then carry on with what they believed. */
 public final class Sleepers {
 
-    /** The states in which a move waits for the sites or an operator. Only copied and promoted have a handshake. */
+    /** The states in which a move waits for the sites or an operator. Only mirroring and promoted have a handshake. */
     static final List<String> STEPS =
             List.of("created", "mirroring", "copied", "consistent", "promoted", "expired", "dropped");
 
@@ -33,7 +33,7 @@ public final class Sleepers {
             nap(trial, round % 2);
         }
         int turn = 0;
-        for (String step : trial.form().of(List.of("mirroring", "promoted"), STEPS)) {
+        for (String step : trial.form().of(List.of("created", "promoted"), STEPS)) {
             List<Member> sleepers = new ArrayList<>();
             Logs logs = new Logs(trial.cluster());
             trial.demand(trial.catchMoveIn(step), "no move was seen at " + step);
@@ -101,7 +101,9 @@ public final class Sleepers {
     public static void wokenMover(Trial trial) {
         int turn = 0;
         for (String step : trial.form()
-                .of(List.of("mirroring"), List.of("mirroring", "mirroring", "copied", "copied", "consistent"))) {
+                .of(
+                        List.of("created"),
+                        List.of("created", "created", "mirroring", "mirroring", "copied", "consistent"))) {
             int which = turn++ % 2;
             List<Subject> subjects = List.of(trial.subject(0), trial.subject(1));
             List<Move> moves = subjects.stream()

@@ -1,0 +1,161 @@
+package dev.decant.lab.faults.scenario;
+
+import dev.decant.cluster.Member;
+import dev.decant.cluster.Member.Role;
+import dev.decant.lab.faults.Cql;
+import dev.decant.lab.faults.Disk;
+import dev.decant.lab.faults.Form;
+import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.Trial;
+import dev.decant.lab.load.Move;
+import dev.decant.lab.load.Persist;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Writes that only one site has when their table moves. No node restarts and nobody asks for a repair, so nothing warns
+ * the cluster that its sites differ. Each case moves two tables: one retains nothing, and one the default.
+ */
+public final class StrandedWrites {
+
+    private static final Duration LAG = Duration.ofSeconds(25);
+    private static final Duration FOR_LONG = Duration.ofMinutes(10);
+    private static final Duration READABLE_WITHIN = Duration.ofSeconds(30);
+
+    private final Trial trial;
+    private final boolean hints;
+
+    private StrandedWrites(Trial trial, boolean hints) {
+        this.trial = trial;
+        this.hints = hints;
+    }
+
+    public static void withHints(Trial trial) {
+        StrandedWrites script = new StrandedWrites(trial, true);
+        script.onTwoTables("early", moves -> script.lagBeforeTheMove(moves, false));
+        if (trial.form() == Form.LONG) {
+            script.onTwoTables("paused", moves -> script.lagBeforeTheMove(moves, true));
+        }
+        script.onTwoTables("late", script::lagDuringTheHandshake);
+    }
+
+    /** On nodes that keep no hints, which is to lose them all without the restart that would give it away. */
+    public static void withoutHints(Trial trial) {
+        StrandedWrites script = new StrandedWrites(trial, false);
+        script.onTwoTables("paused", moves -> script.lagBeforeTheMove(moves, true));
+        if (trial.form() == Form.LONG) {
+            script.onTwoTables("early", moves -> script.lagBeforeTheMove(moves, false));
+            script.onTwoTables("late", script::lagDuringTheHandshake);
+        }
+        for (Member node : trial.stage().nodes(trial.sites().get(0), "hot")) {
+            trial.expect(Disk.list(new Disk(node).path().resolve("hints")).isEmpty(), node.name() + " kept hints");
+        }
+    }
+
+    private void onTwoTables(String name, Consumer<List<WatchedMove>> script) {
+        String prefix = (hints ? "stranded-" : "unhinted-") + name;
+        try (WatchedMove purging = new WatchedMove(trial, prefix + "-purging", Optional.of("0s"));
+                WatchedMove retaining = new WatchedMove(trial, prefix + "-retaining", Optional.empty())) {
+            List<WatchedMove> moves = List.of(purging, retaining);
+            script.accept(moves);
+            trial.endFaults();
+            moves.forEach(move -> move.settleWithin(trial.limit(READABLE_WITHIN)));
+        }
+    }
+
+    /** The source lags, the first site writes, the tables move, and then the lag ends. */
+    private void lagBeforeTheMove(List<WatchedMove> moves, boolean pauseAServer) {
+        String first = trial.sites().get(0);
+        moves.forEach(move -> move.startTrafficIn(trial.sites()));
+        lag(first, List.of("hot"), hints ? LAG : FOR_LONG);
+        moves.forEach(move -> move.writeIn(first));
+        moves.forEach(move -> move.start(first, false));
+        watch(moves, Duration.ofSeconds(6));
+        Move waiting = moves.get(0).status();
+        trial.note("6 s into the lag a move is " + waiting.state() + ", and waits for: " + waiting.waitingFor());
+
+        Logs logs = new Logs(trial.cluster());
+        Member server = trial.cluster().processes(Role.SERVER, trial.lastSite()).get(0);
+        if (pauseAServer) {
+            trial.cluster().pause(server.name());
+        }
+        trial.cluster().lag("hot", Duration.ZERO);
+        long ended = System.nanoTime();
+        if (pauseAServer) {
+            // It is woken before the audits, which would wait for it.
+            trial.await(
+                    "a handshake to outwait the paused server",
+                    () -> moves.stream().anyMatch(move -> move.status().isConfirmed("mirroring", server.site())));
+            trial.cluster().resume(server.name());
+            trial.expect(!logs.events("handshake-outwaited").isEmpty(), "no handshake had to outwait a lease");
+        }
+        boolean consistent = watch(moves, trial.limit(READABLE_WITHIN).minusNanos(System.nanoTime() - ended));
+        moves.forEach(WatchedMove::auditBatch);
+        trial.note("read everywhere %.1f s after the lag, with the moves %s"
+                .formatted((System.nanoTime() - ended) / 1e9, consistent ? "consistent" : "still under way"));
+        moves.forEach(move -> trial.await("a move to be consistent", move::auditIfConsistent));
+        moves.forEach(WatchedMove::awaitEnd);
+    }
+
+    /**
+     * Both rings begin to lag after every site has confirmed {@code created}, and the last site writes before it has
+     * confirmed {@code mirroring}. The source lags to the end, so only comparing the sites' mirrors can carry those writes.
+     */
+    private void lagDuringTheHandshake(List<WatchedMove> moves) {
+        String last = trial.lastSite();
+        Movers.holdLastSiteAfterCreated(
+                trial,
+                () -> moves.forEach(move -> move.start(last, true)),
+                () -> moves.stream().map(WatchedMove::status).toList());
+        moves.forEach(move ->
+                trial.await("a move to be mirroring", () -> move.status().reached("mirroring")));
+        lag(last, List.of("hot", "cold"), FOR_LONG);
+        moves.forEach(move -> move.startTrafficIn(List.of(last)));
+        moves.forEach(move -> move.writeIn(last));
+        trial.expect(
+                moves.stream().noneMatch(move -> move.status().isConfirmed("mirroring", last)),
+                "the writes came after their site's handshake");
+
+        Member server = trial.cluster().processes(Role.SERVER, last).get(0);
+        trial.cluster().pause(server.name());
+        Movers.resume(trial, last);
+        moves.forEach(
+                move -> trial.await("a move to be copied", () -> move.status().reached("copied")));
+        trial.cluster().resume(server.name());
+        watch(moves, Duration.ofSeconds(trial.form().of(5, 30)));
+        Move waiting = moves.get(0).status();
+        trial.note("while both rings lag a move is " + waiting.state() + ", and waits for: " + waiting.waitingFor());
+        trial.expect(!waiting.waitingFor().isEmpty(), "the move does not say what it waits for");
+
+        trial.cluster().lag("cold", Duration.ZERO);
+        long ended = System.nanoTime();
+        boolean consistent = watch(moves, trial.limit(READABLE_WITHIN));
+        trial.note("read everywhere %.1f s after the destination's lag".formatted((System.nanoTime() - ended) / 1e9));
+        trial.expect(consistent, "the moves were not consistent in time");
+        moves.forEach(WatchedMove::promote);
+        moves.forEach(WatchedMove::awaitEnd);
+    }
+
+    /** What the link holds arrives in the end. Only what a node does not even send depends on its hints. */
+    private void lag(String writingSite, List<String> rings, Duration lag) {
+        rings.forEach(ring -> trial.cluster().lag(ring, lag));
+        for (String ring : hints ? List.<String>of() : rings) {
+            try (Cql cql = new Cql(trial.stage().nodes(writingSite, ring).get(0))) {
+                trial.await("ring " + ring + " to take the other sites for down", cql::seesOtherSitesDown);
+            }
+        }
+    }
+
+    /** Until all the moves have been consistent, or for so long. */
+    private static boolean watch(List<WatchedMove> moves, Duration time) {
+        return Persist.await(
+                time,
+                () -> moves.stream()
+                                .filter(WatchedMove::auditIfConsistent)
+                                .toList()
+                                .size()
+                        == moves.size());
+    }
+}
