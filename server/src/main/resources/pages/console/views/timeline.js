@@ -6,9 +6,9 @@ import { card, grid } from "../parts.js";
 import { STEPS } from "./moves.js";
 
 const MEANINGS = {
-  created: "it knows of the move",
-  mirroring: "its share of the copy is done",
-  copied: "it has swept, and the new copy lacks nothing",
+  created: "it has filled the new copy ahead of time",
+  mirroring: "its servers write to both, and it has swept what changed",
+  copied: "its new copy has been compared with the other sites’",
   promoted: "no server reads the old copy",
   expired: "it has seen no cancel",
   dropped: "it has given up the old copy",

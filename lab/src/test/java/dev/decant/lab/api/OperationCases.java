@@ -66,7 +66,7 @@ abstract class OperationCases {
         JsonNode stuck = await(
                 () -> api.get(Sites.pathOf(move)).json(),
                 it -> it.get("waitingFor").asText().contains(last.text()));
-        assertThat(stuck.get("state").asText()).isEqualTo("mirroring");
+        assertThat(stuck.get("state").asText()).isEqualTo("created");
 
         List<Member> movers = cluster.processes(Role.MOVER, cluster.sites().get(0));
         Member driver = await(() -> moversThatLogged(movers, "corrupt-row", move), it -> !it.isEmpty())

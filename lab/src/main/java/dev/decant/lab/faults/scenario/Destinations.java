@@ -32,10 +32,10 @@ public final class Destinations {
         Subject subject = trial.subject(1);
         List<Member> destination = trial.stage().nodes(trial.lastSite(), "cold");
         // The move goes no further than its copy while the destination lags.
-        trial.cluster().lag("hot", Duration.ofMinutes(10));
         trial.cluster().lag("cold", Duration.ofMinutes(10));
         trial.pass(3, 3);
-        Move move = subject.await(subject.start("cold", false), "mirroring");
+        Move move = subject.await(subject.start("cold", false), "be copied in every site", now -> trial.sites().stream().allMatch(site -> now.isConfirmed("created", site)));
+        trial.cluster().lag("hot", Duration.ofMinutes(10));
         trial.pass(2, 5);
         Logs logs = Logs.ofMovers(trial.cluster(), trial.lastSite());
         destination.forEach(trial.stage()::kill);

@@ -74,7 +74,7 @@ public final class StrandedWrites {
         moves.forEach(move -> move.start(first, false));
         watch(moves, Duration.ofSeconds(6));
         Move waiting = moves.get(0).status();
-        trial.note("6 s into the lag a move is " + waiting.state() + ", and waits for: " + waiting.waitingFor());
+        trial.note("as the lag ends a move is " + waiting.state() + ", and waits for: " + waiting.waitingFor());
 
         Logs logs = new Logs(trial.cluster());
         Member server = trial.cluster().processes(Role.SERVER, trial.lastSite()).get(0);
