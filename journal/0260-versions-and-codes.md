@@ -23,8 +23,8 @@ Nobody had met any of this: there had been one release.
 | one codec that encodes any record by reflection, as the bulk protocol has | deletes the hand-written codecs | many records keep fields in their line's key or stamp, and the order of a record's components would become a stored format |
 
 For the golden bytes: a hand-written case for each record is forgotten for the next record. So `FormatsTest` finds every method that
-begins a record, calls it with samples whose values come from the fields' names, and compares with one file. It found 29 records, 8 enums and 13 bulk
-calls at first. A dozen writers had to become small static methods for it. It holds only writers; that readers agree with them is left to the simulator and the
+begins a record, calls it with samples whose values come from the fields' names, and compares with one file. It found 32 records, 8 enums and 13 bulk
+calls at first. Over a dozen writers had to become small static methods for it. It holds only writers; that readers agree with them is left to the simulator and the
 tests on real clusters, where a reader that leaves a byte over now fails. None did.
 
 ## Choices
