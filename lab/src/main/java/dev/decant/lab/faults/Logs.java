@@ -47,10 +47,10 @@ public final class Logs {
                 .toList();
     }
 
-    /** How often a sweep of this move had rows to carry. */
+    /** How often a sweep had rows to carry to this move's target, which logs name by the end of its id. */
     public long sweepsThatFoundRows(Move move) {
         return events("sweep-found-rows").stream()
-                .filter(line -> line.contains(move.id()))
+                .filter(line -> line.contains("#" + move.to().substring(move.to().length() - 6)))
                 .count();
     }
 
