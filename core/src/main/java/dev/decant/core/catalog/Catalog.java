@@ -11,6 +11,7 @@ import dev.decant.core.port.Unavailable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
 /** Each table's facts, as one sheet of the ledger. */
@@ -22,6 +23,8 @@ public final class Catalog {
     /** Calls to other sites hang during a cut, so they must not share a gate with those that a site needs to serve. */
     private final Gate farCalls;
 
+    private Consumer<String> onUnreadable = table -> {};
+
     public Catalog(Ports ports, Limits limits) {
         this(ports, limits, limits::catalogCalls);
     }
@@ -31,6 +34,11 @@ public final class Catalog {
         this.limits = limits;
         this.calls = new Gate(callsAtOnce);
         this.farCalls = new Gate(callsAtOnce);
+    }
+
+    /** The listener hears of each table that a load fails for because of a fact, and not for want of an answer. */
+    public void onUnreadable(Consumer<String> listener) {
+        onUnreadable = listener;
     }
 
     public static Sheet sheetOf(String table) {
@@ -71,6 +79,7 @@ public final class Catalog {
                 try {
                     facts.add(Fact.of(line));
                 } catch (Unavailable unreadable) {
+                    onUnreadable.accept(table);
                     ports.witness().saw(Event.FACT_UNREADABLE, table, line.key() + ": " + unreadable.getMessage());
                     throw new Unavailable(
                             "table " + table + " is not served, because of its fact " + line.key() + ": "

@@ -88,7 +88,7 @@ public final class ViewCache {
     }
 
     /** The table is loaded again later, so that a batch of moves never holds up a lease. */
-    void markStale(String table) {
+    public void markStale(String table) {
         Entry entry = entries.get(table);
         if (announcedAt.remove(table) != null || (entry != null && announcedAt.size() < limits.cachedTables())) {
             announcedAt.put(table, loop.nanos());

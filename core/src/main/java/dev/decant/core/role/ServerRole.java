@@ -48,6 +48,8 @@ public final class ServerRole {
         Books books = Books.open(Waves.over(ports, crowd), limits, run);
         // A catalog of its own, so that a client's request never queues behind an operator's listing.
         cache = new ViewCache(ports, new Catalog(ports, limits), limits);
+        // The fact might be a promotion, so the view from before it must not be served.
+        books.catalog().onUnreadable(cache::markStale);
         lease = new Lease(ports, settings, run, cache);
         usage = new Usage(ports, limits, settings.site() + "/" + settings.name());
         trail = new Trail(ports, limits, run);

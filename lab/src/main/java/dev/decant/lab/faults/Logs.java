@@ -50,7 +50,8 @@ public final class Logs {
     /** How often a sweep had rows to carry to this move's target, which logs name by the end of its id. */
     public long sweepsThatFoundRows(Move move) {
         return events("sweep-found-rows").stream()
-                .filter(line -> line.contains("#" + move.to().substring(move.to().length() - 6)))
+                .filter(line ->
+                        line.contains("#" + move.to().substring(move.to().length() - 6)))
                 .count();
     }
 

@@ -15,6 +15,10 @@ import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
 import dev.decant.cluster.Member.Role;
 import dev.decant.cluster.layout.Service;
+import dev.decant.core.catalog.Catalog;
+import dev.decant.core.catalog.Rank;
+import dev.decant.core.flow.Wire;
+import dev.decant.core.port.Sheet;
 import dev.decant.core.row.Key;
 import java.io.File;
 import java.io.IOException;
@@ -94,16 +98,48 @@ abstract class OperationCases {
         System.out.printf("placement cold, in all sites: %,d bytes before the purge and %,d after%n", before, after);
     }
 
+    @Test
+    void aServerThatMeetsAFactOfALaterReleaseStopsServingThatTableAlone() {
+        String table = sites.create("from-the-future", 1);
+        String other = sites.create("of-the-present", 1);
+        api.put(doc(table, "k"), "{}").expect(200);
+        Sheet facts = Catalog.sheetOf(table);
+        Object[] line = {
+            facts.shelf(), facts.name(), Rank.of(1, 2, "0".repeat(24)).key() + "x"
+        };
+        String where = " WHERE shelf = ? AND sheet = ? AND key = ?";
+
+        runCql(
+                "UPDATE decant_catalog.lines SET value = 0x"
+                        + HexFormat.of().formatHex(Wire.out().seal()) + where,
+                line);
+        try {
+            api.get("/v1/tables/" + table).expect(503, "unavailable");
+            assertThat(api.get(doc(table, "k")).expect(503).get("detail").asText())
+                    .contains(table, "no kind of fact has the code x");
+            api.put(doc(other, "k"), "{}").expect(200);
+            assertThat(api.all("/v1/tables?prefix=of-the", "tables")).hasSize(1);
+            assertThat(sites.linesWith("fact-unreadable")).isPositive();
+        } finally {
+            runCql("DELETE FROM decant_catalog.lines" + where, line);
+        }
+        api.get(doc(table, "k")).expect(200);
+    }
+
     private void damage(String storage, Key key) {
+        runCql(
+                "UPDATE decant_hot.rows SET cell = textAsBlob('not what its checksum says')"
+                        + " WHERE storage = ? AND shard = 0 AND hash = ? AND key = ?",
+                ByteBuffer.wrap(HexFormat.of().parseHex(storage)),
+                key.hash(),
+                key.text());
+    }
+
+    private void runCql(String statement, Object... values) {
         StoreConfig config = cluster.storage(cluster.sites().get(0));
         try (CqlSession cql = Sessions.builder(config.site(), config.rings().get("hot"), Wiring.OWN)
                 .build()) {
-            cql.execute(
-                    "UPDATE decant_hot.rows SET cell = textAsBlob('not what its checksum says')"
-                            + " WHERE storage = ? AND shard = 0 AND hash = ? AND key = ?",
-                    ByteBuffer.wrap(HexFormat.of().parseHex(storage)),
-                    key.hash(),
-                    key.text());
+            cql.execute(statement, values);
         }
     }
 

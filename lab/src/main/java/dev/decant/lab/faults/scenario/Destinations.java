@@ -34,7 +34,10 @@ public final class Destinations {
         // The move goes no further than its copy while the destination lags.
         trial.cluster().lag("cold", Duration.ofMinutes(10));
         trial.pass(3, 3);
-        Move move = subject.await(subject.start("cold", false), "be copied in every site", now -> trial.sites().stream().allMatch(site -> now.isConfirmed("created", site)));
+        Move move = subject.await(
+                subject.start("cold", false),
+                "be copied in every site",
+                now -> trial.sites().stream().allMatch(site -> now.isConfirmed("created", site)));
         trial.cluster().lag("hot", Duration.ofMinutes(10));
         trial.pass(2, 5);
         Logs logs = Logs.ofMovers(trial.cluster(), trial.lastSite());
