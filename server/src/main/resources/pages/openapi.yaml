@@ -759,12 +759,13 @@ components:
           type: array
           items:
             type: object
-            required: [name, usedBytes, freeBytes, agreedUpTo]
+            required: [name, usedBytes, freeBytes, agreedUpTo, agreementWaitingFor]
             properties:
               name: {type: string}
               usedBytes: {type: integer, description: Over all sites.}
               freeBytes: {type: integer}
               agreedUpTo: {type: [string, "null"], description: Every site has every write acknowledged before this time.}
+              agreementWaitingFor: {type: [string, "null"], description: "What holds that time back, such as a node that does not answer."}
         sites:
           type: array
           items:

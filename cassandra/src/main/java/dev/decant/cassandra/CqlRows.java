@@ -95,8 +95,8 @@ final class CqlRows implements Rows {
     }
 
     @Override
-    public CompletableFuture<Void> settle(ShardId shard, List<Long> hashes) {
-        return lookUp(shard, hashes, ConsistencyLevel.EACH_QUORUM).thenApply(answer -> null);
+    public CompletableFuture<List<Row>> settle(ShardId shard, List<Long> hashes) {
+        return lookUp(shard, hashes, ConsistencyLevel.EACH_QUORUM).thenApply(CqlRows::rowsOf);
     }
 
     private CompletableFuture<AsyncResultSet> lookUp(ShardId shard, List<Long> hashes, ConsistencyLevel level) {

@@ -39,12 +39,11 @@ final class Ring {
     private Metadata known;
     private List<Node> nodes = List.of();
 
-    Ring(String name, StoreConfig config, Loop loop, Wiring wiring, Runnable onNodeRestart) {
+    Ring(String name, StoreConfig config, Loop loop, Wiring wiring) {
         this.name = name;
         this.site = config.site();
         this.loop = loop;
-        this.builder = () -> Sessions.builder(site, config.rings().get(name), wiring)
-                .withNodeStateListener(new Restarts(site, () -> loop.execute(onNodeRestart)));
+        this.builder = () -> Sessions.builder(site, config.rings().get(name), wiring);
         this.hedging = new Hedging<>(loop);
         connect();
     }

@@ -22,12 +22,11 @@ public final class Store {
     private final Ledger ledger;
     private final Rows rows;
     private final StoreConfig config;
-    private volatile Runnable onNodeRestart = () -> {};
 
     private Store(StoreConfig config, Loop loop, Wiring wiring) {
         this.config = config;
         config.rings().forEach((name, ring) -> {
-            rings.put(name, new Ring(name, config, loop, wiring, () -> onNodeRestart.run()));
+            rings.put(name, new Ring(name, config, loop, wiring));
             if (ring.bulk() != null) {
                 bulkAccess.put(
                         name,
@@ -68,11 +67,6 @@ public final class Store {
 
     public StoreConfig config() {
         return config;
-    }
-
-    /** The listener runs on the loop when a node of this site is back from a restart, or stays away. */
-    public void onNodeRestart(Runnable listener) {
-        onNodeRestart = listener;
     }
 
     /** The result completes on a thread of the driver. Keep {@link Wiring#io} running until then. */

@@ -25,8 +25,12 @@ public record Status(String server, String site, List<Site> sites, List<Placemen
 
     public record Disk(String placement, Long usedBytes, Long freeBytes) {}
 
-    /** @param agreedUpTo the time before which repair has made all sites agree */
-    public record Placement(String name, Long usedBytes, Long freeBytes, String agreedUpTo) {}
+    /**
+     * @param agreedUpTo the time before which repair has made all sites agree
+     * @param agreementWaitingFor what holds that time back, or null
+     */
+    public record Placement(
+            String name, Long usedBytes, Long freeBytes, String agreedUpTo, String agreementWaitingFor) {}
 
     public record Traffic(
             Double requestsPerSecond, Double readP99Millis, Double writeP99Millis, Double moveMbPerSecond) {}

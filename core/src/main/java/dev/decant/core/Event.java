@@ -34,7 +34,8 @@ public enum Event {
     STORAGE_PURGED,
     STRAGGLERS_PURGED,
     TABLE_REPAIRED,
-    TRAIL_FOLLOWED,
+    LOG_GAP_FOUND,
+    FULL_REPAIR_DONE,
     STEP_FAILED,
     /** A bug: something failed that was not a port. It halts one move or one request, never the process. */
     INVARIANT_BROKEN

@@ -261,7 +261,7 @@ public interface Limits {
         return 50;
     }
 
-    /** The rest between two scans of the whole catalog, and between two routine repairs of a table. */
+    /** The rest between two scans of the whole catalog, and between two repairs of a ring without change logs. */
     default Duration roundRest() {
         return Duration.ofSeconds(30);
     }
@@ -320,9 +320,19 @@ public interface Limits {
         return 16 << 20;
     }
 
-    /** How often a server says which keys it has written. */
-    default Duration trailPeriod() {
-        return Duration.ofSeconds(5);
+    /** How often the change logs are followed. In a longer round more keys share a statement, and more are repeats. */
+    default Duration repairRound() {
+        return Duration.ofSeconds(60);
+    }
+
+    /** A write is in three logs, and each mover that reads one of them settles it. So few movers share a ring. */
+    default int logsPerMover() {
+        return 16;
+    }
+
+    /** The rest between two slow repairs of all that a ring with change logs holds. */
+    default Duration fullRepairRest() {
+        return Duration.ofHours(1);
     }
 
     /** A repair that an operator asked for fails when one table has not succeeded for this long. */

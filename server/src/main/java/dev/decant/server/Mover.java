@@ -9,6 +9,7 @@ import dev.decant.core.role.MoverRole;
 import dev.decant.server.access.AuditLog;
 import dev.decant.server.access.Tokens;
 import dev.decant.server.http.RouteGroup;
+import dev.decant.server.watch.RepairMeters;
 import dev.decant.server.watch.SiteGauges;
 import dev.decant.server.watch.SiteReports;
 import java.util.List;
@@ -28,11 +29,11 @@ final class Mover implements Duty {
         Ports ports = parts.ports();
         Limits limits = parts.settings().limits();
         role = new MoverRole(ports, parts.settings());
-        parts.store().onNodeRestart(role::suspectLoss);
+        RepairMeters.register(role.repairCounts(), parts.meters());
         role.keepSettled(() -> Stream.concat(Stream.of(Tokens.SHEET), AuditLog.latestSheets(ports.loop()).stream())
                 .toList());
         reports = parts.reports();
-        repairs = new Repairs(ports, limits, new Catalog(ports, limits));
+        repairs = new Repairs(ports, parts.settings(), new Catalog(ports, limits));
         gauges = new SiteGauges(ports.loop(), parts.settings().site(), parts.meters());
         reporting = new Routine(ports, () -> reachesCatalog ? SiteReports.EVERY : limits.heartbeat(), this::report);
     }

@@ -9,8 +9,12 @@ import dev.decant.core.catalog.TableRef;
 import dev.decant.core.flow.Async;
 import dev.decant.core.port.Line;
 import dev.decant.core.port.Sheet;
+import dev.decant.core.repair.Agreement;
+import dev.decant.core.repair.RepairCounts;
 import dev.decant.core.role.ServerRole;
 import dev.decant.core.row.Key;
+import dev.decant.core.row.Storage;
+import dev.decant.sim.store.Call;
 import dev.decant.sim.store.Ring;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -30,7 +35,7 @@ class SettlingTest {
     private static final int WEST = 1;
     private static final byte[] DOCUMENT = "{}".getBytes(UTF_8);
 
-    /** As when clients leave the repair no room: a round over the tables takes minutes. */
+    /** As when clients leave the repair no room: a full repair takes minutes. */
     private static final Limits BUSY = new Limits() {
         @Override
         public long urgentRepairBytesPerSecond() {
@@ -57,26 +62,22 @@ class SettlingTest {
     }
 
     @Test
-    void theWritesOfACutSettleLongBeforeEveryTableHasBeenVisited() {
+    void theWritesOfACutSettleAtOnceHoweverManyTablesThereAre() {
         create(1_000);
         List<Integer> written = IntStream.range(0, 50).map(i -> 20 * i).boxed().toList();
         Instant healed = cutAndLoseHints(() -> written.forEach(table -> put(table, "key")));
 
         world.runFor(Duration.ofSeconds(20));
         assertThat(written).allMatch(table -> isInEast(table, "key"));
-        assertThat(agreedUpTo()).isBefore(healed);
-
-        world.runFor(Duration.ofMinutes(5));
         assertThat(agreedUpTo()).isAfterOrEqualTo(healed);
     }
 
     @Test
-    void aWriteThatLeftNoTrailIsThereOnceTheSitesAreSaidToAgree() {
+    void aWriteThatNoLogShowsIsThereOnceTheSitesAreSaidToAgree() {
         create(200);
         Instant healed = cutAndLoseHints(() -> {
             put(199, "key");
-            deployment.serversOf(WEST).get(0).machine().crash();
-            deployment.serversOf(WEST).get(0).restart();
+            loseLogs();
         });
 
         for (int seconds = 0; agreedUpTo().isBefore(healed); seconds++) {
@@ -96,6 +97,75 @@ class SettlingTest {
 
         world.runFor(Duration.ofSeconds(25));
         assertThat(isInEast(999, "key")).isTrue();
+    }
+
+    @Test
+    void aRoundReadsEachChangedKeyOnceAndNoIdleTable() {
+        create(300);
+        world.runFor(Duration.ofMinutes(2));
+        List<Call> settles = watchSettles();
+        IntStream.range(0, 30).forEach(write -> put(7, "key" + write % 3));
+
+        world.runFor(Duration.ofSeconds(70));
+        assertThat(count(RepairCounts::keys)).isEqualTo(3);
+        assertThat(settles).hasSizeLessThanOrEqualTo(3);
+        assertThat(count(RepairCounts::gapRepairs)).isZero();
+    }
+
+    @Test
+    void aSilentNodeHoldsBackTheAgreementButNotTheWrites() {
+        create(1);
+        world.store().ring("hot").logs().setSilent(WEST, 2, true);
+        Instant silenced = now();
+        world.store().replication().cutOff(WEST, true, true);
+        IntStream.range(0, 20).forEach(key -> put(0, "key" + key));
+        world.runFor(Duration.ofSeconds(10));
+        world.store().replication().loseHints();
+        world.store().replication().cutOff(WEST, false, false);
+
+        world.runFor(Duration.ofMinutes(3));
+        assertThat(IntStream.range(0, 20)).allMatch(key -> isInEast(0, "key" + key));
+        assertThat(agreedUpTo()).isBefore(silenced);
+        assertThat(agreement().waitingFor()).contains("node 2 in west, whose change log does not answer");
+
+        Instant back = now();
+        world.store().heal();
+        world.runFor(Duration.ofSeconds(70));
+        assertThat(agreedUpTo()).isAfter(back);
+        assertThat(agreement().waitingFor()).isEmpty();
+    }
+
+    @Test
+    void aFullRepairOutlivesItsMoverAndHoldsUpNoNewWrite() {
+        create(1_000);
+        loseLogs();
+        world.runFor(Duration.ofMinutes(7));
+        cutAndLoseHints(() -> put(999, "key"));
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(isInEast(999, "key")).isTrue();
+        assertThat(agreement().waitingFor()).get().asString().startsWith("a full repair of node");
+
+        List<Call> settles = watchSettles();
+        deployment.movers().forEach(mover -> {
+            mover.machine().crash();
+            mover.restart();
+        });
+        Instant restarted = now();
+        world.runFor(Duration.ofMinutes(6));
+        assertThat(agreedUpTo()).isAfter(restarted);
+        assertThat(settles.stream().map(Call::target).distinct().count()).isBetween(1L, 500L);
+    }
+
+    @Test
+    void aDifferenceThatNoLogShowsIsFoundInTheEnd() {
+        create(1);
+        put(0, "key");
+        world.runFor(Duration.ofMinutes(2));
+        world.store().ring("hot").wipe(EAST);
+        assertThat(isInEast(0, "key")).isFalse();
+
+        world.runFor(BUSY.fullRepairRest());
+        assertThat(isInEast(0, "key")).isTrue();
     }
 
     @Test
@@ -127,6 +197,33 @@ class SettlingTest {
         world.runFor(Duration.ofSeconds(30));
         world.store().replication().loseHints();
         world.store().heal();
+        return now();
+    }
+
+    private void loseLogs() {
+        IntStream.range(0, 3)
+                .forEach(replica -> world.store().ring("hot").logs().restart(WEST, replica));
+    }
+
+    /** Of rows, from now on. */
+    private List<Call> watchSettles() {
+        List<Call> settles = new ArrayList<>();
+        world.store().setSaboteur(call -> {
+            if (call.verb() == Call.Verb.SETTLE && call.target() instanceof Storage) {
+                settles.add(call);
+            }
+            return Optional.empty();
+        });
+        return settles;
+    }
+
+    private long count(ToLongFunction<RepairCounts> counter) {
+        return deployment.movers().stream()
+                .mapToLong(mover -> counter.applyAsLong(mover.role().repairCounts()))
+                .sum();
+    }
+
+    private Instant now() {
         return Instant.ofEpochMilli(world.ports(world.boot("clock", "east"), (event, subject, detail) -> {})
                         .loop()
                         .wallMicros()
@@ -143,7 +240,11 @@ class SettlingTest {
     }
 
     private Instant agreedUpTo() {
-        return ask(EAST, server -> server.repairs().agreement()).getOrDefault("hot", Instant.EPOCH);
+        return agreement().upTo().orElse(Instant.EPOCH);
+    }
+
+    private Agreement agreement() {
+        return ask(EAST, server -> server.repairs().agreement()).get("hot");
     }
 
     private <T> T ask(int site, Function<ServerRole, CompletableFuture<T>> call) {

@@ -8,6 +8,7 @@ import dev.decant.client.Status;
 import dev.decant.client.Status.Member;
 import dev.decant.client.Status.Site;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -79,8 +80,14 @@ public final class StatusVerb implements Runnable {
         var columns = Columns.headed("PLACEMENT", "DISK USED", "DISK FREE", "SITES AGREE UP TO");
         status.placements()
                 .forEach(p ->
-                        columns.row(p.name(), Units.bytes(p.usedBytes()), Units.bytes(p.freeBytes()), p.agreedUpTo()));
+                        columns.row(p.name(), Units.bytes(p.usedBytes()), Units.bytes(p.freeBytes()), agreement(p)));
         return columns.toString();
+    }
+
+    private static String agreement(Status.Placement placement) {
+        return placement.agreementWaitingFor() == null
+                ? placement.agreedUpTo()
+                : Objects.toString(placement.agreedUpTo(), "-") + ", waiting for " + placement.agreementWaitingFor();
     }
 
     private String batches() {

@@ -66,6 +66,13 @@ public record Life(List<Standing> orders) {
                 .toList();
     }
 
+    /** Those of them that have been in the live set, and so may hold what clients wrote. */
+    public List<Storage> everLive(List<String> sites) {
+        return targets(orders.stream().filter(it -> it.reached(Step.MIRRORING)))
+                .filter(storages(sites)::contains)
+                .toList();
+    }
+
     /** What this life was before the order. Empty if nothing is known of that. */
     public Optional<Life> below(Rank rank) {
         List<Standing> lower =

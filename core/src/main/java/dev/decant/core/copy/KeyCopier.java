@@ -50,7 +50,11 @@ final class KeyCopier {
     }
 
     CompletableFuture<Void> settle(Storage storage, List<Long> group) {
-        return halving(group, hashes -> ports.rows().settle(ShardId.of(storage, hashes.get(0)), hashes));
+        return halving(
+                group,
+                hashes -> ports.rows()
+                        .settle(ShardId.of(storage, hashes.get(0)), hashes)
+                        .thenAccept(rows -> {}));
     }
 
     /**

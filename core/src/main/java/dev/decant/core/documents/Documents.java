@@ -16,7 +16,6 @@ import dev.decant.core.lease.ViewCache;
 import dev.decant.core.plan.Usage;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Unavailable;
-import dev.decant.core.repair.Trail;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Page;
 import dev.decant.core.row.Row;
@@ -44,16 +43,13 @@ public final class Documents {
     private final Limits limits;
     private final Catalog catalog;
     private final Guard guard;
-    private final Trail trail;
     private final Stopwatch stopwatch;
 
-    public Documents(
-            Ports ports, Limits limits, Catalog catalog, Lease lease, ViewCache cache, Usage usage, Trail trail) {
+    public Documents(Ports ports, Limits limits, Catalog catalog, Lease lease, ViewCache cache, Usage usage) {
         this.ports = ports;
         this.limits = limits;
         this.catalog = catalog;
         this.guard = new Guard(lease, cache, usage, limits, ports.witness());
-        this.trail = trail;
         this.stopwatch = lease.stopwatch();
     }
 
@@ -124,10 +120,6 @@ public final class Documents {
                     throw cause instanceof Refusal
                             ? new Unavailable("table " + table + " was deleted during the write")
                             : new CompletionException(cause);
-                })
-                .thenApply(version -> {
-                    trail.note(table.name(), row.key());
-                    return version;
                 });
     }
 

@@ -18,9 +18,15 @@ public final class PageSize {
 
     private final Limits limits;
     private final Witness witness;
+    private final int mostRows;
     private int rows;
 
     public PageSize(Limits limits, Witness witness) {
+        this(limits, witness, limits.pageRows());
+    }
+
+    public PageSize(Limits limits, Witness witness, int mostRows) {
+        this.mostRows = mostRows;
         this.limits = limits;
         this.witness = witness;
         this.rows = limits.firstPageRows();
@@ -47,7 +53,7 @@ public final class PageSize {
         if (seen > 0) {
             long fit = limits.pageBytes() * seen / Math.max(1, page.bytes());
             long trusted = Math.max(rows, (long) seen * GROWTH);
-            rows = (int) Math.max(1, Math.min(Math.min(fit, trusted), limits.pageRows()));
+            rows = (int) Math.max(1, Math.min(Math.min(fit, trusted), mostRows));
         }
         return page;
     }

@@ -38,7 +38,7 @@ public interface Rows {
     CompletableFuture<List<Row>> lookUp(ShardId shard, List<Long> hashes);
 
     /** Like {@link #lookUp}, at a quorum of every site: what one site's quorum had, all have when it returns. */
-    CompletableFuture<Void> settle(ShardId shard, List<Long> hashes);
+    CompletableFuture<List<Row>> settle(ShardId shard, List<Long> hashes);
 
     /** Hides every row whose timestamp is at most {@code micros}, also those written later. Reaches other sites too. */
     CompletableFuture<Void> purge(Storage storage, long micros);

@@ -1,135 +1,78 @@
 package dev.decant.core.repair;
 
+import dev.decant.core.Settings;
+import dev.decant.core.flow.Sheets;
 import dev.decant.core.flow.Wire;
 import dev.decant.core.port.Line;
+import dev.decant.core.port.Ports;
 import dev.decant.core.port.Sheet;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
- * Where the continuous repair stands. Tables fall into buckets by name, and each bucket goes round by itself.
+ * "Sites agree up to", for one placement. Each site publishes how far its own writes have reached all the others.
  *
- * @param alarm rises whenever a mover suspects that writes between sites were lost
+ * @param micros every site has every write that was acknowledged before this time. Zero if no such time is known
+ * @param waitingFor what holds it back, beyond the time between two rounds
  */
-record Agreement(long alarm, List<Bucket> buckets) {
-    static final Sheet SHEET = Sheet.everywhere("agreement");
-    static final int BUCKETS = 16;
+public record Agreement(long micros, Optional<String> waitingFor) {
+    public static final Sheet SHEET = Sheet.everywhere("site-agreement");
+    public static final Agreement UNKNOWN = new Agreement(0, Optional.empty());
 
-    private static final String ALARM = "alarm";
+    public Optional<Instant> upTo() {
+        return micros == 0 ? Optional.empty() : Optional.of(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
+    }
 
-    /**
-     * A round through one bucket.
-     *
-     * @param alarm the alarm when it began, which it answers
-     * @param from the tables before this name have been visited
-     * @param failed the placements of those that could not be repaired
-     */
-    record Round(long beganMicros, long alarm, String from, List<String> failed) {}
+    /** The earliest time, and the reason of the earliest part that gives one. */
+    static Agreement ofAll(Stream<Agreement> parts) {
+        List<Agreement> sorted =
+                parts.sorted(Comparator.comparingLong(Agreement::micros)).toList();
+        return new Agreement(
+                sorted.isEmpty() ? 0 : sorted.get(0).micros,
+                sorted.stream().flatMap(it -> it.waitingFor.stream()).findFirst());
+    }
 
-    /**
-     * One bucket's line.
-     *
-     * @param agreed for each placement, when the last round that repaired all of it began
-     */
-    record Bucket(int index, long stamp, Round last, Round current, Map<String, Long> agreed) {
-        static final Round NO_ROUND = new Round(0, 0, "", List.of());
-
-        Line toLine() {
-            Wire.Out out = Wire.out();
-            for (Round round : List.of(last, current)) {
-                out.number(round.beganMicros)
-                        .number(round.alarm)
-                        .text(round.from)
-                        .list(round.failed, Wire.Out::text);
+    /** By placement, as far as this site has heard from the others. */
+    static CompletableFuture<Map<String, Agreement>> load(Ports ports, Settings settings) {
+        return Sheets.all(ports, SHEET, settings.limits().sheetPageLines()).thenApply(lines -> {
+            Map<String, Agreement> parts = new HashMap<>();
+            lines.forEach(line -> parts.put(line.key(), of(line)));
+            Map<String, Agreement> all = new TreeMap<>();
+            for (String placement : settings.placements().names()) {
+                all.put(
+                        placement,
+                        ofAll(settings.sites().stream()
+                                .map(site -> parts.getOrDefault(keyOf(placement, site), UNKNOWN))));
             }
-            out.list(
-                    new TreeMap<>(agreed).entrySet(),
-                    (it, entry) -> it.text(entry.getKey()).number(entry.getValue()));
-            return new Line(Integer.toString(index), stamp, out.seal());
-        }
-
-        static Bucket of(Line line) {
-            return Wire.read(line.value(), in -> {
-                Bucket bucket =
-                        new Bucket(Integer.parseInt(line.key()), line.stamp(), round(in), round(in), new TreeMap<>());
-                in.list(it -> Map.entry(it.text(), it.number()))
-                        .forEach(it -> bucket.agreed.put(it.getKey(), it.getValue()));
-                return bucket;
-            });
-        }
-
-        private static Round round(Wire.In in) {
-            return new Round(in.number(), in.number(), in.text(), in.list(Wire.In::text));
-        }
-
-        boolean holds(String table) {
-            return Math.floorMod(table.hashCode(), BUCKETS) == index;
-        }
-
-        Bucket at(Round round) {
-            return new Bucket(index, stamp + 1, last, round, agreed);
-        }
-
-        Bucket ended(List<String> placements) {
-            Map<String, Long> now = new TreeMap<>(agreed);
-            placements.stream()
-                    .filter(it -> !current.failed.contains(it))
-                    .forEach(it -> now.put(it, current.beganMicros));
-            return new Bucket(index, stamp + 1, current, NO_ROUND, now);
-        }
+            return all;
+        });
     }
 
-    static Agreement of(List<Line> lines) {
-        List<Bucket> buckets = new ArrayList<>();
-        for (int index = 0; index < BUCKETS; index++) {
-            buckets.add(new Bucket(index, 0, Bucket.NO_ROUND, Bucket.NO_ROUND, Collections.emptyMap()));
-        }
-        long alarm = 0;
-        for (Line line : lines) {
-            if (line.key().equals(ALARM)) {
-                alarm = line.stamp();
-            } else {
-                Bucket bucket = Bucket.of(line);
-                buckets.set(bucket.index(), bucket);
-            }
-        }
-        return new Agreement(alarm, buckets);
+    /** As this site's part. */
+    CompletableFuture<Void> publish(Ports ports, Settings settings, String placement) {
+        String key = keyOf(placement, settings.site());
+        return Sheets.line(ports, SHEET, key)
+                .thenApply(stored -> new Line(key, stored.map(Line::stamp).orElse(0L) + 1, toBytes()))
+                .thenCompose(line -> ports.ledger().write(SHEET, List.of(line)));
     }
 
-    /** By the clock where it can, so that two movers that raise it unaware of each other both get their round. */
-    Line raised(long wallMicros) {
-        return new Line(ALARM, Math.max(alarm + 1, wallMicros), new byte[0]);
+    byte[] toBytes() {
+        return Wire.out().number(micros).optional(waitingFor, Wire.Out::text).seal();
     }
 
-    /** Whether every bucket has been through a round since the alarm was last raised. */
-    boolean isAnswered() {
-        return buckets.stream().allMatch(bucket -> bucket.last().alarm() >= alarm);
+    public static Agreement of(Line line) {
+        return Wire.read(line.value(), in -> new Agreement(in.number(), in.optional(Wire.In::text)));
     }
 
-    /** Up to when the sites agree on every placement that has ever been repaired throughout. */
-    long micros() {
-        return upTo().values().stream()
-                .mapToLong(time -> ChronoUnit.MICROS.between(Instant.EPOCH, time))
-                .min()
-                .orElse(0);
-    }
-
-    Map<String, Instant> upTo() {
-        Map<String, Instant> upTo = new TreeMap<>();
-        for (String placement : buckets.get(0).agreed().keySet()) {
-            long oldest = buckets.stream()
-                    .mapToLong(it -> it.agreed().getOrDefault(placement, 0L))
-                    .min()
-                    .orElseThrow();
-            if (oldest > 0) {
-                upTo.put(placement, Instant.EPOCH.plus(oldest, ChronoUnit.MICROS));
-            }
-        }
-        return upTo;
+    public static String keyOf(String placement, String site) {
+        return placement + " " + site;
     }
 }

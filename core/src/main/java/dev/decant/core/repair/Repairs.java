@@ -1,7 +1,7 @@
 package dev.decant.core.repair;
 
-import dev.decant.core.Limits;
 import dev.decant.core.Refusal;
+import dev.decant.core.Settings;
 import dev.decant.core.catalog.Catalog;
 import dev.decant.core.catalog.Rank;
 import dev.decant.core.flow.Async;
@@ -12,7 +12,6 @@ import dev.decant.core.port.Line;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Sheet;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -72,12 +71,12 @@ public final class Repairs {
     static final Sheet STATES = Sheet.everywhere("repair-states").keptFor(Duration.ofDays(90));
 
     private final Ports ports;
-    private final Limits limits;
+    private final Settings settings;
     private final Catalog catalog;
 
-    public Repairs(Ports ports, Limits limits, Catalog catalog) {
+    public Repairs(Ports ports, Settings settings, Catalog catalog) {
         this.ports = ports;
-        this.limits = limits;
+        this.settings = settings;
         this.catalog = catalog;
     }
 
@@ -90,7 +89,7 @@ public final class Repairs {
                 "");
         return Async.forEach(
                         open.tables().orElse(List.of()),
-                        limits.catalogCalls(),
+                        settings.limits().catalogCalls(),
                         table -> catalog.load(table)
                                 .thenApply(facts -> facts.current().orElseThrow(() -> Refusal.noTable(table))))
                 .thenCompose(known -> ports.ledger().write(STATES, List.of(lineOf(open.id(), State.RUNNING))))
@@ -119,10 +118,9 @@ public final class Repairs {
                                 .exceptionally(cutOff -> here));
     }
 
-    /** For each placement that has been repaired throughout: all sites have what was acknowledged before that time. */
-    public CompletableFuture<Map<String, Instant>> agreement() {
-        return Sheets.all(ports, Agreement.SHEET, limits.sheetPageLines())
-                .thenApply(lines -> Agreement.of(lines).upTo());
+    /** By placement. */
+    public CompletableFuture<Map<String, Agreement>> agreement() {
+        return Agreement.load(ports, settings);
     }
 
     static Line lineOf(String id, State state) {

@@ -1,5 +1,6 @@
 package dev.decant.core.repair;
 
+import dev.decant.core.Limits;
 import dev.decant.core.catalog.Indexes;
 import dev.decant.core.flow.Async;
 import dev.decant.core.flow.Routine;
@@ -13,44 +14,38 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Settles the sheets that nothing else does, after each alarm and now and then. The catalog's hints last only a quarter
+ * Settles the sheets that nothing else does, after each cut and now and then. The catalog's hints last only a quarter
  * of an hour, so a token that was revoked early in a long cut would otherwise stay good in the other sites.
  */
-final class SheetRepair {
+final class SheetRepair implements ContinuousRepair.Task {
     private static final Duration EVERY = Duration.ofMinutes(10);
     private static final int LINES_PER_PAGE = 256;
 
     private final Ports ports;
-    private Supplier<List<Sheet>> further = List::of;
-    private long answered;
-    private long settledAt;
-    private boolean running;
+    private final Supplier<List<Sheet>> further;
+    private final Routine rounds;
+    private boolean isSettled;
 
-    SheetRepair(Ports ports) {
+    SheetRepair(Ports ports, Limits limits, Supplier<List<Sheet>> further) {
         this.ports = ports;
-        this.settledAt = ports.loop().nanos();
+        this.further = further;
+        this.rounds = new Routine(ports, () -> isSettled ? EVERY : limits.lately(), this::round);
     }
 
-    void include(Supplier<List<Sheet>> sheets) {
-        further = sheets;
+    @Override
+    public Routine routine() {
+        return rounds;
     }
 
-    void attend(long alarm) {
-        if (running || (alarm == answered && ports.loop().nanos() - settledAt < EVERY.toNanos())) {
-            return;
-        }
-        running = true;
+    @Override
+    public void afterCut() {
+        rounds.hurry();
+    }
+
+    private CompletableFuture<Void> round() {
         List<Sheet> sheets = new ArrayList<>(further.get());
-        sheets.addAll(List.of(Repairs.STATES, Indexes.MOVES));
-        Async.forEach(sheets, 1, this::settle).whenComplete((settled, failure) -> {
-            running = false;
-            if (failure == null) {
-                answered = alarm;
-                settledAt = ports.loop().nanos();
-            } else {
-                Routine.reportIfBug(ports, "", failure);
-            }
-        });
+        sheets.addAll(List.of(Repairs.STATES, Indexes.DIRECTORY, Indexes.MOVES));
+        return Async.forEach(sheets, 1, this::settle).whenComplete((settled, failure) -> isSettled = failure == null);
     }
 
     private CompletableFuture<Void> settle(Sheet sheet) {

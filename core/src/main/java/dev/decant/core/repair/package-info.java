@@ -1,2 +1,2 @@
-/** Makes replication settle: hints are lost with their node, so movers compare the sites, always and on demand. */
+/** Makes replication settle: hints are lost with their node, so movers compare what changed, and on demand everything. */
 package dev.decant.core.repair;

@@ -26,6 +26,7 @@ import dev.decant.core.plan.RateCap;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Sheet;
 import dev.decant.core.repair.ContinuousRepair;
+import dev.decant.core.repair.RepairCounts;
 import dev.decant.core.repair.RequestedRepairs;
 import dev.decant.core.repair.TableRepair;
 import java.util.ArrayList;
@@ -35,8 +36,6 @@ import java.util.function.Supplier;
 
 /** One run of a mover. It drives moves and repairs, and may die at any moment. */
 public final class MoverRole {
-    private final Ports ports;
-    private final Settings settings;
     private final Crew crew;
     private final Passes passes;
     private final Mover mover;
@@ -44,8 +43,6 @@ public final class MoverRole {
     private final List<Routine> routines = new ArrayList<>();
 
     public MoverRole(Ports ports, Settings settings) {
-        this.ports = ports;
-        this.settings = settings;
         Limits limits = settings.limits();
         String run = Runs.newRun(ports, settings.name());
         Crowd crowd = new Crowd(limits::moversWave);
@@ -70,10 +67,8 @@ public final class MoverRole {
                 new Turns(ports.loop(), settings, crowd, books, announcer, steps, overseer));
 
         Catalog forRepairs = new Catalog(ports, limits);
-        TableRepair routine = tableRepair(new Pace(ports.loop(), 1, limits::routineRepairBytesPerSecond));
-        TableRepair urgent = tableRepair(governor.repairPace());
-        continuousRepair =
-                new ContinuousRepair(ports, settings, forRepairs, crew, routine, urgent, governor.repairPace());
+        continuousRepair = new ContinuousRepair(ports, settings, forRepairs, crew, governor.repairPace());
+        TableRepair urgent = new TableRepair(new Passes(ports, settings, crew, governor.repairPace()), ports.witness());
 
         routines.add(crew.routine());
         routines.addAll(settings.placements().routines());
@@ -97,6 +92,7 @@ public final class MoverRole {
     public CompletableFuture<Void> stop() {
         routines.forEach(Routine::stop);
         mover.stop();
+        continuousRepair.stop();
         return crew.leave();
     }
 
@@ -104,9 +100,8 @@ public final class MoverRole {
         return passes.copiedBytes();
     }
 
-    /** For when a storage node has come back, or stays away: the writes that it still owed to other sites may be lost. */
-    public void suspectLoss() {
-        continuousRepair.suspectLoss();
+    public RepairCounts repairCounts() {
+        return continuousRepair.counts();
     }
 
     /** See {@link ContinuousRepair#keepSettled}. */
@@ -116,9 +111,5 @@ public final class MoverRole {
 
     private long shareOf(RateCap cap) {
         return cap.lastRead().map(site -> Math.max(1, site / crew.size())).orElse(Pace.UNLIMITED);
-    }
-
-    private TableRepair tableRepair(Pace pace) {
-        return new TableRepair(new Passes(ports, settings, crew, pace), ports.witness());
     }
 }

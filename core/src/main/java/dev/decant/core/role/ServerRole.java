@@ -20,7 +20,6 @@ import dev.decant.core.plan.Surveyor;
 import dev.decant.core.plan.Usage;
 import dev.decant.core.port.Ports;
 import dev.decant.core.repair.Repairs;
-import dev.decant.core.repair.Trail;
 import dev.decant.core.tables.Desk;
 import dev.decant.core.tables.Moves;
 import dev.decant.core.tables.Tables;
@@ -36,7 +35,6 @@ public final class ServerRole {
     private final Moves moves;
     private final Repairs repairs;
     private final Usage usage;
-    private final Trail trail;
     private final Placements placements;
     private final Plans plans;
     private final Batches batches;
@@ -52,12 +50,11 @@ public final class ServerRole {
         books.catalog().onUnreadable(cache::markStale);
         lease = new Lease(ports, settings, run, cache);
         usage = new Usage(ports, limits, settings.site() + "/" + settings.name());
-        trail = new Trail(ports, limits, run);
-        documents = new Documents(ports, limits, books.catalog(), lease, cache, usage, trail);
+        documents = new Documents(ports, limits, books.catalog(), lease, cache, usage);
         Desk desk = new Desk(ports.loop(), settings, books, crowd, cache::noticed);
         tables = new Tables(ports, settings, desk);
         moves = new Moves(ports, settings, books, desk);
-        repairs = new Repairs(ports, limits, books.catalog());
+        repairs = new Repairs(ports, settings, books.catalog());
 
         placements = settings.placements();
         Gauge gauge = new Gauge(ports, limits, placements);
@@ -69,7 +66,6 @@ public final class ServerRole {
     public void start() {
         placements.routine().start();
         usage.routine().start();
-        trail.routine().start();
         cache.routine().start();
         lease.start();
     }
@@ -82,7 +78,6 @@ public final class ServerRole {
     public CompletableFuture<Void> stop() {
         placements.routine().stop();
         usage.routine().stop();
-        trail.routine().stop();
         cache.routine().stop();
         return lease.giveUp();
     }

@@ -2,6 +2,7 @@ package dev.decant.server.api;
 
 import dev.decant.core.Settings;
 import dev.decant.core.port.Loop;
+import dev.decant.core.repair.Agreement;
 import dev.decant.core.repair.Repairs;
 import dev.decant.core.row.PlacementName;
 import dev.decant.server.access.Role;
@@ -25,7 +26,7 @@ public record StatusRoutes(Loop loop, Settings settings, SiteReports reports, Re
 
     record Site(String name, Double newsAgeSeconds, List<Process> processes, List<Disk> disks) {}
 
-    record Placement(String name, long usedBytes, long freeBytes, Instant agreedUpTo) {}
+    record Placement(String name, long usedBytes, long freeBytes, Instant agreedUpTo, String agreementWaitingFor) {}
 
     record Traffic(double requestsPerSecond, double readP99Millis, double writeP99Millis, double moveMbPerSecond) {}
 
@@ -59,22 +60,27 @@ public record StatusRoutes(Loop loop, Settings settings, SiteReports reports, Re
         return new Site(name, age, report.processes(), disks);
     }
 
-    private Status summarize(List<Site> sites, Map<String, Instant> agreed) {
+    private Status summarize(List<Site> sites, Map<String, Agreement> agreed) {
         List<Placement> all = reports.placements().stream()
                 .sorted()
-                .map(name -> placement(PlacementName.shorten(name), sites, agreed.get(name)))
+                .map(name ->
+                        placement(PlacementName.shorten(name), sites, agreed.getOrDefault(name, Agreement.UNKNOWN)))
                 .toList();
         return new Status(settings.name(), settings.site(), sites, all, traffic(sites));
     }
 
-    private static Placement placement(String name, List<Site> sites, Instant agreedUpTo) {
+    private static Placement placement(String name, List<Site> sites, Agreement agreement) {
         List<Disk> disks = sites.stream()
                 .flatMap(site -> site.disks().stream())
                 .filter(disk -> name.equals(disk.placement()))
                 .toList();
         long used = disks.stream().mapToLong(Disk::usedBytes).sum();
         return new Placement(
-                name, used, disks.stream().mapToLong(Disk::freeBytes).sum(), agreedUpTo);
+                name,
+                used,
+                disks.stream().mapToLong(Disk::freeBytes).sum(),
+                agreement.upTo().orElse(null),
+                agreement.waitingFor().orElse(null));
     }
 
     /** Every site copies the same bytes for itself, so moves advance at about the sites' mean, not at their sum. */

@@ -4,6 +4,7 @@ import static java.util.function.BinaryOperator.minBy;
 import static java.util.stream.Collectors.toMap;
 
 import dev.decant.core.port.Loop;
+import dev.decant.core.repair.Agreement;
 import dev.decant.core.row.PlacementName;
 import dev.decant.server.watch.SiteReports.Disk;
 import dev.decant.server.watch.SiteReports.Report;
@@ -37,14 +38,17 @@ public final class SiteGauges {
         return MultiGauge.builder("decant." + name).description(description).register(meters);
     }
 
-    public void show(Map<String, Report> reports, Map<String, Instant> agreement) {
+    public void show(Map<String, Report> reports, Map<String, Agreement> agreement) {
         List<Disk> disks = reports.containsKey(site) ? reports.get(site).disks() : List.of();
         showBytes(used, disks, Disk::usedBytes);
         showBytes(free, disks, Disk::freeBytes);
         showAges(newsAge, "of", reports, Report::atMillis);
         Map<String, Instant> byShortName = agreement.entrySet().stream()
+                .filter(it -> it.getValue().upTo().isPresent())
                 .collect(toMap(
-                        it -> PlacementName.shorten(it.getKey()), Map.Entry::getValue, minBy(Instant::compareTo)));
+                        it -> PlacementName.shorten(it.getKey()),
+                        it -> it.getValue().upTo().orElseThrow(),
+                        minBy(Instant::compareTo)));
         showAges(agreementAge, "placement", byShortName, Instant::toEpochMilli);
     }
 

@@ -4,6 +4,7 @@ import dev.decant.core.Refusal;
 import dev.decant.core.batch.Batch;
 import dev.decant.core.catalog.Step;
 import dev.decant.core.flow.Async;
+import dev.decant.core.repair.Agreement;
 import dev.decant.core.role.ServerRole;
 import dev.decant.core.row.Storage;
 import dev.decant.core.tables.MoveStatus;
@@ -72,7 +73,11 @@ public final class Ending {
         if (world.dice().chance(0.5)) {
             repair();
         } else {
-            eventually("P1", this::unrepaired);
+            long calm = deployment.movers().stream()
+                    .mapToLong(it -> it.machine().wallMicros())
+                    .min()
+                    .orElseThrow();
+            eventually("P1", () -> unrepaired() + notAgreedUpTo(calm));
         }
 
         world.trace().note("", () -> "EVERY LATE AND HALF-WRITTEN FACT SURFACES");
@@ -205,6 +210,18 @@ public final class Ending {
                 .map(table -> "the sites still differ on " + table)
                 .findFirst()
                 .orElse("");
+    }
+
+    /** Not where a story has put the repair off. */
+    private String notAgreedUpTo(long wallMicros) {
+        if (deployment.shape().limits().repairRound().compareTo(PATIENCE) > 0) {
+            return "";
+        }
+        Map<String, Agreement> agreement = world.await(
+                deployment.servers().get(0).ask(role -> role.repairs().agreement()));
+        return agreement.values().stream().allMatch(it -> it.micros() > wallMicros)
+                ? ""
+                : " the sites are not said to agree: " + agreement;
     }
 
     /** A write that failed may sit on one replica and show only now, so one more repair may be needed for it. */

@@ -76,7 +76,7 @@ public final class Machine implements Loop {
 
     @Override
     public long wallMicros() {
-        return clocks.wallMicros();
+        return timeline.shown(clocks.wallMicros());
     }
 
     @Override

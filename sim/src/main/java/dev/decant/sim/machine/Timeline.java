@@ -16,6 +16,7 @@ public final class Timeline {
     private long serial;
     private long events;
     private long fingerprint;
+    private long latestWallMicros;
 
     /** Nanoseconds since the run began. */
     public long now() {
@@ -29,6 +30,16 @@ public final class Timeline {
     /** A digest of which event ran when. Two runs that ever part ways differ in it. */
     public long fingerprint() {
         return fingerprint;
+    }
+
+    /** The latest time that any wall clock has shown. A time beyond it has yet to be read, however wrong the clocks. */
+    public long latestWallMicros() {
+        return latestWallMicros;
+    }
+
+    long shown(long wallMicros) {
+        latestWallMicros = Math.max(latestWallMicros, wallMicros);
+        return wallMicros;
     }
 
     public void after(long nanos, Runnable action) {

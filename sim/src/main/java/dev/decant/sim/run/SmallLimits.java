@@ -29,7 +29,9 @@ record SmallLimits(
         Duration newsPollBusy,
         Duration newsPollIdle,
         Duration secondPurgeAfter,
-        Duration roundRest)
+        Duration roundRest,
+        Duration repairRound,
+        int logsPerMover)
         implements Limits {
 
     static SmallLimits draw(Dice dice, Duration lease, boolean isFair) {
@@ -53,7 +55,9 @@ record SmallLimits(
                 eagerPolls ? real.newsPollBusy() : ofMillis(150),
                 eagerPolls ? real.newsPollIdle() : ofMillis(700),
                 ofSeconds(20),
-                ofSeconds(dice.oneOf(10, 30)));
+                ofSeconds(dice.oneOf(10, 30)),
+                ofSeconds(dice.oneOf(4, 15, 60)),
+                dice.oneOf(2, real.logsPerMover()));
     }
 
     @Override
@@ -84,6 +88,11 @@ record SmallLimits(
     @Override
     public Duration shortRound() {
         return ofMillis(100);
+    }
+
+    @Override
+    public Duration fullRepairRest() {
+        return ofSeconds(150);
     }
 
     @Override

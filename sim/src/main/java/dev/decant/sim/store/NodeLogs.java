@@ -68,7 +68,7 @@ public final class NodeLogs {
         }
     }
 
-    static boolean holds(int node, int shard) {
+    public static boolean holds(int node, int shard) {
         return node % 2 == shard % 2;
     }
 
@@ -88,7 +88,7 @@ public final class NodeLogs {
         return log(site, node).isSilent;
     }
 
-    Mark mark(int site, int node) {
+    public Mark mark(int site, int node) {
         Log log = log(site, node);
         return new Mark(log.id, log.start + log.changes.size());
     }

@@ -54,6 +54,14 @@ public final class Ring {
         }
     }
 
+    /** Every replica of the site loses its rows, and no node notices: as when files rot. */
+    public void wipe(int site) {
+        for (int index = 0; index < Replicas.PER_SITE; index++) {
+            int replica = Replicas.one(site, index);
+            partitions.forEach(partition -> partition.wipe(replica));
+        }
+    }
+
     /** The store's own repair, which Decant may not count on: afterwards every replica has all that any had. */
     public void repair() {
         partitions.forEach(partition -> partition.repair(partition.home(), partition.home()));

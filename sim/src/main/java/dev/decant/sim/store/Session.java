@@ -105,18 +105,19 @@ public final class Session {
                 exchange.fail("timed out");
             } else if (exchange.fate() == Fate.SKIMPED) {
                 parts.forEach(part -> part.accept(Replicas.ofSite(site) & ~ring.avoidedReplica(site)));
+                store.stored(call);
                 exchange.answer(null);
             } else if (exchange.fate() == Fate.SCATTERED) {
                 parts.forEach(part -> store.replication().scatter(ring, site, home, part));
                 exchange.fail("timed out");
             } else {
-                land(exchange, ring, home, parts);
+                land(call, exchange, ring, home, parts);
             }
         });
     }
 
     /** In a ragged write, some parts are on one replica for a while before all are on a quorum. */
-    private void land(Exchange<Void> exchange, Ring ring, int home, List<IntConsumer> parts) {
+    private void land(Call call, Exchange<Void> exchange, Ring ring, int home, List<IntConsumer> parts) {
         int replicas = store.dice.chance(store.weather().misses())
                 ? Replicas.allBut(site, store.dice.nextInt(Replicas.PER_SITE))
                 : Replicas.ofSite(site);
@@ -129,6 +130,7 @@ public final class Session {
         }
         exchange.next(() -> {
             whole.accept(replicas);
+            store.stored(call);
             exchange.answer(null);
         });
     }

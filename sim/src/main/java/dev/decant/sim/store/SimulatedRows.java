@@ -55,8 +55,8 @@ record SimulatedRows(Session session) implements Rows {
     }
 
     @Override
-    public CompletableFuture<Void> settle(ShardId shard, List<Long> hashes) {
-        return lookUp(Verb.SETTLE, shard, hashes).thenApply(rows -> null);
+    public CompletableFuture<List<Row>> settle(ShardId shard, List<Long> hashes) {
+        return lookUp(Verb.SETTLE, shard, hashes);
     }
 
     private CompletableFuture<List<Row>> lookUp(Verb verb, ShardId shard, List<Long> hashes) {

@@ -43,6 +43,7 @@ public final class Store {
     private Weather weather = Weather.CALM;
     private Saboteur saboteur = call -> Optional.empty();
     private Consumer<Call> onWrite = call -> {};
+    private Consumer<Call> onStored = call -> {};
     private Consumer<Storage> onPurge = storage -> {};
 
     /** @param placements each one's name, and whether its ring offers the bulk calls */
@@ -78,6 +79,11 @@ public final class Store {
     /** Told of every write as its process makes it, whatever becomes of it. */
     public void onWrite(Consumer<Call> listener) {
         onWrite = onWrite.andThen(listener);
+    }
+
+    /** Told of every write that succeeds, at the moment when a quorum of its site has it. */
+    public void onStored(Consumer<Call> listener) {
+        onStored = listener;
     }
 
     /** Told whenever a purge lands on any replica, which is the only way for a site to lose a row. */
@@ -165,6 +171,10 @@ public final class Store {
 
     void sent(Call write) {
         onWrite.accept(write);
+    }
+
+    void stored(Call write) {
+        onStored.accept(write);
     }
 
     void purged(Storage storage) {

@@ -5,6 +5,7 @@ import dev.decant.core.row.Row;
 import dev.decant.core.row.Storage;
 import dev.decant.sim.Member;
 import dev.decant.sim.machine.Machine;
+import dev.decant.sim.store.NodeLogs;
 import dev.decant.sim.store.Ring;
 import dev.decant.sim.store.Store;
 import java.time.Duration;
@@ -31,6 +32,8 @@ record Faults(Stage stage, Traps traps) {
                 IntStream.range(0, words.number("replicas", 1))
                         .forEach(replica ->
                                 store.ring(words.word(1)).logs().restart(stage.site(words.after("in")), replica));
+            case "silence" -> eachLog(words, (logs, site, node) -> logs.setSilent(site, node, true));
+            case "overflow" -> eachLog(words, NodeLogs::trim);
             case "heal" -> store.heal();
             case "surface" -> store.ring(words.word(1)).repair();
             case "spoil" -> spoil(Key.of(words.word(1)), words.after("in"));
@@ -52,6 +55,17 @@ record Faults(Stage stage, Traps traps) {
         byte[] cell = row.cell().clone();
         cell[cell.length - 1]++;
         store.plant(storage, new Row(key, row.micros(), cell));
+    }
+
+    private interface LogFault {
+        void strike(NodeLogs logs, int site, int node);
+    }
+
+    private void eachLog(Words words, LogFault fault) {
+        NodeLogs logs = stage.world().store().ring(words.word(1)).logs();
+        for (int node = 0; node < NodeLogs.NODES_PER_SITE; node++) {
+            fault.strike(logs, stage.site(words.after("in")), node);
+        }
     }
 
     private void each(Words words, Consumer<Member<?>> fault) {

@@ -19,7 +19,12 @@ import java.util.regex.Pattern;
 record Stage(World world, Deployment deployment, Auditor auditor, Client client, Graveyard graveyard) {
     static final String TABLE = "t";
 
-    private record StoryLimits(int logBacklog, Duration roundRest) implements Limits {}
+    private record StoryLimits(int logBacklog, Duration roundRest) implements Limits {
+        @Override
+        public Duration repairRound() {
+            return roundRest.multipliedBy(2);
+        }
+    }
 
     static Stage of(long seed, Words deploy) {
         boolean bulk = deploy.has("bulk");

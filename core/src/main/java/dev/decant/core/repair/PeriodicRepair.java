@@ -1,0 +1,117 @@
+package dev.decant.core.repair;
+
+import dev.decant.core.catalog.Rank;
+import dev.decant.core.flow.Async;
+import dev.decant.core.flow.Routine;
+import dev.decant.core.flow.Sheets;
+import dev.decant.core.flow.Wire;
+import dev.decant.core.port.Line;
+import dev.decant.core.port.Ports;
+import dev.decant.core.port.Sheet;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Repairs all of one placement, slowly, again and again. That finds what no log shows, such as a lost file. On a ring
+ * without change logs it is the only repair: there it hardly rests, hurries after a cut, and moves the agreement.
+ */
+final class PeriodicRepair implements ContinuousRepair.Task {
+    private static final Sheet SHEET = Sheet.ofSite("periodic-repairs");
+
+    /** The latest run, as stored. It has not ended while {@code endedMicros} is zero. */
+    private record Run(long stamp, String id, boolean isUrgent, long beganMicros, long endedMicros) {
+        static Run of(Line line) {
+            return Wire.read(line.value(), in -> new Run(line.stamp(), in.text(), in.flag(), in.number(), in.number()));
+        }
+
+        Line toLine(String placement) {
+            return new Line(
+                    placement,
+                    stamp,
+                    Wire.out()
+                            .text(id)
+                            .flag(isUrgent)
+                            .number(beganMicros)
+                            .number(endedMicros)
+                            .seal());
+        }
+    }
+
+    private final RepairContext context;
+    private final Ports ports;
+    private final String placement;
+    private final boolean hasLogs;
+    private final FullRepair slow;
+    private final FullRepair urgent;
+    private final Routine polls;
+    private boolean wasCut;
+
+    PeriodicRepair(RepairContext context, String placement, boolean hasLogs, FullRepair slow, FullRepair urgent) {
+        this.context = context;
+        this.ports = context.ports();
+        this.placement = placement;
+        this.hasLogs = hasLogs;
+        this.slow = slow;
+        this.urgent = urgent;
+        this.polls = new Routine(ports, context.limits()::agendaPoll, this::poll);
+    }
+
+    @Override
+    public Routine routine() {
+        return polls;
+    }
+
+    @Override
+    public void afterCut() {
+        wasCut = !hasLogs;
+        polls.hurry();
+    }
+
+    private CompletableFuture<Void> poll() {
+        return Sheets.line(ports, SHEET, placement).thenCompose(line -> {
+            Run last = line.map(Run::of).orElse(new Run(0, "", false, 0, 1));
+            if (last.endedMicros() == 0 && !yields(last)) {
+                return repair(last);
+            }
+            long now = ports.loop().wallMicros();
+            Duration rest = hasLogs
+                    ? context.limits().fullRepairRest()
+                    : context.limits().roundRest();
+            if (!wasCut && Math.abs(now - last.endedMicros()) < rest.toNanos() / 1000) {
+                return Async.done();
+            }
+            Run next = new Run(last.stamp() + 1, Rank.newId(ports.loop()), wasCut, now, 0);
+            wasCut = false;
+            return store(next)
+                    .whenComplete((stored, failure) -> wasCut |= failure != null && next.isUrgent())
+                    .thenCompose(stored -> repair(next));
+        });
+    }
+
+    /** A cut ends a slow run, but not an urgent one, or a flapping link would never let one finish. */
+    private boolean yields(Run run) {
+        return wasCut && !run.isUrgent();
+    }
+
+    private CompletableFuture<Void> repair(Run run) {
+        context.counts().periodicRepairs++;
+        return (run.isUrgent() ? urgent : slow)
+                .run(run.id(), placement, Optional.empty(), () -> polls.isStarted() && !yields(run))
+                .thenCompose(repaired -> hasLogs
+                        ? Async.done()
+                        : new Agreement(run.beganMicros(), Optional.empty())
+                                .publish(ports, context.settings(), placement))
+                .thenCompose(published -> store(new Run(
+                        run.stamp() + 1,
+                        run.id(),
+                        false,
+                        run.beganMicros(),
+                        ports.loop().wallMicros())));
+    }
+
+    private CompletableFuture<Void> store(Run run) {
+        return ports.ledger().write(SHEET, List.of(run.toLine(placement)));
+    }
+}
