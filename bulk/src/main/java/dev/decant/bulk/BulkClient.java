@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import dev.decant.bulk.BulkNode.Load;
 import dev.decant.bulk.BulkNode.Shelf;
-import dev.decant.bulk.BulkNode.Size;
 import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.bulk.wire.Access;
 import dev.decant.bulk.wire.BadChecksum;
@@ -20,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -111,6 +109,51 @@ public final class BulkClient implements Bulk, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Footprint> footprint(Storage storage) {
+        return call(() -> askReplicas(storage, Span.ALL, 1, BulkNode::measure).stream()
+                .map(BulkClient::agreed)
+                .reduce(Footprint.NONE, Footprint::plus));
+    }
+
+    /** One replica may lack rows, or hold them twice. But a read may go to any of them. */
+    private static Footprint agreed(List<Footprint> replicas) {
+        long[] bytes = replicas.stream().mapToLong(Footprint::bytes).sorted().toArray();
+        return new Footprint(
+                bytes[bytes.length / 2],
+                replicas.stream().mapToLong(Footprint::newestMicros).max().orElseThrow());
+    }
+
+    @Override
+    public CompletableFuture<Void> requireRoom(Storage storage, Span span, long bytes) {
+        Replicas.Question<String> question = (node, shelf, spans) -> spans.stream()
+                .map(piece -> node.lackOfRoom(shelf, piece, bytes))
+                .toList();
+        return call(() -> askReplicas(storage, span, 0, question))
+                .exceptionally(away -> List.of())
+                .thenAccept(answers -> answers.stream()
+                        .flatMap(List::stream)
+                        .filter(why -> !why.isEmpty())
+                        .findFirst()
+                        .ifPresent(why -> {
+                            throw new Unavailable(why);
+                        }));
+    }
+
+    /** For each run of shards, the answers of its healthy replicas, which are at least as many as are needed. */
+    private <T> List<List<T>> askReplicas(Storage storage, Span span, int needed, Replicas.Question<T> question) {
+        List<List<T>> answers = new ArrayList<>();
+        for (Span rest = span; !rest.isEmpty(); ) {
+            Replicas replicas = ring(storage.placement()).locate(storage, rest);
+            List<Span> runs =
+                    replicas.layout().runs().stream().map(Layout.Run::span).toList();
+            answers.addAll(replicas.poll(
+                    runs, holders -> needed, holders -> holders.replicas().size(), question));
+            rest = rest.startingAt(replicas.layout().end());
+        }
+        return answers;
+    }
+
+    @Override
     public CompletableFuture<Void> reclaim(Storage storage) {
         return call(() -> {
             Ring ring = ring(storage.placement());
@@ -129,19 +172,6 @@ public final class BulkClient implements Bulk, AutoCloseable {
                             disks.given().stream().mapToLong(Disk::usedBytes).sum()),
                     disks.forAll(
                             disks.given().stream().mapToLong(Disk::freeBytes).sum()));
-        });
-    }
-
-    /** About how many bytes one copy of each storage has before compression, by the storage's id. */
-    public CompletableFuture<Map<String, Long>> sizes(String placement) {
-        return call(() -> {
-            Ring ring = ring(placement);
-            Ring.Answers<List<Size>> shares = ring.askAll(node -> node.sizes(ring.keyspace()));
-            Map<String, Long> sizes = new TreeMap<>();
-            shares.given().stream()
-                    .flatMap(List::stream)
-                    .forEach(share -> sizes.merge(share.storageId(), shares.forAll(share.bytes()), Long::sum));
-            return sizes;
         });
     }
 

@@ -4,6 +4,7 @@ import dev.decant.bulk.wire.Address;
 import dev.decant.bulk.wire.Parcel;
 import dev.decant.core.port.Bulk.Disk;
 import dev.decant.core.port.ChangeLog.Mark;
+import dev.decant.core.port.Bulk.Footprint;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;
@@ -36,8 +37,8 @@ public interface BulkNode {
         }
     }
 
-    /** The first few rows of a span lie below the hash {@code end}. */
-    record Sample(Tally tally, long end) {}
+    /** The first few rows of a span lie below the hash {@code end}, and the files hold so much of its first shard. */
+    record Sample(Tally tally, long end, long shardBytes) {}
 
     /** Equal for two replicas just when they hold the same versions of the same keys. */
     record Digest(Tally tally, long sum) {}
@@ -61,9 +62,6 @@ public interface BulkNode {
     record Shipment(Address writer, String id, String keyspace, String format, String version, List<Part> parts) {}
 
     record Part(String name, long bytes) {}
-
-    /** This node's share of a storage's size, so that the shares of a site's nodes add up to one copy. */
-    record Size(String storageId, long bytes) {}
 
     /** Part of a change log, after which {@code unread} entries remained. */
     record ChangePage(List<LoggedChange> changes, Mark next, long unread) {}
@@ -108,8 +106,11 @@ public interface BulkNode {
 
     Disk disk(String keyspace);
 
-    /** Estimates, from the files' indexes. */
-    List<Size> sizes(String keyspace);
+    /** For each span, of the whole shards that it touches. */
+    List<Footprint> measure(Shelf shelf, List<Span> spans);
+
+    /** Why a replica of the span, in any site, cannot take so many more bytes of a move; empty if none is known. */
+    String lackOfRoom(Shelf shelf, Span span, long bytes);
 
     /** Writes out what is in memory, and returns once no compaction is running or due. */
     void quiesce(String keyspace);

@@ -68,7 +68,7 @@ final class FakeRing {
                     }
                     return switch (method.getName()) {
                         case "locate" -> layout((Span) arguments[1]);
-                        case "sample" -> new Sample(new Tally(200, 0), ((Span) arguments[1]).to());
+                        case "sample" -> new Sample(new Tally(200, 0), ((Span) arguments[1]).to(), 0);
                         case "digest" ->
                             list(address, arguments[1]).stream()
                                     .map(FakeRing::digest)

@@ -1,5 +1,7 @@
 package dev.decant.core.copy;
 
+import java.util.LongSummaryStatistics;
+import dev.decant.core.row.Span;
 import dev.decant.core.Event;
 import dev.decant.core.Limits;
 import dev.decant.core.Safeguard;
@@ -69,11 +71,24 @@ final class KeyCopier {
         if (!forTarget.isEmpty()) {
             ports.witness().saw(Event.SWEEP_FOUND_ROWS, "", forTarget.size() + " rows for " + to);
         }
-        return CompletableFuture.allOf(write(to, forTarget), write(from, forSource));
+        // The source gets only what clients wrote, and a full ring must not stop its tables from leaving.
+        return CompletableFuture.allOf(fill(to, forTarget), write(from, forSource));
+    }
+
+    /** Asks for room first: a node takes any ordinary write, until its disk is full and it ends. */
+    CompletableFuture<Void> fill(Storage target, List<Row> rows) {
+        if (rows.isEmpty() || !ports.bulk().serves(target.placement())) {
+            return write(target, rows);
+        }
+        LongSummaryStatistics hashes = rows.stream().mapToLong(row -> row.key().hash()).summaryStatistics();
+        long bytes = rows.stream().mapToLong(Row::bytes).sum();
+        return ports.bulk()
+                .requireRoom(target, new Span(hashes.getMin(), hashes.getMax() + 1), bytes)
+                .thenCompose(fits -> write(target, rows));
     }
 
     /** Deletion markers go along: without them, an older document that arrives late would come back to life. */
-    CompletableFuture<Void> write(Storage storage, List<Row> rows) {
+    private CompletableFuture<Void> write(Storage storage, List<Row> rows) {
         List<Row> carried = Safeguard.KEEP_DELETION_MARKERS.holds()
                 ? rows
                 : rows.stream().filter(row -> !row.isDeletion()).toList();

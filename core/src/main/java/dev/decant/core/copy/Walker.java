@@ -122,7 +122,7 @@ final class Walker {
 
     private CompletableFuture<Stretch> copyPage(Span rest) {
         return sourcePage(rest)
-                .thenCompose(page -> keys.write(pass.to(), page.rows()).thenApply(written -> stretchOf(page)));
+                .thenCompose(page -> keys.fill(pass.to(), page.rows()).thenApply(written -> stretchOf(page)));
     }
 
     /** Two sorted streams side by side. The source is read first: a write that it shows is then not missed in vain. */

@@ -6,37 +6,28 @@ import dev.decant.core.Settings;
 import dev.decant.core.copy.Crew;
 import dev.decant.core.copy.Governor;
 import dev.decant.core.flow.Async;
-import dev.decant.core.flow.PageSize;
 import dev.decant.core.flow.Routine;
 import dev.decant.core.flow.Wire;
 import dev.decant.core.port.Line;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Sheet;
-import dev.decant.core.port.Unavailable;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * Deletes a retired storage, and once more later for writes that were still on their way. The tombstone goes just above
- * the newest row: one at the greatest timestamp would make reads of other tables open every file.
- */
+/** Deletes a retired storage, and once more later for writes that were still on their way. */
 public final class Purge {
     /** Storages that await their second purge, by the time at which it is due. */
     private static final Sheet GRAVES = Sheet.ofSite("graves");
 
-    private static final long MARGIN_MICROS = 1_000_000;
-    private static final int ROUNDS = 16;
     private static final int GRAVES_PER_VISIT = 256;
 
     private final Ports ports;
     private final Settings settings;
     private final Crew crew;
     private final Governor governor;
+    private final StorageEraser eraser;
     private final Routine visits;
 
     public Purge(Ports ports, Settings settings, Crew crew, Governor governor) {
@@ -44,6 +35,7 @@ public final class Purge {
         this.ports = ports;
         this.settings = settings;
         this.crew = crew;
+        this.eraser = new StorageEraser(ports, settings.limits());
         this.visits = new Routine(ports, settings.limits()::roundRest, this::visitGraves);
     }
 
@@ -58,42 +50,9 @@ public final class Purge {
         Line grave = new Line(HexFormat.of().toHexDigits(due) + storage.id(), 1, encode(storage));
         // Paced, as a handshake that outwaits a lease lets hundreds of tables go on at once.
         return governor.opening()
-                .thenCompose(paid -> first ? bury(storage, 0) : Async.done())
-                .thenCompose(buried -> empty(storage, 0))
+                .thenCompose(paid -> eraser.erase(storage, first))
                 .thenCompose(found -> ports.ledger().write(GRAVES, List.of(grave)))
                 .thenRun(() -> ports.witness().saw(Event.STORAGE_PURGED, subject, storage.toString()));
-    }
-
-    /** Reads back until nothing shows, and says whether anything did. */
-    private CompletableFuture<Boolean> empty(Storage storage, int round) {
-        return newestShowing(storage, Span.ALL).thenCompose(newest -> {
-            if (newest.isEmpty()) {
-                return reclaim(storage).thenApply(asked -> round > 0);
-            }
-            if (round == ROUNDS) {
-                throw new Unavailable("rows to stop appearing in retired storage " + storage);
-            }
-            return bury(storage, newest.getAsLong()).thenCompose(buried -> empty(storage, round + 1));
-        });
-    }
-
-    private CompletableFuture<Void> bury(Storage storage, long newest) {
-        return ports.rows().purge(storage, Math.max(newest, ports.loop().wallMicros()) + MARGIN_MICROS);
-    }
-
-    private CompletableFuture<OptionalLong> newestShowing(Storage storage, Span span) {
-        return new PageSize(settings.limits(), ports.witness())
-                .read(rows -> ports.rows().scan(storage, span, rows))
-                .thenCompose(page -> page.rows().isEmpty() && page.end() < span.to()
-                        ? newestShowing(storage, span.startingAt(page.end()))
-                        : CompletableFuture.completedFuture(
-                                page.rows().stream().mapToLong(Row::micros).max()));
-    }
-
-    private CompletableFuture<Void> reclaim(Storage storage) {
-        return ports.bulk().serves(storage.placement())
-                ? Async.bestEffort(ports.bulk().reclaim(storage))
-                : Async.done();
     }
 
     private CompletableFuture<Void> visitGraves() {
@@ -110,7 +69,7 @@ public final class Purge {
         Storage storage = Wire.read(grave.value(), Wire.In::storage);
         boolean gone = !settings.placements().open().contains(storage.placement());
         CompletableFuture<Boolean> found =
-                Safeguard.PURGE_AGAIN.holds() ? empty(storage, 0) : CompletableFuture.completedFuture(false);
+                Safeguard.PURGE_AGAIN.holds() ? eraser.erase(storage, false) : CompletableFuture.completedFuture(false);
         return (gone ? found.exceptionally(failure -> false) : found).thenCompose(stragglers -> {
             if (stragglers) {
                 ports.witness().saw(Event.STRAGGLERS_PURGED, "", storage.toString());

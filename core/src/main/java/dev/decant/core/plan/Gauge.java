@@ -4,19 +4,20 @@ import dev.decant.core.Limits;
 import dev.decant.core.flow.Async;
 import dev.decant.core.flow.PageSize;
 import dev.decant.core.port.Bulk.Disk;
+import dev.decant.core.port.Bulk.Footprint;
 import dev.decant.core.port.Ports;
-import dev.decant.core.row.Page;
 import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Measures storages and disks, in this site. */
 public final class Gauge {
-    /** Below this, being a third out matters to nobody. A second page is larger, and a tenth out. */
-    private static final long WORTH_A_SECOND_LOOK = 16 << 20;
+    /** With a dozen rows from each, an estimate is about a tenth out. */
+    private static final int SAMPLED_SPANS = 8;
 
     private final Ports ports;
     private final Limits limits;
@@ -30,18 +31,24 @@ public final class Gauge {
         this.placements = placements;
     }
 
-    /** Logical bytes. Rows lie in hash order, so the first page is a fair sample, however large the storage. */
+    /** The bytes of one copy, before compression. Only a ring that cannot say what it holds is sampled. */
     public CompletableFuture<Long> size(Storage storage) {
-        PageSize pages = new PageSize(limits, ports.witness());
-        Supplier<CompletableFuture<Long>> look = () ->
-                pages.read(rows -> ports.rows().scan(storage, Span.ALL, rows)).thenApply(Gauge::extrapolate);
-        return look.get()
-                .thenCompose(
-                        rough -> rough < WORTH_A_SECOND_LOOK ? CompletableFuture.completedFuture(rough) : look.get());
+        if (ports.bulk().serves(storage.placement())) {
+            return ports.bulk().footprint(storage).thenApply(Footprint::bytes);
+        }
+        List<Span> spans = IntStream.range(0, SAMPLED_SPANS)
+                .mapToObj(index -> Span.slice(index, SAMPLED_SPANS))
+                .toList();
+        return Async.map(spans, span -> estimate(storage, span))
+                .thenApply(sizes -> sizes.stream().mapToLong(Long::longValue).sum());
     }
 
-    private static long extrapolate(Page first) {
-        return Math.round(first.bytes() / Span.ALL.endingAt(first.end()).fraction());
+    private CompletableFuture<Long> estimate(Storage storage, Span span) {
+        return new PageSize(limits, ports.witness())
+                .read(rows -> ports.rows().scan(storage, span, rows))
+                .thenApply(first -> Math.round(first.bytes()
+                        * span.fraction()
+                        / span.endingAt(first.end()).fraction()));
     }
 
     /** By placement, for those that answered lately. It never fails. */

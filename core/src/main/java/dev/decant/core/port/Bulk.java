@@ -34,6 +34,20 @@ public interface Bulk {
     /** A placement's disks in this site, summed over its nodes. */
     record Disk(long usedBytes, long freeBytes) {}
 
+    /**
+     * What this site's nodes hold of a storage, hidden and overwritten rows included.
+     *
+     * @param bytes of one copy, before compression
+     * @param newestMicros the newest timestamp, of any storage, in the files that hold a large storage; 0 for a small one
+     */
+    record Footprint(long bytes, long newestMicros) {
+        public static final Footprint NONE = new Footprint(0, 0);
+
+        public Footprint plus(Footprint other) {
+            return new Footprint(bytes + other.bytes, Math.max(newestMicros, other.newestMicros));
+        }
+    }
+
     /** Whether the placement's ring takes these calls. */
     boolean serves(String placement);
 
@@ -48,6 +62,15 @@ public interface Bulk {
      * quorum of the other's had when it was called, or a later version of it. Safety rests on this.
      */
     CompletableFuture<Stretch> compare(Storage from, Storage to, Span span, long bytes);
+
+    /** From the files' indexes, so it costs the same for a storage of any size. */
+    CompletableFuture<Footprint> footprint(Storage storage);
+
+    /**
+     * For rows that are about to be copied through {@link Rows}. Fails if a replica of the span, in any site, is known
+     * to have no room for them, and never because a node is away.
+     */
+    CompletableFuture<Void> requireRoom(Storage storage, Span span, long bytes);
 
     /** Asks this site's nodes to give back, soon, the disk space of a storage that has been purged. */
     CompletableFuture<Void> reclaim(Storage storage);

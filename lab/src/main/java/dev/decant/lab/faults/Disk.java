@@ -46,6 +46,20 @@ public record Disk(Path path) {
     /** Takes all the space that is left, and returns how many bytes are then free. */
     public long fill() {
         succeeds("dd", "if=/dev/zero", "of=" + path.resolve(FILLER), "bs=1M", "oflag=append", "conv=notrunc");
+        return free();
+    }
+
+    /** Takes all the space but this much. */
+    public void leaveFree(long bytes) {
+        makeRoom();
+        run(
+                "fallocate",
+                "-l",
+                String.valueOf(free() - bytes),
+                path.resolve(FILLER).toString());
+    }
+
+    public long free() {
         return path.toFile().getUsableSpace();
     }
 
@@ -53,7 +67,7 @@ public record Disk(Path path) {
         delete(path.resolve(FILLER));
     }
 
-    static boolean canMount(Path scratch) {
+    public static boolean canMount(Path scratch) {
         run("mkdir", "-p", scratch.toString());
         boolean can = succeeds("mount", "-t", "tmpfs", "-o", "size=1m", "decant", scratch.toString());
         unmount(scratch);
@@ -61,7 +75,7 @@ public record Disk(Path path) {
         return can;
     }
 
-    void mount() {
+    public void mount() {
         Path content = snapshot();
         long mebibytes = Long.parseLong(
                 run("du", "-sm", "--apparent-size", path.toString()).split("\\s")[0]);
@@ -70,7 +84,7 @@ public record Disk(Path path) {
         putBack(content);
     }
 
-    static void unmount(Path path) {
+    public static void unmount(Path path) {
         succeeds("umount", "--lazy", path.toString());
     }
 

@@ -3,6 +3,8 @@ package dev.decant.lab.store;
 import static dev.decant.lab.store.Samples.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.bulk.BulkNode;
 import dev.decant.bulk.BulkNode.Load;
@@ -15,6 +17,8 @@ import dev.decant.bulk.wire.Dialer;
 import dev.decant.cassandra.RingConfig;
 import dev.decant.cassandra.Schema;
 import dev.decant.cluster.Member;
+import dev.decant.core.Limits;
+import dev.decant.core.plan.Gauge;
 import dev.decant.core.port.Bulk;
 import dev.decant.core.port.Bulk.Stretch;
 import dev.decant.core.port.Unavailable;
@@ -24,8 +28,10 @@ import dev.decant.core.row.Row;
 import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;
 import dev.decant.core.row.Version;
+import dev.decant.lab.faults.Disk;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -34,9 +40,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestInstance.Lifecycle;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,8 +89,7 @@ class BulkOnNodesIT {
         until(() -> copiesOfRows(to) == 3L * rows.size());
         assertThat(usedBytes() - before).isGreaterThan(2L * rows.size() * DOCUMENT_BYTES);
 
-        store.callUntilAnswered(0, ports -> ports.rows().purge(to, 2));
-        store.callUntilAnswered(0, ports -> ports.bulk().reclaim(to));
+        purge(to);
         until(() -> usedBytes() - before < 1 << 20);
     }
 
@@ -178,6 +188,153 @@ class BulkOnNodesIT {
                 .hasMessageContaining("its disk is nearly full");
     }
 
+    @Test
+    void theFirstRowsOfATableMisleadNeitherItsSizeNorItsLoads() {
+        Storage from = filled("hot", 1, behindMarkers(incompressible(5_000)));
+        long bytes = 5_000L * DOCUMENT_BYTES;
+        assertThat(size(from)).as("partly in memory").isCloseTo(bytes, withinPercentage(5));
+
+        ring.bulkAddresses().forEach(node -> node(node).quiesce("decant_hot"));
+        assertThat(size(from)).as("in files").isCloseTo(bytes, withinPercentage(5));
+        Stretch first = store.call(0, ports -> ports.bulk().load(from, storage("hot", 1), Span.ALL, bytes / 10));
+        assertThat(first.bytes()).isLessThan(bytes / 3);
+    }
+
+    @Test
+    void aLargeStorageShowsTheNewestRowOfAnyOtherThatSharesItsFiles() {
+        long nextYear = Instant.now().plus(Duration.ofDays(365)).toEpochMilli() * 1000;
+        ring.bulkAddresses().forEach(node -> node(node).quiesce("decant_hot"));
+        Storage small = filled("hot", 64, Samples.rows(500, nextYear));
+        Storage large = filled("hot", 1, incompressible(5_000));
+        ring.bulkAddresses().forEach(node -> node(node).quiesce("decant_hot"));
+
+        assertThat(footprint(large).newestMicros()).isEqualTo(nextYear);
+        assertThat(footprint(small).newestMicros()).isZero();
+    }
+
+    /** The room that a node leaves is more than 160 MiB, and less than 200, on this disk. */
+    @Nested
+    @TestInstance(Lifecycle.PER_CLASS)
+    class WithOneSmallDisk {
+        private static final long MIB = 1 << 20;
+        private static final int ROWS = 25_000;
+
+        private Member member;
+        private Address small;
+        private Disk disk;
+        private Storage from;
+
+        @BeforeAll
+        void mount() {
+            assumeTrue(Disk.canMount(store.cluster.dir().resolve("probe")), "only root can make a small disk");
+            from = filled("hot", 1, behindMarkers(incompressible(ROWS)));
+            ring.bulkAddresses().forEach(node -> node(node).quiesce("decant_hot"));
+            member = store.nodes(0).get(0);
+            small = ring.bulkAddresses().get(0);
+            disk = new Disk(member);
+            store.cluster.kill(member.name());
+            disk.mount();
+            store.cluster.start(member.name());
+            store.cluster.awaitReady(member.name());
+        }
+
+        @AfterEach
+        void theNodeLives() {
+            disk.makeRoom();
+            assertThat(store.cluster.isRunning(member.name())).isTrue();
+        }
+
+        @AfterAll
+        void unmount() {
+            if (disk != null) {
+                Disk.unmount(disk.path());
+            }
+        }
+
+        @Test
+        void aLoadThatOutgrowsItsEstimateStopsBeforeTheDiskIsFull() {
+            Storage to = onTheSmallDisk();
+            Holders alone = new Holders(List.of(small), 1, List.of());
+            Load load = new Load(shelf(from), layout(shelf(from)), shelf(to), List.of(Span.ALL), alone, 0);
+            disk.leaveFree(200 * MIB);
+
+            assertThatThrownBy(() -> node(small).load(load)).hasMessageContaining("nearly full");
+        }
+
+        @Test
+        void aCopyWaitsForAFullReplicaThoughAQuorumHasRoom() {
+            Storage to = onTheSmallDisk();
+            disk.leaveFree(100 * MIB);
+            for (Address replica : ring.bulkAddresses()) {
+                until(() -> !node(replica).lackOfRoom(shelf(to), Span.ALL, 1).isEmpty());
+            }
+
+            assertThatThrownBy(() -> store.call(0, ports -> ports.bulk().requireRoom(to, Span.ALL, 1)))
+                    .hasMessageContaining("disk space on storage node " + small.host());
+            for (Address replica : layout(shelf(to)).at(0).holders().replicas()) {
+                Holders holders = layout(shelf(to)).at(0).holders();
+                Load load =
+                        new Load(shelf(from), layout(shelf(from)), shelf(to), List.of(Span.slice(0, 64)), holders, MIB);
+                assertThatThrownBy(() -> node(replica).load(load)).hasMessageContaining("nearly full");
+            }
+
+            disk.makeRoom();
+            store.callUntilAnswered(0, ports -> ports.bulk().load(from, to, Span.slice(0, 64), MIB));
+        }
+
+        @Test
+        void aFileOfPurgedRowsIsDeletedWithNoRoomToSpare() {
+            Storage to = onTheSmallDisk();
+            load(from, to);
+            until(() -> copiesOfRows(to) == copiesOfRows(from));
+            disk.leaveFree(40 * MIB);
+
+            purge(to);
+            until(() -> disk.free() > 100 * MIB);
+        }
+
+        @Test
+        void aRewriteNeedsRoomOnlyForTheRowsThatStay() {
+            List<Row> rows = incompressible(ROWS / 2);
+            Storage purged = filled(onTheSmallDisk(), rows);
+            Storage neighbour = filled(onTheSmallDisk(), rows.subList(0, 100));
+            node(small).quiesce("decant_cold");
+            disk.leaveFree(60 * MIB);
+
+            purge(purged);
+            until(() -> disk.free() > 90 * MIB);
+            assertThat(copiesOfRows(neighbour)).isEqualTo(300);
+        }
+
+        private Storage onTheSmallDisk() {
+            return Stream.generate(() -> storage("cold", 1))
+                    .filter(it -> layout(shelf(it)).at(0).holders().replicas().contains(small))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+
+    private static void purge(Storage storage) {
+        store.callUntilAnswered(0, ports -> ports.rows().purge(storage, 2));
+        store.callUntilAnswered(0, ports -> ports.bulk().reclaim(storage));
+    }
+
+    private static Bulk.Footprint footprint(Storage storage) {
+        return store.call(0, ports -> ports.bulk().footprint(storage));
+    }
+
+    private static long size(Storage storage) {
+        return store.call(0, ports -> new Gauge(ports, new Limits() {}, null).size(storage));
+    }
+
+    /** With a hundred deletion markers in place of the first rows. */
+    private static List<Row> behindMarkers(List<Row> rows) {
+        return Stream.concat(
+                        rows.stream().limit(100).map(row -> Row.deletion(row.key(), new Version(1, 0))),
+                        rows.stream().skip(100))
+                .toList();
+    }
+
     /** With a deletion marker among them, in key order. */
     private static List<Row> incompressible(int count) {
         Random random = new Random(count);
@@ -192,7 +349,10 @@ class BulkOnNodesIT {
 
     /** Written until all three replicas have it, since a load reads any one of them. */
     private static Storage filled(String placement, int shards, List<Row> rows) {
-        Storage storage = storage(placement, shards);
+        return filled(storage(placement, shards), rows);
+    }
+
+    private static Storage filled(Storage storage, List<Row> rows) {
         for (int from = 0; from < rows.size(); from += 250) {
             List<Row> some = rows.subList(from, Math.min(rows.size(), from + 250));
             store.callUntilAnswered(0, ports -> ports.rows().write(storage, some));

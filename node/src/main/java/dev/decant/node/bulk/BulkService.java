@@ -10,12 +10,12 @@ import dev.decant.bulk.wire.Listener;
 import dev.decant.bulk.wire.Parcel;
 import dev.decant.core.port.Bulk.Disk;
 import dev.decant.core.port.ChangeLog.Mark;
+import dev.decant.core.port.Bulk.Footprint;
 import dev.decant.core.port.Unavailable;
 import dev.decant.core.row.Span;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +27,6 @@ import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.config.EncryptionOptions;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.compaction.CompactionManager;
-import org.apache.cassandra.locator.NetworkTopologyStrategy;
 import org.apache.cassandra.security.SSLFactory;
 import org.apache.cassandra.utils.FBUtilities;
 
@@ -41,7 +40,6 @@ public final class BulkService implements BulkNode {
     private final Dialer dialer;
     private final Courier courier;
     private final Loader loader;
-    private final Inventory inventory = new Inventory();
     private final Map<ColumnFamilyStore, Reclaimer> reclaimers = new ConcurrentHashMap<>();
 
     // Apart, because a writer waits for a reader, which may be on the same node.
@@ -70,6 +68,7 @@ public final class BulkService implements BulkNode {
         InetSocketAddress address = new InetSocketAddress(DatabaseDescriptor.getRpcAddress(), port);
         PatientCompaction.useForAll();
         LogSegments.tend();
+        new RoomGossip().start();
         new Listener(address, access, BulkNode.class, new BulkService(port, access, changes));
     }
 
@@ -115,6 +114,9 @@ public final class BulkService implements BulkNode {
     public Tally load(Load load) {
         RowTable table = RowTable.of(load.to().keyspace());
         site.requireReplica(table, load.to().storage(), load.spans());
+        lackOfRoom(load.to(), load.spans(), load.expectedBytes()).ifPresent(why -> {
+            throw new Unavailable(why);
+        });
         PatientCompaction.use(table.store());
         return loader.load(table, load);
     }
@@ -150,9 +152,8 @@ public final class BulkService implements BulkNode {
     @Override
     public void reclaim(Shelf shelf) {
         ColumnFamilyStore store = RowTable.of(shelf.keyspace()).store();
-        reclaimers
-                .computeIfAbsent(store, first -> new Reclaimer(store, inventory))
-                .ask(shelf.storage().id());
+        courier.forget(shelf.storage().id());
+        reclaimers.computeIfAbsent(store, Reclaimer::new).ask(shelf.storage().id());
     }
 
     @Override
@@ -161,19 +162,18 @@ public final class BulkService implements BulkNode {
     }
 
     @Override
-    public List<Size> sizes(String keyspace) {
-        ColumnFamilyStore store = RowTable.of(keyspace).store();
-        PatientCompaction.hurryDuring(() -> store.forceBlockingFlush(ColumnFamilyStore.FlushReason.USER_FORCED));
-        Map<String, Long> sizes = new HashMap<>();
-        readers.call(() -> inventory.of(store))
-                .values()
-                .forEach(file -> file.forEach((id, bytes) -> sizes.merge(id, bytes, Long::sum)));
-        int copies = ((NetworkTopologyStrategy) store.keyspace.getReplicationStrategy())
-                .getReplicationFactor(DatabaseDescriptor.getLocalDataCenter())
-                .allReplicas;
-        return sizes.entrySet().stream()
-                .map(size -> new Size(size.getKey(), size.getValue() / copies))
-                .toList();
+    public List<Footprint> measure(Shelf shelf, List<Span> spans) {
+        Footprints footprints = new Footprints(RowTable.of(shelf.keyspace()), shelf.storage());
+        return readers.call(() -> spans.stream().map(footprints::of).toList());
+    }
+
+    @Override
+    public String lackOfRoom(Shelf shelf, Span span, long bytes) {
+        return lackOfRoom(shelf, List.of(span), bytes).orElse("");
+    }
+
+    private Optional<String> lackOfRoom(Shelf shelf, List<Span> spans, long bytes) {
+        return RoomGossip.objection(site.allReplicas(RowTable.of(shelf.keyspace()), shelf.storage(), spans), bytes);
     }
 
     @Override

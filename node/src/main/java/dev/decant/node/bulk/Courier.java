@@ -2,6 +2,7 @@ package dev.decant.node.bulk;
 
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import com.google.common.collect.Sets;
 import dev.decant.bulk.BulkNode.Shipment;
 import dev.decant.bulk.Holders;
 import dev.decant.bulk.Nodes;
@@ -35,7 +36,7 @@ final class Courier {
     private static final Duration KEEP = Duration.ofMinutes(30);
     private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(3);
 
-    private record Delivery(Crate crate, Shipment shipment, Set<Address> lacking, long since) {}
+    private record Delivery(Crate crate, Shipment shipment, Set<Address> lacking, Set<String> storageIds, long since) {}
 
     private final Site site;
     private final Nodes nodes;
@@ -51,12 +52,13 @@ final class Courier {
     }
 
     /** Takes the crate over, and returns once a quorum has it, this node included. */
-    void deliver(Crate crate, Holders holders) throws IOException {
+    void deliver(Crate crate, Set<String> storageIds, Holders holders) throws IOException {
         Set<Address> lacking = ConcurrentHashMap.newKeySet();
         lacking.addAll(holders.replicas());
         lacking.addAll(holders.joining());
         lacking.remove(site.self());
-        Delivery delivery = new Delivery(crate, crate.seal(site.self()), lacking, System.nanoTime());
+        Delivery delivery = new Delivery(
+                crate, crate.seal(site.self()), lacking, Sets.newConcurrentHashSet(storageIds), System.nanoTime());
         onOffer.put(delivery.shipment().id(), crate);
         boolean isKept = false;
         try {
@@ -75,6 +77,15 @@ final class Courier {
         } finally {
             if (!isKept) {
                 finish(delivery);
+            }
+        }
+    }
+
+    /** A crate that is kept takes space, so it goes once all of its storages are purged. */
+    void forget(String storageId) {
+        for (Delivery delivery : kept) {
+            if (delivery.storageIds().remove(storageId) && delivery.storageIds().isEmpty()) {
+                delivery.lacking().clear();
             }
         }
     }

@@ -78,15 +78,21 @@ final class Crate implements AutoCloseable {
 
     private final String id = UUID.randomUUID().toString();
     private final ColumnFamilyStore store;
+    private final DiskSpace.Reservation room;
     private final Descriptor descriptor;
     private final Set<Component> components = new HashSet<>();
 
     private Crate(ColumnFamilyStore store, Version version, long bytes) throws IOException {
-        Disks.requireRoom(store, bytes);
         this.store = store;
-        File folder = new File(store.getDirectories().getTemporaryWriteableDirectoryAsFile(bytes), id);
-        Files.createDirectories(folder.toPath());
-        descriptor = store.newSSTableDescriptor(folder, version);
+        room = Disks.reserveForMove(bytes);
+        try {
+            File folder = new File(store.getDirectories().getTemporaryWriteableDirectoryAsFile(bytes), id);
+            Files.createDirectories(folder.toPath());
+            descriptor = store.newSSTableDescriptor(folder, version);
+        } catch (IOException | RuntimeException | Error e) {
+            room.close();
+            throw e;
+        }
     }
 
     static Crate empty(ColumnFamilyStore store, long expectedBytes) throws IOException {
@@ -102,12 +108,14 @@ final class Crate implements AutoCloseable {
 
     /** Writes the file, unless there is no row. Each supplier gives a partition's rows in order, then null. */
     boolean fill(SortedMap<DecoratedKey, Supplier<Row>> partitions) {
-        try (SSTableMultiWriter writer = writer(partitions.size());
+        try (room;
+                SSTableMultiWriter writer = writer(partitions.size());
                 FileChannel data = FileChannel.open(path(Components.DATA))) {
             Courtesy courtesy = new Courtesy();
             long[] trickled = {0};
             partitions.forEach((key, rows) -> writer.append(new Partition(store.metadata(), key, () -> {
                 if (writer.getOnDiskBytesWritten() - trickled[0] > PIECE_BYTES) {
+                    room.spend(writer.getOnDiskBytesWritten() - trickled[0]);
                     trickled[0] = writer.getOnDiskBytesWritten();
                     Disks.unchecked(() -> Linux.writeOut(data));
                 }
@@ -173,6 +181,7 @@ final class Crate implements AutoCloseable {
                         throw new IOException(part + " ends at " + offset);
                     }
                     drip.append(piece.contents());
+                    room.spend(piece.size());
                 }
             }
         }
@@ -217,6 +226,7 @@ final class Crate implements AutoCloseable {
 
     @Override
     public void close() {
+        room.close();
         descriptor.directory.deleteRecursive();
     }
 

@@ -1,8 +1,6 @@
 package dev.decant.node.bulk;
 
-import java.nio.file.Path;
 import java.util.Set;
-import org.apache.cassandra.db.Directories;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
 import org.apache.cassandra.io.sstable.ISSTableScanner;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
@@ -55,12 +53,7 @@ record GentleScanner(ISSTableScanner scanner, Trickle trickle, Shredder shredder
 
     @Override
     public void close() {
-        for (SSTableReader read : scanner.getBackingSSTables()) {
-            // Cassandra empties a table's temporary folder when it starts.
-            shredder.expect(
-                    Path.of(read.getFilename()),
-                    read.descriptor.directory.toPath().resolve(Directories.TMP_SUBDIR));
-        }
+        scanner.getBackingSSTables().forEach(shredder::expect);
         scanner.close();
     }
 }

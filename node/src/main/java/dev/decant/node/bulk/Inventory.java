@@ -15,7 +15,7 @@ import org.apache.cassandra.io.sstable.format.SSTableReader;
 /** How many bytes of each storage an SSTable holds, before compression. A file's index is read once, when first asked. */
 final class Inventory {
     /** A partition that is no larger holds only its tombstone. */
-    private static final int EMPTY_PARTITION_BYTES = 48;
+    static final int EMPTY_PARTITION_BYTES = 48;
 
     private final Map<SSTableReader, Map<String, Long>> known = Collections.synchronizedMap(new WeakHashMap<>());
 

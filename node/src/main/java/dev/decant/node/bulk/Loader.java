@@ -13,11 +13,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.cassandra.db.Clustering;
 import org.apache.cassandra.db.DecoratedKey;
 import org.apache.cassandra.db.rows.Row;
@@ -70,7 +72,7 @@ final class Loader {
                             ? feed.next().row()
                             : null);
         });
-        write(to, partitions, load.expectedBytes());
+        write(to, Set.of(storage.id()), partitions, load.expectedBytes());
         return feed.tally();
     }
 
@@ -121,11 +123,16 @@ final class Loader {
         });
         write(
                 to,
+                loads.stream().map(load -> load.storage().id()).collect(Collectors.toSet()),
                 partitions,
                 loads.stream().mapToLong(load -> load.tally().bytes()).sum());
     }
 
-    private void write(Destination to, SortedMap<DecoratedKey, Supplier<Row>> partitions, long expectedBytes) {
+    private void write(
+            Destination to,
+            Set<String> storageIds,
+            SortedMap<DecoratedKey, Supplier<Row>> partitions,
+            long expectedBytes) {
         Disks.unchecked(() -> {
             Crate crate = Crate.empty(to.table().store(), expectedBytes);
             boolean filled = false;
@@ -137,7 +144,7 @@ final class Loader {
                 }
             }
             if (filled) {
-                courier.deliver(crate, to.holders());
+                courier.deliver(crate, storageIds, to.holders());
             }
         });
     }

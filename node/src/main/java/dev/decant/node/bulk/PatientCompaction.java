@@ -60,7 +60,7 @@ public final class PatientCompaction extends UnifiedCompactionStrategy {
     private static final Duration LOOK_FOR_TABLES = Duration.ofSeconds(5);
     private static final AtomicInteger AWAITED = new AtomicInteger();
 
-    private static final Shredder SHREDDER = new Shredder(Duration.ofMinutes(2));
+    static final Shredder SHREDDER = new Shredder(Duration.ofMinutes(2));
 
     private boolean choosing;
 

@@ -2,9 +2,9 @@ package dev.decant.node.bulk;
 
 import com.google.common.collect.Sets;
 import dev.decant.bulk.wire.Threads;
+import dev.decant.core.port.Unavailable;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,23 +16,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.apache.cassandra.db.ColumnFamilyStore;
-import org.apache.cassandra.db.Directories;
-import org.apache.cassandra.db.compaction.CompactionController;
-import org.apache.cassandra.db.compaction.CompactionManager;
-import org.apache.cassandra.db.compaction.CompactionTask;
-import org.apache.cassandra.db.compaction.OperationType;
-import org.apache.cassandra.db.compaction.writers.CompactionAwareWriter;
-import org.apache.cassandra.db.compaction.writers.DefaultCompactionWriter;
-import org.apache.cassandra.db.lifecycle.LifecycleTransaction;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
-import org.apache.cassandra.schema.CompactionParams.TombstoneOption;
-import org.apache.cassandra.utils.FBUtilities;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rewrites the files of one table that hold purged storages, one by one, the most purged first. It is Cassandra's own
- * garbage collection, which drops only what a tombstone hides: a wrong request wastes work, and can lose nothing.
+ * Frees the space of purged storages in one table: deletes the files that hold nothing else, and rewrites the others one
+ * by one, the most purged first. Both drop only what a tombstone hides: a wrong request wastes work, and can lose nothing.
  */
 final class Reclaimer {
     private static final Logger LOG = LoggerFactory.getLogger(Reclaimer.class);
@@ -65,13 +55,17 @@ final class Reclaimer {
             return (double) purgedBytes / file.uncompressedLength();
         }
 
+        long liveBytesOnDisk() {
+            return (long) ((1 - purgedShare()) * file.bytesOnDisk());
+        }
+
         long unpaidBytes() {
             return Math.max(0, file.uncompressedLength() - (1 + LIVE_BYTES_FOR_A_FREED_ONE) * purgedBytes);
         }
     }
 
     private final ColumnFamilyStore store;
-    private final Inventory inventory;
+    private final Inventory inventory = new Inventory();
     private final Background rewriter = new Background("bulk-rewrite", 1);
 
     /** The storages that may still take space, and when each was last asked for. */
@@ -87,10 +81,10 @@ final class Reclaimer {
     private long lull = QUIET.toNanos();
 
     private long allowance = FIRST_ALLOWANCE;
+    private boolean unflushed;
 
-    Reclaimer(ColumnFamilyStore store, Inventory inventory) {
+    Reclaimer(ColumnFamilyStore store) {
         this.store = store;
-        this.inventory = inventory;
         Executors.newSingleThreadScheduledExecutor(Threads.named("bulk-reclaim"))
                 .scheduleWithFixedDelay(this::tick, 1, 1, TimeUnit.SECONDS);
     }
@@ -113,11 +107,16 @@ final class Reclaimer {
         boolean hasNew = asked.values().stream().anyMatch(request -> request.at() - lastRound > -QUIET.toNanos());
         if ((hasNew && isQuiet()) || now - lastRound > MOST_GATHERING.toNanos()) {
             try {
-                if (hasNew) {
+                rewriter.run(this::deleteDeadFiles);
+                unflushed |= hasNew;
+                if (unflushed && Disks.canFlush()) {
                     // Garbage collection heeds only the tombstones that are in files.
                     store.forceBlockingFlush(ColumnFamilyStore.FlushReason.USER_FORCED);
+                    unflushed = false;
                 }
-                rewriter.run(() -> round(now - QUIET.toNanos()));
+                if (!unflushed) {
+                    rewriter.run(() -> round(now - QUIET.toNanos()));
+                }
             } catch (RuntimeException e) {
                 LOG.warn("Could not give back the space of purged storages in {}; will try again", store, e);
             }
@@ -128,6 +127,14 @@ final class Reclaimer {
 
     private boolean isQuiet() {
         return System.nanoTime() - lastAsked > lull;
+    }
+
+    private void deleteDeadFiles() {
+        inventory.of(store).forEach((file, contents) -> {
+            if (!contents.isEmpty() && asked.keySet().containsAll(contents.keySet())) {
+                new FileCollector(store, file).deleteIfHidden();
+            }
+        });
     }
 
     /** Deals with the requests made up to {@code asOf}. */
@@ -158,39 +165,19 @@ final class Reclaimer {
 
         candidates.sort(Comparator.comparingDouble(Candidate::purgedShare).reversed());
         for (Candidate candidate : candidates) {
-            if (candidate.unpaidBytes() <= (isQuiet() ? allowance : 0) && rewrite(candidate.file(), asOf)) {
+            if (candidate.unpaidBytes() <= (isQuiet() ? allowance : 0) && rewrite(candidate, asOf)) {
                 allowance -= candidate.unpaidBytes();
             }
         }
     }
 
-    /** A file that a compaction has taken meanwhile is left for the next round. */
-    private boolean rewrite(SSTableReader file, long asOf) {
-        LifecycleTransaction transaction = store.getTracker().tryModify(file, OperationType.GARBAGE_COLLECT);
-        if (transaction == null) {
+    /** A file that does not fit yet, or that a compaction has taken meanwhile, is left for the next round. */
+    private boolean rewrite(Candidate candidate, long asOf) {
+        try (DiskSpace.Reservation room = Disks.reserveForRewrite(candidate.liveBytesOnDisk())) {
+            return new FileCollector(store, candidate.file()).rewrite(room, output -> rewrittenAsOf.put(output, asOf));
+        } catch (Unavailable full) {
+            LOG.warn("The purged rows in {} must wait, as {}", candidate.file(), full.getMessage());
             return false;
         }
-        new CompactionTask(store, transaction, store.gcBefore(FBUtilities.nowInSeconds())) {
-            @Override
-            protected CompactionController getCompactionController(Set<SSTableReader> files) {
-                return new CompactionController(store, files, gcBefore, null, TombstoneOption.ROW);
-            }
-
-            @Override
-            public CompactionAwareWriter getCompactionAwareWriter(
-                    ColumnFamilyStore table, Directories folders, LifecycleTransaction txn, Set<SSTableReader> files) {
-                return new DefaultCompactionWriter(table, folders, txn, files, false, file.getSSTableLevel()) {
-                    @Override
-                    public Collection<SSTableReader> finish() {
-                        Collection<SSTableReader> written = super.finish();
-                        written.forEach(output -> rewrittenAsOf.put(output, asOf));
-                        return written;
-                    }
-                };
-            }
-        }.setUserDefined(true)
-                .setCompactionType(OperationType.GARBAGE_COLLECT)
-                .execute(CompactionManager.instance.active);
-        return true;
     }
 }

@@ -36,7 +36,10 @@ record Scans(RowTable table, Storage storage) {
             }
         };
         long end = table.scan(storage, span, counter);
-        return new Sample(counter.tally(), end);
+        long shardBytes = new Footprints(table, storage)
+                .inFiles(storage.shardOf(span.from()))
+                .bytes();
+        return new Sample(counter.tally(), end, shardBytes);
     }
 
     List<Digest> digest(List<Span> buckets) {

@@ -14,6 +14,8 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.cassandra.db.Directories;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +51,11 @@ final class Shredder {
         this.patience = patience;
         Executors.newSingleThreadScheduledExecutor(Threads.named("bulk-shred"))
                 .scheduleWithFixedDelay(this::look, 0, BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Cassandra empties a table's temporary folder when it starts. */
+    void expect(SSTableReader file) {
+        expect(Path.of(file.getFilename()), file.descriptor.directory.toPath().resolve(Directories.TMP_SUBDIR));
     }
 
     /** For a file that is likely to be deleted soon. The folder must be on its disk, and be emptied after a crash. */

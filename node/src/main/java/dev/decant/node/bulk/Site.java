@@ -11,11 +11,14 @@ import dev.decant.core.row.Storage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.ConsistencyLevel;
 import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.dht.Token;
 import org.apache.cassandra.gms.Gossiper;
+import org.apache.cassandra.locator.AbstractReplicationStrategy;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.utils.FBUtilities;
@@ -63,6 +66,21 @@ record Site(int port) {
                 from = layout.end();
             }
         }
+    }
+
+    /** In every site. */
+    Set<InetAddressAndPort> allReplicas(RowTable table, Storage storage, List<Span> spans) {
+        AbstractReplicationStrategy strategy = table.store().keyspace.getReplicationStrategy();
+        int nodes = StorageService.instance.getTokenMetadata().getSizeOfAllEndpoints();
+        Set<InetAddressAndPort> replicas = new TreeSet<>();
+        for (Span ofShard : Spans.byShard(spans, storage)) {
+            if (replicas.size() < nodes) {
+                Token token = table.partition(storage, storage.shardOf(ofShard.from()))
+                        .getToken();
+                replicas.addAll(strategy.getNaturalReplicasForToken(token).endpoints());
+            }
+        }
+        return replicas;
     }
 
     private Holders holders(RowTable table, Token token) {

@@ -1,6 +1,8 @@
 package dev.decant.sim.store;
 
+import dev.decant.core.flow.Async;
 import dev.decant.core.port.Bulk;
+import dev.decant.core.port.Unavailable;
 import dev.decant.core.row.CorruptRow;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Row;
@@ -107,6 +109,26 @@ record SimulatedBulk(Session session) implements Bulk {
             bytes += row.bytes();
         }
         return new Stretch(span.to(), rows.size(), bytes, doubts.lacking(), doubts.unproven());
+    }
+
+    /** Nothing is too large to read here, so no storage counts as large. */
+    @Override
+    public CompletableFuture<Footprint> footprint(Storage storage) {
+        Call call = new Call(session.machine, Verb.MEASURE, storage);
+        return session.send(call, session.store.ring(storage.placement()), exchange -> {
+            long bytes = session.store.visible(session.site, storage).stream()
+                    .mapToLong(Row::bytes)
+                    .sum();
+            exchange.answer(new Footprint(bytes, 0));
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> requireRoom(Storage storage, Span span, long bytes) {
+        Ring ring = session.store.ring(storage.placement());
+        return ring.health(session.site) == Ring.Health.FULL
+                ? CompletableFuture.failedFuture(new Unavailable("room on ring " + ring))
+                : Async.done();
     }
 
     @Override
