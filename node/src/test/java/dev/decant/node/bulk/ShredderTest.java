@@ -26,6 +26,18 @@ class ShredderTest {
         awaitEmptyBin();
     }
 
+    /** Cassandra closes a compaction's scanners twice. */
+    @Test
+    void aFileThatWasExpectedTwiceIsFreedAsSoon() throws Exception {
+        Shredder shredder = new Shredder(Duration.ofDays(1));
+        Path file = expectedBy(shredder);
+        shredder.expect(file, bin());
+        assertThat(bin().toFile().list()).hasSize(1);
+
+        Files.delete(file);
+        awaitEmptyBin();
+    }
+
     @Test
     void aFileThatLivesOnInASnapshotIsLeftWhole() throws Exception {
         Path file = expectedBy(new Shredder(Duration.ofSeconds(1)));

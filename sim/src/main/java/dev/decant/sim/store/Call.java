@@ -22,6 +22,7 @@ public record Call(Machine caller, Verb verb, Object target, List<?> payload) {
         COMPARE,
         RECLAIM,
         MEASURE,
+        ROOM,
         MARK,
         CHANGES
     }

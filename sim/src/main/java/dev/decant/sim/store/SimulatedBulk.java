@@ -126,9 +126,7 @@ record SimulatedBulk(Session session) implements Bulk {
     @Override
     public CompletableFuture<Void> requireRoom(Storage storage, Span span, long bytes) {
         Ring ring = session.store.ring(storage.placement());
-        return ring.health(session.site) == Ring.Health.FULL
-                ? CompletableFuture.failedFuture(new Unavailable("room on ring " + ring))
-                : Async.done();
+        return session.send(new Call(session.machine, Verb.ROOM, storage), ring, exchange -> exchange.answer(null));
     }
 
     @Override
