@@ -17,8 +17,11 @@ record Reach(Replicas source, Replicas target, Span span, long rows, long bytes)
             double sampled = sample.end() - first.span().from();
             // One more, or a sample that met no row would promise that there are none.
             Tally met = sample.tally().plus(new Tally(1, 0));
-            // The first rows may be much smaller than the rest. Files never mislead that way, but hold old versions too.
-            double inFiles = sample.shardBytes() / 2.0 / storage.shelf().storage().spanOf(0).to();
+            // The first rows may be much smaller than the rest. Files never mislead that way, but hold old versions
+            // too.
+            double inFiles = sample.shardBytes()
+                    / 2.0
+                    / storage.shelf().storage().spanOf(0).to();
             return new Density(met.rows() / sampled, Math.max(met.weight() / sampled, inFiles));
         }
 

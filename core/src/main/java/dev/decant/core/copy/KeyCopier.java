@@ -1,7 +1,5 @@
 package dev.decant.core.copy;
 
-import java.util.LongSummaryStatistics;
-import dev.decant.core.row.Span;
 import dev.decant.core.Event;
 import dev.decant.core.Limits;
 import dev.decant.core.Safeguard;
@@ -10,9 +8,11 @@ import dev.decant.core.port.Ports;
 import dev.decant.core.row.CorruptRow;
 import dev.decant.core.row.Row;
 import dev.decant.core.row.ShardId;
+import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -80,7 +80,8 @@ final class KeyCopier {
         if (rows.isEmpty() || !ports.bulk().serves(target.placement())) {
             return write(target, rows);
         }
-        LongSummaryStatistics hashes = rows.stream().mapToLong(row -> row.key().hash()).summaryStatistics();
+        LongSummaryStatistics hashes =
+                rows.stream().mapToLong(row -> row.key().hash()).summaryStatistics();
         long bytes = rows.stream().mapToLong(Row::bytes).sum();
         return ports.bulk()
                 .requireRoom(target, new Span(hashes.getMin(), hashes.getMax() + 1), bytes)

@@ -63,7 +63,8 @@ final class Shredder {
         try {
             long bytes = Files.size(file);
             // With two more names, neither would ever be the last.
-            if (bytes > LEAST_PIECE_BYTES && waiting.stream().noneMatch(it -> it.original().equals(file))) {
+            if (bytes > LEAST_PIECE_BYTES
+                    && waiting.stream().noneMatch(it -> it.original().equals(file))) {
                 Path name = Files.createDirectories(folder).resolve(UUID.randomUUID() + ".doomed");
                 if (!waiting.offer(new Doomed(file, Files.createLink(name, file), bytes, System.nanoTime()))) {
                     Files.delete(name);

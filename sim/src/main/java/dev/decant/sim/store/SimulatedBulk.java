@@ -1,8 +1,6 @@
 package dev.decant.sim.store;
 
-import dev.decant.core.flow.Async;
 import dev.decant.core.port.Bulk;
-import dev.decant.core.port.Unavailable;
 import dev.decant.core.row.CorruptRow;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Row;
