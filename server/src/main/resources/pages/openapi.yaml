@@ -76,6 +76,7 @@ paths:
         - {name: segments, in: query, description: Into how many parts to cut the table., schema: {type: integer, minimum: 1, default: 1}}
         - {name: segment, in: query, description: "Which part, from 0.", schema: {type: integer, minimum: 0, default: 0}}
         - $ref: "#/components/parameters/tableId"
+        - {name: exact, in: query, description: "Give each `doc` as a string that holds its text byte for byte, for a backup.", schema: {type: boolean, default: false}}
         - {name: deleted, in: query, description: "Scan a deleted table that is still retained: without `tableId`, the latest such. Takes an operator.", schema: {type: boolean, default: false}}
       responses:
         "200":
@@ -91,7 +92,7 @@ paths:
                     items:
                       type: object
                       required: [key, version, doc]
-                      properties: {key: {type: string}, version: {$ref: "#/components/schemas/Version"}, doc: {type: object}}
+                      properties: {key: {type: string}, version: {$ref: "#/components/schemas/Version"}, doc: {type: [object, string], description: A string only with `exact`.}}
                   cursor: {$ref: "#/components/schemas/Cursor"}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -99,7 +100,7 @@ paths:
     post:
       tags: [Documents]
       summary: Get, put and delete many documents
-      description: At most 1,000 ops and 16 MiB. Not atomic. An invalid op fails alone, and ops on one key apply in order. A put or delete takes a writer.
+      description: At most 1,000 ops and 16 MiB. Not atomic. An invalid op fails alone, and ops on one key apply in order. A put or delete takes a writer. A restore takes an operator, and stores a document with the version that it had, unless its key has a greater one.
       x-role: reader
       requestBody:
         required: true
@@ -115,7 +116,13 @@ paths:
                   items:
                     type: object
                     required: [op, table, key]
-                    properties: {op: {enum: [get, put, delete]}, table: {type: string}, tableId: {$ref: "#/components/schemas/TableId"}, key: {type: string}, doc: {type: object, description: Only for a put.}}
+                    properties:
+                      op: {enum: [get, put, delete, restore]}
+                      table: {type: string}
+                      tableId: {$ref: "#/components/schemas/TableId"}
+                      key: {type: string}
+                      doc: {type: [object, string], description: "An object for a put. For a restore, a string as an `exact` scan gave it."}
+                      version: {$ref: "#/components/schemas/Version", description: Only for a restore.}
       responses:
         "200":
           description: One result for each op, in the same order, with the status and code of the single call.

@@ -7,6 +7,7 @@ import dev.decant.cli.terminal.Failures;
 import dev.decant.cli.terminal.Units;
 import dev.decant.cli.verb.ApplyVerb;
 import dev.decant.cli.verb.AuditVerb;
+import dev.decant.cli.verb.BackupVerb;
 import dev.decant.cli.verb.BatchVerbs;
 import dev.decant.cli.verb.DocVerbs;
 import dev.decant.cli.verb.DoctorVerb;
@@ -15,6 +16,7 @@ import dev.decant.cli.verb.MoveVerbs;
 import dev.decant.cli.verb.PlacementVerbs;
 import dev.decant.cli.verb.PlanVerbs;
 import dev.decant.cli.verb.RepairVerbs;
+import dev.decant.cli.verb.RestoreVerb;
 import dev.decant.cli.verb.StatusVerb;
 import dev.decant.cli.verb.TableVerbs;
 import dev.decant.cli.verb.TokenVerbs;
@@ -52,6 +54,8 @@ import picocli.CommandLine.ScopeType;
             BatchVerbs.class,
             PlacementVerbs.class,
             RepairVerbs.class,
+            BackupVerb.class,
+            RestoreVerb.class,
             TokenVerbs.class,
             AuditVerb.class,
             DemoCommand.class,

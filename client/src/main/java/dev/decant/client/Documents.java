@@ -51,6 +51,11 @@ public final class Documents {
         return listing(segment(segment, segments));
     }
 
+    /** A segment for a backup: each entry's JSON is a string, which holds the document's text byte for byte. */
+    public Listing<Document> scanExact(int segment, int segments) {
+        return listing(segment(segment, segments).query("exact", true));
+    }
+
     /** A segment of a deleted table that is still retained: without an id, the latest such of this name. */
     public Listing<Document> scanDeleted(int segment, int segments) {
         return listing(segment(segment, segments).query("deleted", true));

@@ -10,6 +10,7 @@ public record Op(
         String table,
         String tableId,
         String key,
+        String version,
         @JsonProperty("doc") @JsonRawValue String json) {
     public Op {
         if (json != null) {
@@ -18,20 +19,25 @@ public record Op(
     }
 
     public static Op get(String table, String key) {
-        return new Op("get", table, null, key, null);
+        return new Op("get", table, null, key, null, null);
     }
 
     public static Op put(String table, String key, String json) {
-        return new Op("put", table, null, key, json);
+        return new Op("put", table, null, key, null, json);
     }
 
     public static Op delete(String table, String key) {
-        return new Op("delete", table, null, key, null);
+        return new Op("delete", table, null, key, null, null);
+    }
+
+    /** Stores an entry of {@link Documents#scanExact} as it was, unless its key has a greater version. For operators. */
+    public static Op restore(String table, Document exact) {
+        return new Op("restore", table, null, exact.key(), exact.version(), exact.json());
     }
 
     /** The same op, for the table with this {@link Table#id} and no later one of its name. */
     public Op onlyIn(String id) {
-        return new Op(op, table, id, key, json);
+        return new Op(op, table, id, key, version, json);
     }
 
     /**

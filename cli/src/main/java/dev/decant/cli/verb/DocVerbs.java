@@ -4,6 +4,7 @@ import dev.decant.cli.terminal.Exit;
 import dev.decant.cli.terminal.Units;
 import dev.decant.client.Document;
 import dev.decant.client.Documents;
+import dev.decant.client.Op;
 import dev.decant.client.Table;
 import dev.decant.client.Tables;
 import java.io.BufferedReader;
@@ -109,8 +110,13 @@ public final class DocVerbs {
             if (change.isDryRun()) {
                 change.proceedsTo("import " + Units.count(source.check(), "document") + " into " + table);
             } else {
-                Tally.Total total = new Import(change, target).run(source);
-                change.show(total, done -> "Imported " + done + ".");
+                var tally = new Tally();
+                new Import(
+                                change,
+                                line -> Op.put(table, line.key(), line.json()).onlyIn(target.id()),
+                                tally)
+                        .run(source);
+                change.show(tally.total(), done -> "Imported " + done + ".");
             }
         }
     }
@@ -133,11 +139,15 @@ public final class DocVerbs {
                     String id,
             @Mixin Session session)
             throws IOException {
-        var export = new Export(session, table, id == null ? idOf(session, table, deleted) : id, deleted);
+        Documents documents = session.client().documents(table, id == null ? idOf(session, table, deleted) : id);
+        var tally = new Tally();
+        var export = new Export(deleted ? documents::scanDeleted : documents::scan, Export.START, tally);
         if (file.toString().equals("-")) {
-            session.terminal().note("Exported " + export.toStandardOutput() + ".");
+            export.to(session.terminal()::print);
+            session.terminal().note("Exported " + tally.total() + ".");
         } else {
-            session.show(export.to(file), done -> "Exported " + done + ".");
+            export.to(file, session.terminal());
+            session.show(tally.total(), done -> "Exported " + done + ".");
         }
     }
 

@@ -2,8 +2,8 @@ package dev.decant.cli.verb;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import dev.decant.cli.terminal.Terminal;
 import dev.decant.client.Document;
-import dev.decant.client.Documents;
 import dev.decant.client.Listing;
 import dev.decant.client.Listing.Page;
 import java.io.FileOutputStream;
@@ -12,73 +12,82 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** Reads a table's segments side by side, each one page ahead of the writing. */
 final class Export {
-    private static final int SEGMENTS = 4;
+    /** A cursor for each segment: empty at its start, and null at its end. */
+    static final List<String> START = Collections.nCopies(4, "");
 
-    private final Session session;
-    private final Documents documents;
-    private final boolean deleted;
-    private final Tally tally = new Tally();
+    private final Segments segments;
+    private final List<String> cursors;
+    private final Tally tally;
 
-    private interface Sink {
+    /** They must all be of one table, so name it by its id. */
+    interface Segments {
+        Listing<Document> get(int segment, int segments);
+    }
+
+    interface Sink {
         void write(String lines) throws IOException;
     }
 
-    private record Fetch(Listing<Document> segment, CompletableFuture<Page<Document>> page) {
-        Fetch(Listing<Document> segment, String cursor) {
-            this(segment, segment.page(cursor).async());
-        }
+    private record Fetch(int segment, CompletableFuture<Page<Document>> page) {}
+
+    Export(Segments segments, List<String> cursors, Tally tally) {
+        this.segments = segments;
+        this.cursors = new ArrayList<>(cursors);
+        this.tally = tally;
     }
 
-    /** By id, since the segments must all be of one table. */
-    Export(Session session, String table, String id, boolean deleted) {
-        this.session = session;
-        this.documents = session.client().documents(table, id);
-        this.deleted = deleted;
-    }
-
-    Tally.Total toStandardOutput() throws IOException {
-        return run(session.terminal()::print);
+    /** Where an export would go on after all that the sink has been given. */
+    List<String> cursors() {
+        return new ArrayList<>(cursors);
     }
 
     /** Half an export looks just like a whole one, so the file gets its name only once all of it is on disk. */
-    Tally.Total to(Path file) throws IOException {
+    void to(Path file, Terminal terminal) throws IOException {
         Path partial = file.resolveSibling(file.getFileName() + ".partial");
         try (var out = new FileOutputStream(partial.toFile())) {
-            Tally.Total total = run(lines -> {
+            to(lines -> {
                 out.write((lines + "\n").getBytes(StandardCharsets.UTF_8));
-                session.terminal().progress("exporting", tally.total().toString());
+                terminal.progress("exporting", tally.total().toString());
             });
             out.getFD().sync();
             Files.move(partial, file, ATOMIC_MOVE);
-            return total;
         } finally {
-            session.terminal().endProgress();
+            terminal.endProgress();
             Files.deleteIfExists(partial);
         }
     }
 
-    private Tally.Total run(Sink sink) throws IOException {
+    void to(Sink sink) throws IOException {
         Queue<Fetch> fetches = new ArrayDeque<>();
-        for (int i = 0; i < SEGMENTS; i++) {
-            fetches.add(new Fetch(
-                    deleted ? documents.scanDeleted(i, SEGMENTS) : documents.scan(i, SEGMENTS), (String) null));
+        for (int segment = 0; segment < cursors.size(); segment++) {
+            fetchNext(segment, fetches);
         }
         for (Fetch fetch = fetches.poll(); fetch != null; fetch = fetches.poll()) {
             Page<Document> page = fetch.page().join();
-            if (page.cursor() != null) {
-                fetches.add(new Fetch(fetch.segment(), page.cursor()));
-            }
+            tally.keepToRate();
+            cursors.set(fetch.segment(), page.cursor());
+            fetchNext(fetch.segment(), fetches);
             if (!page.items().isEmpty()) {
                 page.items().forEach(document -> tally.add(document.json()));
                 sink.write(page.items().stream().map(Document::toEntry).collect(Collectors.joining("\n")));
             }
         }
-        return tally.total();
+    }
+
+    private void fetchNext(int segment, Queue<Fetch> fetches) {
+        String cursor = cursors.get(segment);
+        if (cursor != null) {
+            fetches.add(new Fetch(
+                    segment, segments.get(segment, cursors.size()).page(cursor).async()));
+        }
     }
 }

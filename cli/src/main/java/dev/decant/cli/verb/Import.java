@@ -8,14 +8,15 @@ import dev.decant.cli.terminal.Exit;
 import dev.decant.cli.terminal.Terminal;
 import dev.decant.cli.verb.JsonLines.Line;
 import dev.decant.client.DecantClient;
+import dev.decant.client.Document;
 import dev.decant.client.Op;
-import dev.decant.client.Table;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -30,30 +31,31 @@ final class Import {
 
     private final DecantClient client;
     private final Terminal terminal;
-    private final Table table;
-    private final Tally tally = new Tally();
+    private final Function<Document, Op> toOp;
+    private final Tally tally;
 
-    Import(Session session, Table table) {
+    Import(Session session, Function<Document, Op> toOp, Tally tally) {
         this.client = session.client();
         this.terminal = session.terminal();
-        this.table = table;
+        this.toOp = toOp;
+        this.tally = tally;
     }
 
-    Tally.Total run(JsonLines source) throws IOException {
+    void run(JsonLines source) throws IOException {
         List<Lane> lanes = Stream.generate(Lane::new).limit(LANES).toList();
         try {
             for (Line line = source.next(); line != null; line = source.next()) {
-                lanes.get(Math.floorMod(line.key().hashCode(), LANES)).add(line);
+                lanes.get(Math.floorMod(line.document().key().hashCode(), LANES))
+                        .add(line);
             }
             lanes.forEach(Lane::flush);
             lanes.forEach(lane -> lane.underWay.join());
         } catch (IOException | RuntimeException failure) {
             lanes.forEach(
                     lane -> lane.underWay.exceptionally(alsoFailed -> null).join());
-            terminal.note("Stopped after " + tally.total() + ". It is safe to import the whole file again.");
+            terminal.note("Stopped after " + tally.total() + ". It is safe to run this command again.");
             throw failure;
         }
-        return tally.total();
     }
 
     private final class Lane {
@@ -64,8 +66,8 @@ final class Import {
         private CompletableFuture<Void> underWay = completedFuture(null);
 
         void add(Line line) {
-            waiting.put(line.key(), line);
-            characters += line.json().length();
+            waiting.put(line.document().key(), line);
+            characters += line.document().json().length();
             if (waiting.size() == BATCH_DOCUMENTS || characters >= BATCH_CHARACTERS) {
                 flush();
                 terminal.progress("importing", tally.total().toString());
@@ -74,6 +76,7 @@ final class Import {
 
         void flush() {
             underWay.join();
+            tally.keepToRate();
             underWay = send(List.copyOf(waiting.values()), 1);
             waiting.clear();
             characters = 0;
@@ -84,9 +87,7 @@ final class Import {
         if (lines.isEmpty()) {
             return completedFuture(null);
         }
-        List<Op> puts = lines.stream()
-                .map(line -> Op.put(table.name(), line.key(), line.json()).onlyIn(table.id()))
-                .toList();
+        List<Op> puts = lines.stream().map(line -> toOp.apply(line.document())).toList();
         return client.batch(puts).async().thenCompose(results -> {
             List<Line> again = settle(lines, results, attempt == ATTEMPTS);
             var later = delayedExecutor(again.isEmpty() ? 0 : 50L << attempt, MILLISECONDS);
@@ -100,7 +101,7 @@ final class Import {
         for (int i = 0; i < lines.size(); i++) {
             Op.Result result = results.get(i);
             if (result.succeeded()) {
-                tally.add(lines.get(i).json());
+                tally.add(lines.get(i).document().json());
             } else if (!lastAttempt && (result.status() == 429 || result.status() >= 500)) {
                 again.add(lines.get(i));
             } else {

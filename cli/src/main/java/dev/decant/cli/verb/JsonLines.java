@@ -11,14 +11,25 @@ final class JsonLines {
 
     private final BufferedReader lines;
     private final String keyField;
+    private final boolean exact;
     private long number;
 
-    record Line(long number, String key, String json) {}
+    record Line(long number, Document document) {}
 
     /** The key field is null for the form of an export. */
     JsonLines(BufferedReader lines, String keyField) {
+        this(lines, keyField, false);
+    }
+
+    private JsonLines(BufferedReader lines, String keyField, boolean exact) {
         this.lines = lines;
         this.keyField = keyField;
+        this.exact = exact;
+    }
+
+    /** The form of a backup, where each document is a string. */
+    static JsonLines exact(BufferedReader lines) {
+        return new JsonLines(lines, null, true);
     }
 
     /** The next document, or null at the end. */
@@ -54,19 +65,19 @@ final class JsonLines {
         if (entry == null
                 || entry.key() == null
                 || entry.json() == null
-                || !entry.json().startsWith("{")) {
+                || !entry.json().startsWith(exact ? "\"" : "{")) {
             throw bad(
                     "needs a \"key\" and an object \"doc\". If each line is a document, name its key with --key FIELD");
         }
-        return new Line(number, entry.key(), entry.json());
+        return new Line(number, entry);
     }
 
     private Line bare(String text) {
-        String key = Document.keyedBy(keyField, text).key();
-        if (key == null) {
+        Document document = Document.keyedBy(keyField, text);
+        if (document.key() == null) {
             throw bad("has no string or whole number in \"" + keyField + "\"");
         }
-        return new Line(number, key, text);
+        return new Line(number, document);
     }
 
     private Exit.Stop bad(String why) {

@@ -57,7 +57,7 @@ public final class TableVerbs {
         }
         Table table = tables.create(name, placement, shards).execute();
         if (!noWait && table.primary() == null) {
-            table = watch.until(change.terminal(), tables.get(name), t -> t.primary() != null, TableVerbs::creation);
+            table = awaitReady(change, watch, name);
         }
         change.show(table, t -> name + (t.primary() == null ? " is being created on " : " is ready on ") + shape);
     }
@@ -130,7 +130,15 @@ public final class TableVerbs {
         return present.isPresent() ? "leave " + name + " as it is, on " + shape : "create " + name + " on " + shape;
     }
 
-    private static Call<Optional<Table>> find(Session session, String name) {
+    static Table awaitReady(Session session, Watch watch, String name) {
+        return watch.until(
+                session.terminal(),
+                session.client().tables().get(name),
+                t -> t.primary() != null,
+                TableVerbs::creation);
+    }
+
+    static Call<Optional<Table>> find(Session session, String name) {
         return () -> session.client()
                 .tables()
                 .get(name)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.cli.verb.JsonLines.Line;
+import dev.decant.client.Document;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
@@ -17,13 +18,13 @@ class JsonLinesTest {
         JsonLines lines =
                 lines("\n{\"key\": \"k\", \"version\": \"v\", \"doc\": {\"n\": 1.100000000000000000001}}\n", null);
 
-        assertThat(lines.next()).isEqualTo(new Line(2, "k", "{\"n\":1.100000000000000000001}"));
+        assertThat(lines.next()).isEqualTo(new Line(2, new Document("k", "v", "{\"n\":1.100000000000000000001}")));
         assertThat(lines.next()).isNull();
     }
 
     @Test
     void takesABareDocumentsKeyFromAField() throws IOException {
-        assertThat(lines("{\"id\": 7}", "id").next()).isEqualTo(new Line(1, "7", "{\"id\": 7}"));
+        assertThat(lines("{\"id\": 7}", "id").next()).isEqualTo(new Line(1, new Document("7", null, "{\"id\": 7}")));
     }
 
     @ParameterizedTest

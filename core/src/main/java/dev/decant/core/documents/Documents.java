@@ -68,6 +68,11 @@ public final class Documents {
         return stopwatch.time(Lap::writes, write(table, key, version -> Row.deletion(key, version)));
     }
 
+    /** Stores a document from a backup, with the version that it had. Like any copy of a row, it yields to a greater one. */
+    public CompletableFuture<Version> restore(TableRef table, Key key, Version version, byte[] document) {
+        return write(table, key, next -> Row.document(key, version, document));
+    }
+
     /** The first documents of a span. The scan goes on at the page's end, on any server and in any later storage. */
     public CompletableFuture<Scanned> scan(TableRef table, Span span, int limit) {
         return guard.run(table, view -> scan(table.name(), view, span, limit));

@@ -90,6 +90,35 @@ abstract class DocumentCases {
     }
 
     @Test
+    void aRestoredDocumentKeepsItsVersionAndYieldsToAGreaterOne() {
+        String table = sites.create("restored", 1);
+        String old = "0".repeat(15) + "1" + "f".repeat(16);
+        String restore = "{'op':'restore','table':'restored','key':'%s','version':'%s','doc':%s}";
+        String newer = api.put(doc(table, "b"), "{}").expect(200).get("version").asText();
+
+        assertThat(api.batch(List.of(
+                        restore.formatted("a", old, "' {}\\n'"),
+                        restore.formatted("b", old, "'{}'"),
+                        restore.formatted("c", "7" + "f".repeat(31), "'{}'"),
+                        restore.formatted("c", old, "'[]'"),
+                        restore.formatted("c", old, "{}"),
+                        restore.formatted("c", old, "{}").replace("'restore'", "'put'"))))
+                .extracting(it -> it.path("code").asText())
+                .containsExactly("", "", "invalid-version", "invalid-document", "invalid-document", "invalid-op");
+        String writer = api.post("/v1/tokens", "{'name':'restorer','role':'writer'}")
+                .expect(201)
+                .get("token")
+                .asText();
+        assertThat(api.as(writer)
+                        .batch(List.of(restore.formatted("c", old, "'{}'")))
+                        .findValuesAsText("code"))
+                .containsExactly("forbidden");
+        assertThat(api.all("/v1/tables/restored/docs?exact=true", "docs"))
+                .extracting(it -> it.get("version").asText() + it.get("doc").textValue())
+                .containsExactlyInAnyOrder(old + " {}\n", newer + "{}");
+    }
+
+    @Test
     void anyKeyIsItsOwnKey() {
         String table = sites.create("keys:a.b", 2);
         List<String> keys = List.of(

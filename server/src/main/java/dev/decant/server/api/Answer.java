@@ -1,6 +1,7 @@
 package dev.decant.server.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.core.row.Row;
 import dev.decant.core.row.Version;
@@ -31,6 +32,13 @@ final class Answer {
         addVersion(row.version()).add(",\"doc\":");
         bytes.writeBytes(row.document());
         return this;
+    }
+
+    /** The document as one string, in which even the spaces around it survive any JSON parser. */
+    Answer addVersionAndText(Row row) {
+        return addVersion(row.version())
+                .add(",\"doc\":")
+                .addText(UTF_8.decode(row.document()).toString());
     }
 
     int size() {

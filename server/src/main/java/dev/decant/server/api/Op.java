@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.decant.core.catalog.TableRef;
 import dev.decant.core.row.Key;
+import dev.decant.core.row.Version;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.Call;
 import dev.decant.server.http.Problem;
@@ -16,18 +17,19 @@ import java.util.Optional;
 import java.util.Set;
 
 /** One entry of a batch. An invalid one has only a problem. */
-record Op(Kind kind, TableRef table, Key key, RawJson document, Problem problem) {
+record Op(Kind kind, TableRef table, Key key, RawJson document, Version version, Problem problem) {
     static final int MOST = 1000;
     static final String TOO_MANY = "batch-too-large";
 
     private static final int LONGEST_NAME_BYTES = 6 * Inputs.KEY_BYTES + 2;
 
-    private static final List<String> FIELDS = List.of("op", "table", "tableId", "key", "doc");
+    private static final List<String> FIELDS = List.of("op", "table", "tableId", "key", "doc", "version");
 
     enum Kind {
         GET,
         PUT,
-        DELETE
+        DELETE,
+        RESTORE
     }
 
     /** Throws only for what spoils the whole batch. Touches nothing of the loop's, so any thread may call it. */
@@ -65,7 +67,7 @@ record Op(Kind kind, TableRef table, Key key, RawJson document, Problem problem)
             try {
                 ops.add(fields.check(call));
             } catch (Problem problem) {
-                ops.add(new Op(null, null, null, null, problem));
+                ops.add(new Op(null, null, null, null, null, problem));
             }
         }
         return ops;
@@ -81,6 +83,7 @@ record Op(Kind kind, TableRef table, Key key, RawJson document, Problem problem)
         private String key;
         private RawJson doc;
         private String tableId;
+        private String version;
         private final Set<String> seen = new HashSet<>();
         private boolean hasOtherField;
 
@@ -101,6 +104,7 @@ record Op(Kind kind, TableRef table, Key key, RawJson document, Problem problem)
                     case "op" -> op = text(body, json);
                     case "table" -> table = text(body, json);
                     case "key" -> key = text(body, json);
+                    case "version" -> version = text(body, json);
                     case "tableId" -> tableId = text(body, json);
                     default -> doc = json.hasToken(JsonToken.VALUE_NULL) ? null : RawJson.skip(body, json);
                 }
@@ -119,18 +123,22 @@ record Op(Kind kind, TableRef table, Key key, RawJson document, Problem problem)
                         case "get" -> Kind.GET;
                         case "put" -> Kind.PUT;
                         case "delete" -> Kind.DELETE;
-                        default -> throw Problem.invalid("invalid-op", "\"op\" must be \"get\", \"put\" or \"delete\"");
+                        case "restore" -> Kind.RESTORE;
+                        default -> throw Problem.invalid("invalid-op", "\"op\" must be get, put, delete or restore");
                     };
-            if (hasOtherField || (doc != null && kind != Kind.PUT)) {
+            boolean restores = kind == Kind.RESTORE;
+            if (hasOtherField || (doc != null && kind != Kind.PUT && !restores) || (version != null) != restores) {
                 throw Problem.invalid(
-                        "invalid-op", "an op takes only op, table, tableId, key and, for a put, doc: each once");
+                        "invalid-op",
+                        "give op, table, key and perhaps tableId, each once; doc too for a put; doc and version for a restore");
             }
-            call.require(kind == Kind.GET ? Role.READER : Role.WRITER);
+            call.require(restores ? Role.OPERATOR : kind == Kind.GET ? Role.READER : Role.WRITER);
             return new Op(
                     kind,
                     Inputs.table(call.table(table), Optional.ofNullable(tableId)),
                     Inputs.key(key),
-                    kind == Kind.PUT ? Inputs.document(doc) : null,
+                    restores ? Inputs.documentIn(doc) : kind == Kind.PUT ? Inputs.document(doc) : null,
+                    restores ? Inputs.version(version) : null,
                     null);
         }
     }

@@ -28,12 +28,13 @@ public final class ScanRoutes implements RouteGroup {
     @Override
     public void addTo(Routes routes) {
         routes.get("/v1/tables/{table}/docs", Role.READER, this::scan)
-                .withQuery("limit", "cursor", "segment", "segments", "deleted", Inputs.TABLE_ID)
+                .withQuery("limit", "cursor", "segment", "segments", "deleted", "exact", Inputs.TABLE_ID)
                 .in(Lane.MANY_DOCUMENTS);
     }
 
     private CompletableFuture<Reply> scan(Call call) {
         int limit = Inputs.limit(call);
+        boolean exact = Inputs.flag(call, "exact");
         Cursors cursors = new Cursors("docs of " + call.table());
         Span segment = segmentOf(call);
         TableRef asked = Inputs.table(call);
@@ -49,7 +50,7 @@ public final class ScanRoutes implements RouteGroup {
             Position next = rows.size() > limit
                     ? start.after(scanned.table(), shown.get(limit - 1).key())
                     : new Position(scanned.table(), start.span().startingAt(page.end()), "");
-            Answer answer = render(shown, next.span().isEmpty() ? null : cursors.seal(next.toString()));
+            Answer answer = render(shown, exact, next.span().isEmpty() ? null : cursors.seal(next.toString()));
             call.hold(answer.size());
             return Reply.ok(answer.take());
         });
@@ -57,13 +58,10 @@ public final class ScanRoutes implements RouteGroup {
 
     /** Whoever deleted a table took it from its readers, so only an operator sees what is retained. */
     private CompletableFuture<Documents.Scanned> read(Call call, Position at, int limit) {
-        String deleted = call.query("deleted").orElse("false");
-        if (deleted.equals("false")) {
+        if (!Inputs.flag(call, "deleted")) {
             return turns.take(call.table(), () -> documents.scan(at.table(), at.span(), limit));
         }
-        if (!deleted.equals("true")) {
-            throw Problem.invalid("invalid-deleted", "deleted must be true or false");
-        }
+
         call.require(Role.OPERATOR);
         return turns.take(call.table(), () -> documents.scanDeleted(at.table(), at.span(), limit));
     }
@@ -73,12 +71,12 @@ public final class ScanRoutes implements RouteGroup {
         return Span.slice(call.query("segment", 0, segments - 1, 0), segments);
     }
 
-    private static Answer render(List<Row> rows, String cursor) {
+    private static Answer render(List<Row> rows, boolean exact, String cursor) {
         Answer answer = new Answer().add("{\"docs\":[");
         String comma = "";
         for (Row row : rows) {
             answer.add(comma).add("{\"key\":").addText(row.key().text()).add(",");
-            answer.addVersionAndDocument(row).add("}");
+            (exact ? answer.addVersionAndText(row) : answer.addVersionAndDocument(row)).add("}");
             comma = ",";
         }
         return answer.add("],\"cursor\":").addText(cursor).add("}");

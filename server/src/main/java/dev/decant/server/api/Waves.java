@@ -130,6 +130,14 @@ final class Waves {
                         documents
                                 .put(op.table(), op.key(), op.document().bytes())
                                 .thenApply(Waves::stored);
+                    case RESTORE ->
+                        documents
+                                .restore(
+                                        op.table(),
+                                        op.key(),
+                                        op.version(),
+                                        op.document().bytes())
+                                .thenApply(Waves::stored);
                     case DELETE -> documents.delete(op.table(), op.key()).thenApply(Waves::stored);
                 })
                 .exceptionally(failure -> failed(call.problemOf(failure)));

@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
 final class Requests {
     static final Set<String> VERBS = Set.of(
             "put", "get", "delete", "scan", "create", "drop", "table", "move", "cancel", "promote", "expire", "hold",
-            "status", "repair", "export", "add");
+            "status", "repair", "export", "add", "tables");
 
     private static final String BY = "operator";
 
@@ -75,6 +75,8 @@ final class Requests {
             case "add" -> ok(role.plans().placements().add(new Placement(words.word(1), false, false)));
             case "drop" -> ok(role.tables().delete(tableIn(words), retain, BY));
             case "table" -> role.tables().describe(TABLE).thenApply(Requests::describe);
+            case "tables" ->
+                role.tables().list("", "", 10).thenApply(page -> page.items().size() + " listed");
             case "move" -> {
                 Order.Terms terms = new Order.Terms(retain, words.has("held"), 0, "");
                 MoveRequest request = new MoveRequest(

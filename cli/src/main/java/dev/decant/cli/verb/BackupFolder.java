@@ -1,0 +1,145 @@
+package dev.decant.cli.verb;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import dev.decant.cli.terminal.Exit;
+import dev.decant.client.Shape;
+import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.zip.GZIPInputStream;
+
+/** A backup on disk: parts of tables, each named by its checksum, and a manifest that lists them. See docs/backup.md. */
+final class BackupFolder {
+    private static final int FORMAT = 1;
+
+    /** @param selection which tables were asked for, in words */
+    record Header(int format, String site, String began, String selection, List<SavedTable> tables) {}
+
+    record SavedTable(String name, String id, Shape shape) {}
+
+    /** @param cursors where the table's export goes on after this part */
+    record Part(String table, String sha256, List<String> cursors) {}
+
+    /** A line of the manifest, which has just one of these. */
+    private record Entry(Header header, Part part, String leftOut) {}
+
+    private final Path folder;
+    private final ChecksummedLog<Entry> manifest;
+    private final Map<String, List<Part>> parts = new HashMap<>();
+    private final Set<String> leftOut = new HashSet<>();
+    private Header header;
+
+    BackupFolder(Path folder) throws IOException {
+        this.folder = folder;
+        manifest = new ChecksummedLog<>(folder.resolve("manifest"), Entry.class);
+        manifest.records().forEach(this::take);
+        if (header != null && header.format() != FORMAT) {
+            throw Exit.REFUSED.because(folder + " has format " + header.format() + ", which this version cannot read");
+        }
+    }
+
+    /** Null until it has begun. */
+    Header header() {
+        return header;
+    }
+
+    List<SavedTable> tables() {
+        return header.tables().stream()
+                .filter(it -> !leftOut.contains(it.name()))
+                .toList();
+    }
+
+    List<Part> partsOf(SavedTable table) {
+        return parts.getOrDefault(table.name(), List.of());
+    }
+
+    List<String> cursorsOf(SavedTable table) {
+        List<Part> saved = partsOf(table);
+        return saved.isEmpty() ? Export.START : saved.get(saved.size() - 1).cursors();
+    }
+
+    boolean isWhole(SavedTable table) {
+        return cursorsOf(table).stream().allMatch(Objects::isNull);
+    }
+
+    void begin(String site, String began, String selection, List<SavedTable> tables) throws IOException {
+        Files.createDirectories(folder);
+        append(new Entry(new Header(FORMAT, site, began, selection, tables), null, null));
+    }
+
+    /** The file and its name are on disk before the manifest speaks of it. */
+    void add(SavedTable table, byte[] gzipped, List<String> cursors) throws IOException {
+        Part part = new Part(table.name(), ChecksummedLog.sha256(gzipped), cursors);
+        Path partial = folder.resolve(ProcessHandle.current().pid() + ".partial");
+        try (var out = new FileOutputStream(partial.toFile())) {
+            out.write(gzipped);
+            out.getFD().sync();
+        }
+        Files.move(partial, fileOf(part), ATOMIC_MOVE);
+        try (FileChannel names = FileChannel.open(folder)) {
+            names.force(true);
+        }
+        append(new Entry(null, part, null));
+    }
+
+    void leaveOut(SavedTable table) throws IOException {
+        append(new Entry(null, null, table.name()));
+    }
+
+    /** Reads every part that these tables have so far. */
+    void verify(List<SavedTable> tables) throws IOException {
+        for (SavedTable table : tables) {
+            for (Part part : partsOf(table)) {
+                bytesOf(part);
+            }
+        }
+    }
+
+    BufferedReader open(Part part) throws IOException {
+        return new BufferedReader(
+                new InputStreamReader(new GZIPInputStream(new ByteArrayInputStream(bytesOf(part))), UTF_8));
+    }
+
+    private byte[] bytesOf(Part part) throws IOException {
+        Path file = fileOf(part);
+        byte[] bytes = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+        if (!ChecksummedLog.sha256(bytes).equals(part.sha256())) {
+            throw Exit.REFUSED.because(file + ", a part of table " + part.table() + ", is damaged or missing");
+        }
+        return bytes;
+    }
+
+    private Path fileOf(Part part) {
+        return folder.resolve(part.sha256() + ".jsonl.gz");
+    }
+
+    private void append(Entry entry) throws IOException {
+        manifest.append(entry);
+        take(entry);
+    }
+
+    private void take(Entry entry) {
+        if (entry.header() != null) {
+            header = entry.header();
+        } else if (entry.part() != null) {
+            parts.computeIfAbsent(entry.part().table(), table -> new ArrayList<>())
+                    .add(entry.part());
+        } else {
+            leftOut.add(entry.leftOut());
+        }
+    }
+}

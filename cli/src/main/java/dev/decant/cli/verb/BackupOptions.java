@@ -1,0 +1,41 @@
+package dev.decant.cli.verb;
+
+import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.Units;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** What a backup and a restore both take: where, which tables, and how fast. */
+final class BackupOptions {
+    @Parameters(paramLabel = "FOLDER", description = "The backup's folder.")
+    Path folder;
+
+    @Option(names = "--table", paramLabel = "TABLE", description = "Only this table (default: all).")
+    String table;
+
+    @Option(names = "--prefix", paramLabel = "PREFIX", description = "Only tables whose names start so.")
+    String prefix;
+
+    @Option(names = "--rate", paramLabel = "RATE", description = "At most so fast (default 20MB/s).")
+    private String rate = "20MB/s";
+
+    Tally newTally() {
+        return new Tally(Units.parseRate(rate));
+    }
+
+    boolean selects(String name) {
+        return table == null ? prefix == null || name.startsWith(prefix) : name.equals(table);
+    }
+
+    /** In words. */
+    String selection() {
+        if (table != null && prefix != null) {
+            throw Exit.USAGE.because("give --table or --prefix, not both");
+        }
+        if (table != null) {
+            return "table " + table;
+        }
+        return prefix == null ? "all tables" : "the tables that start with " + prefix;
+    }
+}

@@ -1,0 +1,136 @@
+package dev.decant.cli.verb;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.Units;
+import dev.decant.cli.verb.BackupFolder.Header;
+import dev.decant.cli.verb.BackupFolder.SavedTable;
+import dev.decant.client.DecantException.Refused;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.zip.GZIPOutputStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "backup",
+        description = "Save live tables to a new folder. Run it again to go on where it stopped.",
+        footer = """
+
+                Examples:
+                  decant backup /backups/2027-01-05
+                  decant backup /backups/reviews --prefix reviews: --rate 50MB/s""")
+public final class BackupVerb implements Callable<Void> {
+    /** Before compression. With a page more, it bounds both the memory and what an interruption costs. */
+    private static final int PART_BYTES = 8 << 20;
+
+    private record Result(int tables, String site, String began, Tally.Total copied) {}
+
+    @Mixin
+    private BackupOptions options;
+
+    @Option(names = "--skip-deleted", description = "Leave out a table that is deleted before it has been saved.")
+    private boolean skipDeleted;
+
+    @Mixin
+    private Session session;
+
+    @Override
+    public Void call() throws IOException {
+        Tally tally = options.newTally();
+        BackupFolder backup = beginOrResume();
+        for (SavedTable table : backup.tables()) {
+            if (!backup.isWhole(table)) {
+                saveUnlessDeleted(table, backup, tally);
+            }
+        }
+        Header header = backup.header();
+        session.show(
+                new Result(backup.tables().size(), header.site(), header.began(), tally.total()),
+                it -> "%s holds %s, with every write that %s acknowledged before %s. This run copied %s."
+                        .formatted(
+                                options.folder, Units.count(it.tables(), "table"), it.site(), it.began(), it.copied()));
+        return null;
+    }
+
+    /** Only within one site is a scan sure to show every earlier write, so a backup stays in the one where it began. */
+    private BackupFolder beginOrResume() throws IOException {
+        String selection = options.selection();
+        var backup = new BackupFolder(options.folder);
+        String site = session.client().status().execute().site();
+        Header header = backup.header();
+        if (header == null) {
+            String began = Instant.now().toString();
+            backup.begin(site, began, selection, selectedTables());
+        } else if (!header.site().equals(site) || !header.selection().equals(selection)) {
+            throw Exit.REFUSED.because("%s is a backup of %s in %s. Ask for that, or use a new folder"
+                    .formatted(options.folder, header.selection(), header.site()));
+        } else if (backup.tables().stream().allMatch(backup::isWhole)) {
+            // A nightly job that reuses its folder must not be told that it has saved today's data.
+            throw Exit.REFUSED.because(
+                    "%s is a finished backup from %s. Use a new folder".formatted(options.folder, header.began()));
+        } else {
+            backup.verify(backup.tables());
+        }
+        return backup;
+    }
+
+    /** A table with no primary is still being created, and has acknowledged nothing. */
+    private List<SavedTable> selectedTables() {
+        List<SavedTable> tables =
+                session.client().tables().list(options.table == null ? options.prefix : options.table).stream()
+                        .filter(it -> options.selects(it.name()) && it.primary() != null)
+                        .map(it ->
+                                new SavedTable(it.name(), it.id(), it.primary().shape()))
+                        .toList();
+        if (tables.isEmpty()) {
+            throw Exit.REFUSED.because("found nothing to save in " + options.selection());
+        }
+        return tables;
+    }
+
+    private void saveUnlessDeleted(SavedTable table, BackupFolder backup, Tally tally) throws IOException {
+        try {
+            save(table, backup, tally);
+        } catch (CompletionException failure) {
+            if (!(failure.getCause() instanceof Refused refused
+                    && refused.code().equals("table-not-found"))) {
+                throw failure;
+            }
+            if (!skipDeleted) {
+                throw Exit.FAILED.because(table.name() + " has been deleted. To finish without it, add --skip-deleted");
+            }
+            session.terminal().note("Left out " + table.name() + ", which has been deleted.");
+            backup.leaveOut(table);
+        }
+    }
+
+    private void save(SavedTable table, BackupFolder backup, Tally tally) throws IOException {
+        var export = new Export(
+                session.client().documents(table.name(), table.id())::scanExact, backup.cursorsOf(table), tally);
+        var part = new ByteArrayOutputStream();
+        export.to(lines -> {
+            part.write((lines + "\n").getBytes(UTF_8));
+            if (part.size() >= PART_BYTES) {
+                backup.add(table, drain(part), export.cursors());
+            }
+            session.terminal().progress("saving", table.name() + ": " + tally.total());
+        });
+        backup.add(table, drain(part), export.cursors());
+    }
+
+    private static byte[] drain(ByteArrayOutputStream part) throws IOException {
+        var gzipped = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(gzipped)) {
+            part.writeTo(out);
+        }
+        part.reset();
+        return gzipped.toByteArray();
+    }
+}
