@@ -41,6 +41,12 @@ public final class Clerk {
                 .thenApply(filed -> null);
     }
 
+    /** A site that takes writes to a table must list it too, or a backup would miss it. Its line may have been lost. */
+    public CompletableFuture<Void> confirm(String table, Order order, Fact.Confirmed fact) {
+        boolean opens = order.kind() == Order.Kind.CREATION && fact.step() == Step.MIRRORING;
+        return (opens ? indexes.list(table, order) : Async.done()).thenCompose(listed -> record(table, fact));
+    }
+
     public CompletableFuture<Void> record(String table, Fact fact) {
         return record(table, List.of(fact));
     }

@@ -122,10 +122,10 @@ public final class Steps {
         }
         turn.mayWaitFor(copier::obstacle);
         return work(turn, step, life).thenCompose(tally -> {
-            Fact confirmed = new Fact.Confirmed(
+            Fact.Confirmed confirmed = new Fact.Confirmed(
                     order.rank(), step, settings.site(), ports.loop().wallMicros(), idOf(life.primary()), tally);
             return books.clerk()
-                    .record(turn.table(), confirmed)
+                    .confirm(turn.table(), order, confirmed)
                     .thenRun(() -> ports.witness().saw(Event.STEP_CONFIRMED, turn.subject(), step.toString()));
         });
     }
