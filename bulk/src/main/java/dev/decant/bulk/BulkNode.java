@@ -61,7 +61,8 @@ public interface BulkNode {
     /** One SSTable that waits on the node that wrote it. */
     record Shipment(Address writer, String id, String keyspace, String format, String version, List<Part> parts) {}
 
-    record Part(String name, long bytes) {}
+    /** One component of it, with the CRC-32 that it had when it was written. */
+    record Part(String name, long bytes, long checksum) {}
 
     /** Part of a change log, after which {@code unread} entries remained. */
     record ChangePage(List<LoggedChange> changes, Mark next, long unread) {}

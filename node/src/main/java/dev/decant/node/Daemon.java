@@ -3,11 +3,15 @@ package dev.decant.node;
 import dev.decant.node.bulk.ChangeRecorder;
 import dev.decant.node.bulk.LogSegments;
 import dev.decant.node.bulk.WriteHook;
-import dev.decant.node.catchup.Disk;
+import dev.decant.node.catchup.NodeStates;
 import dev.decant.node.catchup.ReadGate;
+import dev.decant.node.catchup.RunStatus;
 import dev.decant.node.catchup.Witnesses;
 import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.hints.HintPacing;
+import dev.decant.node.integrity.DiskErrorHandler;
+import dev.decant.node.integrity.Quarantine;
+import dev.decant.node.integrity.SSTableVerifier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -15,11 +19,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import org.apache.cassandra.config.Config.DiskFailurePolicy;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.exceptions.StartupException;
 import org.apache.cassandra.gms.Gossiper;
+import org.apache.cassandra.io.util.FileUtils;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.service.CassandraDaemon;
 import org.apache.cassandra.service.StorageProxy;
@@ -30,25 +34,24 @@ final class Daemon extends CassandraDaemon {
     private static final long POLL_MILLIS = 50;
 
     private final NodeConfig config;
-    private final Disk disk;
+    private final DiskErrorHandler errors;
     private final ChangeLogFolder changeLog;
     private final ReadGate gate = new ReadGate();
-    private DiskFailurePolicy configuredPolicy;
     private Witnesses witnesses;
     private ChangeRecorder changes;
 
-    private Daemon(NodeConfig config, Disk disk, ChangeLogFolder changeLog) {
+    private Daemon(NodeConfig config, DiskErrorHandler errors, ChangeLogFolder changeLog) {
         super(true);
         this.changeLog = changeLog;
         this.config = config;
-        this.disk = disk;
+        this.errors = errors;
     }
 
     /** Replays the commit log and joins gossip. The node takes writes, but answers neither reads nor clients. */
-    static Daemon joinRing(NodeConfig config, Disk disk, ChangeLogFolder changeLog) {
-        Daemon daemon = new Daemon(config, disk, changeLog);
+    static Daemon joinRing(NodeConfig config, DiskErrorHandler errors, ChangeLogFolder changeLog) {
+        Daemon daemon = new Daemon(config, errors, changeLog);
         daemon.activate();
-        DatabaseDescriptor.setDiskFailurePolicy(daemon.configuredPolicy);
+        SSTableVerifier.start(config.dataDir(), errors);
         // Past this count, hints for a site that is cut off would make the node refuse its own site's writes.
         StorageProxy.instance.setMaxHintsInProgress(Integer.MAX_VALUE);
         SpareReads.install();
@@ -61,13 +64,10 @@ final class Daemon extends CassandraDaemon {
         markRemoteWrites();
         gate.shut();
         becomeWitness();
+        NodeStates.publish(new RunStatus(gate, new Quarantine(config.dataDir())::size));
         HintPacing.install();
         LogSegments.forgetLastRun();
-        configuredPolicy = DatabaseDescriptor.getDiskFailurePolicy();
-        if (disk != Disk.INTACT) {
-            // Pass over the files that cannot be read: whatever they held is about to be pulled.
-            DatabaseDescriptor.setDiskFailurePolicy(DiskFailurePolicy.ignore);
-        }
+        FileUtils.setFSErrorHandler(errors);
         super.runStartupChecks();
         if (SystemKeyspace.getLocalHostId() == null) {
             // The same on every disk, so that an emptied node is still itself to drivers, and still gets its hints.

@@ -10,6 +10,7 @@ import java.util.Properties;
 /**
  * What a node needs beside {@code cassandra.yaml}: the {@code node.properties} of the same folder.
  *
+ * @param name its ring and its address, which no other node has
  * @param dataDir holds all of the node's data, commit log included, and nothing else
  * @param runDir a small folder apart from the data, which outlives an emptied or replaced disk
  * @param neighbours the internode addresses of the ring's other nodes in this site
@@ -21,6 +22,7 @@ import java.util.Properties;
  */
 public record NodeConfig(
         Path folder,
+        String name,
         Path dataDir,
         Path runDir,
         List<String> neighbours,
@@ -40,6 +42,7 @@ public record NodeConfig(
         Path dataDir = Files.createDirectories(Path.of(file.getProperty("data.dir")));
         return new NodeConfig(
                 folder,
+                file.getProperty("name"),
                 dataDir,
                 Files.createDirectories(Path.of(file.getProperty("run.dir"))),
                 list(file.getProperty("neighbours")),
@@ -56,6 +59,10 @@ public record NodeConfig(
         }
         long share = Files.getFileStore(dataDir).getTotalSpace() / 100 * DEFAULT_CHANGE_LOG_PERCENT;
         return Math.min(share, MAX_DEFAULT_CHANGE_LOG_BYTES);
+    }
+
+    boolean hasPeers() {
+        return !neighbours.isEmpty() || !distant.isEmpty();
     }
 
     private static List<String> list(String commaSeparated) {

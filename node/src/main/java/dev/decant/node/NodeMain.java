@@ -6,6 +6,10 @@ import dev.decant.node.catchup.Disk;
 import dev.decant.node.catchup.Pulse;
 import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.changes.ChangeLogFolder.History;
+import dev.decant.node.integrity.DiskCheck;
+import dev.decant.node.integrity.DiskErrorHandler;
+import dev.decant.node.integrity.DiskOwner;
+import dev.decant.node.integrity.Quarantine;
 import dev.decant.os.TimeSlices;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.utils.JVMStabilityInspector;
 
 /** One storage node: {@code NodeMain CONFIG_FOLDER [--founding]}. Its CQL port opens last, so open means ready. */
 public final class NodeMain {
@@ -35,16 +40,31 @@ public final class NodeMain {
     private static void start(NodeConfig config) throws IOException, InterruptedException {
         Compatibility.require(Compatibility.cassandraVersion(), config.dataDir());
         TimeSlices.favourRequests();
+        DiskOwner owner = new DiskOwner(config.dataDir(), config.name());
+        owner.refuseAnothersDisk();
         Pulse pulse = Pulse.of(config.dataDir(), config.runDir());
+        DiskCheck check = new DiskCheck(config.dataDir(), pulse, config.hasPeers());
         boolean isFounding = config.founding() && isEmpty(config.dataDir());
-        Disk disk = isFounding ? Disk.INTACT : pulse.judge();
+        Disk disk = isFounding ? Disk.INTACT : check.run(pulse.judge());
+        owner.claim();
         Compatibility.mark(config.dataDir());
         Preparation.prepare(config, disk);
-        Daemon daemon = Daemon.joinRing(config, disk, openChangeLog(config, isFounding, disk));
+        DiskErrorHandler errors = new DiskErrorHandler(pulse, new Quarantine(config.dataDir()), config.hasPeers());
+        Daemon daemon;
+        try {
+            daemon = Daemon.joinRing(config, errors, openChangeLog(config, isFounding, disk));
+        } catch (RuntimeException failure) {
+            // Damage in a system table comes out here, and this hands it to the handler.
+            JVMStabilityInspector.inspectThrowable(failure);
+            if (disk != Disk.DAMAGED && check.hasUnfinishedCompactions()) {
+                errors.restartDamaged("the log of a compaction may be damaged: " + failure);
+            }
+            throw failure;
+        }
 
         List<InetAddressAndPort> neighbours = Peers.resolve(config.neighbours());
         List<InetAddressAndPort> distant = Peers.resolve(config.distant());
-        new CatchUp(disk, pulse, daemon.witnesses(), neighbours, distant).run();
+        new CatchUp(pulse, daemon.witnesses(), neighbours, distant).run(disk);
         pulse.start();
         daemon.witnesses().start();
         daemon.openToReplicas();

@@ -1,2 +1,2 @@
-/** What every process asks of Linux, and Java cannot. Only smoothness rests on it, so elsewhere it does nothing. */
+/** What processes ask of Linux, and Java cannot. No answer rests on it, so elsewhere they do without. */
 package dev.decant.os;

@@ -52,6 +52,7 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
                 .filter(other -> !other.equals(node))
                 .collect(Collectors.partitioningBy(other -> other.site().equals(node.site())));
         return new Template("node.properties")
+                .with("name", clusterName() + "-" + node.address())
                 .with("neighbours", addresses(inThisSite.get(true)))
                 .with("distant", addresses(inThisSite.get(false)))
                 .with("data", data)
@@ -63,7 +64,7 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
 
     private String cassandraYaml(Jvm jvm) {
         return new Template("cassandra.yaml")
-                .with("ring", topology.name() + "-" + ring.name())
+                .with("ring", clusterName())
                 .with("address", node.address())
                 .with("internodePort", Ring.INTERNODE_PORT)
                 .with("cqlPort", Ring.CQL_PORT)
@@ -72,6 +73,10 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
                 .with("data", data)
                 .with("commitLogMiB", Math.min(MAX_COMMIT_LOG_MIB, jvm.heapMiB()))
                 .text();
+    }
+
+    private String clusterName() {
+        return topology.name() + "-" + ring.name();
     }
 
     private String secureYaml(Path folder) {

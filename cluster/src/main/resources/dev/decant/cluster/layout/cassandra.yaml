@@ -21,9 +21,13 @@ hints_directory: '${data}/hints'
 saved_caches_directory: '${data}/caches'
 cdc_raw_directory: '${data}/cdc'
 auto_snapshot: false
-# A node with a full or failing disk ends, so that the others pass it over at once.
-disk_failure_policy: die
+# The node handles these itself: it ends if it cannot write, and mends what it cannot read. `die` would come before that.
+disk_failure_policy: stop
 commit_failure_policy: die
+# Only the data crosses to another node, with its checksums. That node builds its own filters and indexes.
+stream_entire_sstables: false
+# The node keeps checksums under an SSTable's name, so no name may come twice.
+uuid_sstable_identifiers_enabled: true
 # A node that is catching up is one replica fewer, so do not hold it to the default of 24 MiB/s.
 stream_throughput_outbound: 200MiB/s
 inter_dc_stream_throughput_outbound: 100MiB/s

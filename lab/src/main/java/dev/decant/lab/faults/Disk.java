@@ -3,10 +3,15 @@ package dev.decant.lab.faults;
 import dev.decant.cluster.Member;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** What can happen to a storage node's data folder. */
@@ -20,7 +25,7 @@ public record Disk(Path path) {
 
     /** The node must be dead or paused. The copy is then what a snapshot of its volume would hold. */
     public Path snapshot() {
-        Path copy = Path.of(path + ".old");
+        Path copy = Path.of(path + ".copy-" + UUID.randomUUID());
         run("cp", "-a", "--sparse=always", path.toString(), copy.toString());
         return copy;
     }
@@ -33,6 +38,30 @@ public record Disk(Path path) {
         empty();
         run("cp", "-a", snapshot + "/.", path.toString());
         delete(snapshot);
+    }
+
+    /** Every file that has a byte in it, and whose path within the folder matches. */
+    public List<Path> files(String pattern) {
+        // Unlike Files.walk, find goes on past a file that a running node has just deleted.
+        return run("sh", "-c", "find \"$0\" -type f -size +0 2>/dev/null; true", path.toString())
+                .lines()
+                .sorted()
+                .map(Path::of)
+                .filter(file -> path.relativize(file).toString().matches(pattern))
+                .toList();
+    }
+
+    /** Changes the file in place, as a bad disk would. Says whether the file was still there, and long enough. */
+    public static boolean flip(Path file, long offset, int bits) {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            ByteBuffer one = ByteBuffer.allocate(1);
+            return channel.read(one, offset) == 1
+                    && channel.write(one.put(0, (byte) (one.get(0) ^ bits)).flip(), offset) == 1;
+        } catch (NoSuchFileException gone) {
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Returns how many bytes of hints there were. */
@@ -77,11 +106,21 @@ public record Disk(Path path) {
 
     public void mount() {
         Path content = snapshot();
-        long mebibytes = Long.parseLong(
-                run("du", "-sm", "--apparent-size", path.toString()).split("\\s")[0]);
+        long mebibytes = mebibytes();
         empty();
         run("mount", "-t", "tmpfs", "-o", "size=" + (mebibytes + 768) + "m", "decant", path.toString());
         putBack(content);
+    }
+
+    /** Of a mounted disk: leaves about so much free. */
+    public void resize(int spareMiB) {
+        run("mount", "-o", "remount,size=" + (mebibytes() + spareMiB) + "m", path.toString());
+    }
+
+    private long mebibytes() {
+        // A running node may delete a file under it.
+        return Long.parseLong(run("sh", "-c", "du -sm --apparent-size \"$0\" 2>/dev/null; true", path.toString())
+                .split("\\s")[0]);
     }
 
     public static void unmount(Path path) {

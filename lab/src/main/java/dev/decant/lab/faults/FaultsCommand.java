@@ -3,6 +3,7 @@ package dev.decant.lab.faults;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -41,7 +42,12 @@ public final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--moves", description = "How many moves each soak must promote.")
     private int moves = 5_000;
 
-    @Option(names = "--seed", description = "Chooses the operators' orders and the soak's faults.")
+    @Option(
+            names = "--disk-faults",
+            description = "How many faults each scenario of bad disks deals: 40, or a few with --short.")
+    private Integer diskFaults;
+
+    @Option(names = "--seed", description = "Chooses the operators' orders, and the faults that are random.")
     private long seed = 1;
 
     @Option(names = "--cql-only", description = "Copy and sweep through CQL, as on rings without the bulk service.")
@@ -54,7 +60,13 @@ public final class FaultsCommand implements Callable<Integer> {
                 .flatMap(name -> named(name, form).stream())
                 .distinct()
                 .toList();
-        List<Result> results = new Programme(form, dir.toAbsolutePath(), seed, moves, cqlOnly)
+        List<Result> results = new Programme(
+                        form,
+                        dir.toAbsolutePath(),
+                        seed,
+                        moves,
+                        diskFaults == null ? OptionalInt.empty() : OptionalInt.of(diskFaults),
+                        cqlOnly)
                 .run(scenarios, lanes, System.err::println);
         results.forEach(System.out::println);
         long passed = results.stream()

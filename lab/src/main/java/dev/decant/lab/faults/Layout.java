@@ -10,7 +10,9 @@ public enum Layout {
     /** A ring for each placement and one for the catalog, with one replica in each site. */
     RINGS,
     /** The same, on nodes that keep no hints. */
-    RINGS_WITHOUT_HINTS;
+    RINGS_WITHOUT_HINTS,
+    /** One ring of six nodes in each of two sites, so that no node holds every row. */
+    WIDE;
 
     Shape shape(Form form) {
         Shape shape = new Shape()
@@ -22,8 +24,10 @@ public enum Layout {
         if (form == Form.SHORT && !Form.SMALL_MACHINE) {
             shape.lease(Duration.ofSeconds(4));
         }
-        return this == REPLICAS
-                ? shape.nodes(3).sharedRing(true)
-                : shape.nodes(1).catalogRing(true).hints(this == RINGS);
+        return switch (this) {
+            case REPLICAS -> shape.nodes(3).sharedRing(true);
+            case RINGS, RINGS_WITHOUT_HINTS -> shape.nodes(1).catalogRing(true).hints(this == RINGS);
+            case WIDE -> shape.sites(2).nodes(6).sharedRing(true);
+        };
     }
 }

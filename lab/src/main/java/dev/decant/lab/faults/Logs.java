@@ -33,7 +33,7 @@ public final class Logs {
         return new Logs(cluster, cluster.processes(Role.MOVER, site));
     }
 
-    private Logs(LocalCluster cluster, List<Member> members) {
+    public Logs(LocalCluster cluster, List<Member> members) {
         members.stream()
                 .map(member -> cluster.log(member.name()))
                 .forEach(log -> offsets.put(log, log.toFile().length()));
@@ -45,6 +45,10 @@ public final class Logs {
                 .flatMap(log -> new String(news(log), StandardCharsets.UTF_8).lines())
                 .filter(line -> line.contains("\"" + event + "\""))
                 .toList();
+    }
+
+    public boolean contain(String text) {
+        return offsets.keySet().stream().anyMatch(log -> new String(news(log), StandardCharsets.UTF_8).contains(text));
     }
 
     /** How often a sweep had rows to carry to this move's target, which logs name by the end of its id. */

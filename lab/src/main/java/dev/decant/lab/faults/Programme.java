@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.locks.Lock;
@@ -22,9 +23,10 @@ import java.util.stream.IntStream;
  * @param dir holds the clusters, and afterwards each scenario's story and any evidence
  * @param seed chooses the operators' and the soak's moves; real processes never repeat a run exactly
  * @param soakMoves how many moves each soak must see promoted
+ * @param diskFaults how many faults each scenario of bad disks deals, if not its usual number
  * @param cqlOnly whether moves do without the bulk service
  */
-public record Programme(Form form, Path dir, long seed, int soakMoves, boolean cqlOnly) {
+public record Programme(Form form, Path dir, long seed, int soakMoves, OptionalInt diskFaults, boolean cqlOnly) {
 
     /** An overload would starve the other lanes too, so it runs alone. */
     private static final ReadWriteLock MACHINE = new ReentrantReadWriteLock(true);

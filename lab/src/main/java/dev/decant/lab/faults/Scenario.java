@@ -1,6 +1,7 @@
 package dev.decant.lab.faults;
 
 import dev.decant.lab.faults.scenario.Backlogs;
+import dev.decant.lab.faults.scenario.BadDisks;
 import dev.decant.lab.faults.scenario.Crashes;
 import dev.decant.lab.faults.scenario.Destinations;
 import dev.decant.lab.faults.scenario.Disks;
@@ -32,6 +33,10 @@ public enum Scenario {
     EMPTY_DISK(Layout.REPLICAS, Disks::empty),
     OLD_DISK(Layout.REPLICAS, Disks::old),
     FULL_DISK(Layout.REPLICAS, Disks::full),
+    BAD_DISKS(Layout.REPLICAS, BadDisks::oneAtATime),
+    BAD_DISKS_WIDE(Layout.WIDE, BadDisks::oneAtATime),
+    TWO_BAD_DISKS(Layout.REPLICAS, BadDisks::twoAtOnce),
+    TWO_BAD_DISKS_WIDE(Layout.WIDE, BadDisks::twoAtOnce),
     DEAD_DESTINATION(Layout.RINGS, Destinations::dead),
     FULL_DESTINATION(Layout.RINGS, Destinations::full),
     CUT(Layout.REPLICAS, Networks::cut),
@@ -51,10 +56,11 @@ public enum Scenario {
         this.script = script;
     }
 
-    /** The soaks and the long lag are only longer runs of other scenarios, and so have no short form of their own. */
+    /** The soaks, the long lag and the wide ones are only larger runs of other scenarios, so the short form leaves them out. */
     public static List<Scenario> all(Form form) {
         return List.of(values()).stream()
-                .filter(each -> form == Form.LONG || (each != LONG_LAG && each != SOAK && each != SOAK_RINGS))
+                .filter(each -> form == Form.LONG
+                        || (each != LONG_LAG && each != SOAK && each != SOAK_RINGS && each.layout != Layout.WIDE))
                 .toList();
     }
 

@@ -49,6 +49,11 @@ public final class Stage implements AutoCloseable {
         cluster.kill(member.name());
     }
 
+    /** Since it was last ready. */
+    public boolean wasKilled(Member member) {
+        return mayBeDead.contains(member.name());
+    }
+
     /** Starts these together, and waits until all are ready. */
     public void revive(List<Member> members) {
         members.forEach(member -> cluster.start(member.name()));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.nio.file.Path;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
@@ -13,8 +14,8 @@ class FaultsIT {
 
     @TestFactory
     Stream<DynamicTest> thePromisesHold() {
-        Programme programme =
-                new Programme(Form.SHORT, Path.of("target", "faults").toAbsolutePath(), 1, 0, false);
+        Programme programme = new Programme(
+                Form.SHORT, Path.of("target", "faults").toAbsolutePath(), 1, 0, OptionalInt.empty(), false);
         return programme.run(Scenario.all(Form.SHORT), Form.lanesOnThisMachine(), System.out::println).stream()
                 .map(result -> DynamicTest.dynamicTest(result.scenario().toString(), () -> {
                     assumeFalse(result.status() == Result.Status.SKIPPED, result.summary());

@@ -122,7 +122,14 @@ class CassandraStoreIT {
     @Nested
     class Restarts extends RestartCases {
         Restarts() {
-            super(store);
+            super(CassandraStoreIT.store);
+        }
+    }
+
+    @Nested
+    class Damage extends DamageCases {
+        Damage() {
+            super(CassandraStoreIT.store);
         }
     }
 }

@@ -3,19 +3,9 @@ package dev.decant.lab.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.datastax.oss.driver.api.core.ConsistencyLevel;
-import com.datastax.oss.driver.api.core.CqlSession;
-import com.datastax.oss.driver.api.core.cql.SimpleStatement;
-import com.datastax.oss.driver.api.core.metadata.Node;
 import dev.decant.cassandra.Schema;
-import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
-import dev.decant.core.port.Line;
-import dev.decant.core.port.Sheet;
 import dev.decant.core.port.Unavailable;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
 import dev.decant.lab.faults.Disk;
 import dev.decant.lab.load.Persist;
 import java.io.IOException;
@@ -23,43 +13,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The three replicas of one site die and return, with their disks as a careless operator might leave them. */
-@Timeout(600)
-abstract class RestartCases {
+abstract class RestartCases extends SiteCases {
     private static final Duration UNTIL_WITNESSED = Duration.ofSeconds(3);
 
-    private final RealStore store;
-    private final LocalCluster cluster;
-    private final Member a;
-    private final Member b;
-    private final Member c;
-
-    private final Storage storage = Samples.storage("hot", 1);
-    private final List<Row> rows = Samples.rows(100, 1);
-    private final Sheet sheet = Sheet.ofSite(storage.id());
-
     RestartCases(RealStore store) {
-        this.store = store;
-        this.cluster = store.cluster;
-        this.a = store.nodes(0).get(0);
-        this.b = store.nodes(0).get(1);
-        this.c = store.nodes(0).get(2);
-    }
-
-    @AfterEach
-    void awaitTheSite() {
-        cluster.heal();
-        // A case that failed halfway must not take the next ones with it.
-        start(Stream.of(a, b, c).filter(node -> !cluster.isRunning(node.name())).toArray(Member[]::new));
-        awaitReady(a, b, c);
-        store.awaitSettling();
+        super(store);
     }
 
     @Test
@@ -168,56 +131,5 @@ abstract class RestartCases {
         new Disk(a).putBack(old.get(0));
         new Disk(b).putBack(old.get(1));
         store.reboot(a, b);
-    }
-
-    private void settle() {
-        Samples.all(
-                Span.ALL,
-                span -> store.callUntilAnswered(0, ports -> ports.rows().settle(storage, span, 500)));
-    }
-
-    private void write() {
-        store.callUntilAnswered(0, ports -> ports.rows().write(storage, rows));
-        store.callUntilAnswered(0, ports -> ports.ledger().write(sheet, List.of(new Line("a", 1, new byte[1]))));
-    }
-
-    /** From the very first answer on. */
-    private void assertEveryRowIsRead() {
-        for (Row row : rows) {
-            Optional<Row> found =
-                    store.callUntilAnswered(0, ports -> ports.rows().read(storage, row.key()));
-            assertThat(found).contains(row);
-        }
-    }
-
-    private String rowsOfStorage() {
-        return "storage = 0x" + storage.id() + " AND shard = 0";
-    }
-
-    /** What that one node holds: at this level, a node reads itself alone. */
-    private long countOn(Member member, String table, String where) {
-        try (CqlSession session = store.connect()) {
-            Node node = session.getMetadata().getNodes().values().stream()
-                    .filter(each -> each.getEndPoint().toString().endsWith(member.cql()))
-                    .findAny()
-                    .orElseThrow();
-            return session.execute(SimpleStatement.newInstance("SELECT count(*) FROM " + table + " WHERE " + where)
-                            .setNode(node)
-                            .setConsistencyLevel(ConsistencyLevel.LOCAL_ONE))
-                    .one()
-                    .getLong(0);
-        }
-    }
-
-    private void kill(Member... nodes) {
-        List.of(nodes).forEach(node -> cluster.kill(node.name()));
-    }
-
-    private void start(Member... nodes) {
-        List.of(nodes).forEach(node -> cluster.start(node.name()));
-    }
-
-    private void awaitReady(Member... nodes) {
-        List.of(nodes).forEach(node -> cluster.awaitReady(node.name()));
     }
 }

@@ -27,8 +27,10 @@ import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.config.EncryptionOptions;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.compaction.CompactionManager;
+import org.apache.cassandra.io.sstable.CorruptSSTableException;
 import org.apache.cassandra.security.SSLFactory;
 import org.apache.cassandra.utils.FBUtilities;
+import org.apache.cassandra.utils.JVMStabilityInspector;
 
 /** This node's answers to bulk calls: who may ask what, and on which threads the work is done. */
 public final class BulkService implements BulkNode {
@@ -104,10 +106,15 @@ public final class BulkService implements BulkNode {
 
     private <T> T scan(Shelf shelf, List<Span> spans, Function<Scans, T> question) {
         RowTable table = RowTable.of(shelf.keyspace());
-        T answer = readers.call(() -> question.apply(new Scans(table, shelf.storage())));
-        // Afterwards, since a node drops a shard's rows only once it knows that it no longer holds the shard.
-        site.requireReplica(table, shelf.storage(), spans);
-        return answer;
+        try {
+            T answer = readers.call(() -> question.apply(new Scans(table, shelf.storage())));
+            // Afterwards, since a node drops a shard's rows only once it knows that it no longer holds the shard.
+            site.requireReplica(table, shelf.storage(), spans);
+            return answer;
+        } catch (CorruptSSTableException damage) {
+            JVMStabilityInspector.inspectThrowable(damage);
+            throw damage;
+        }
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.zip.CRC32;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.DecoratedKey;
@@ -81,6 +82,7 @@ final class Crate implements AutoCloseable {
     private final DiskSpace.Reservation room;
     private final Descriptor descriptor;
     private final Set<Component> components = new HashSet<>();
+    private final List<Part> parts = new ArrayList<>();
 
     private Crate(ColumnFamilyStore store, Version version, long bytes) throws IOException {
         this.store = store;
@@ -154,12 +156,27 @@ final class Crate implements AutoCloseable {
     /** Describes what the writer wrote. */
     Shipment seal(Address self) throws IOException {
         components.addAll(descriptor.discoverComponents());
-        List<Part> parts = new ArrayList<>();
         for (Component component : components) {
-            parts.add(new Part(component.name(), Files.size(path(component))));
+            parts.add(new Part(component.name(), Files.size(path(component)), checksum(component)));
         }
         return new Shipment(
                 self, id, store.getKeyspaceName(), descriptor.getFormat().name(), descriptor.version.version, parts);
+    }
+
+    /** That of the data was worked out as it was written. */
+    private long checksum(Component component) throws IOException {
+        if (component.equals(Components.DATA)) {
+            return Long.parseLong(Files.readString(path(Components.DIGEST)));
+        }
+        CRC32 crc = new CRC32();
+        crc.update(Files.readAllBytes(path(component)));
+        return crc.getValue();
+    }
+
+    private static void require(Part part, long checksum) throws IOException {
+        if (checksum != part.checksum()) {
+            throw new IOException(part.name() + " of a load has changed since it was written");
+        }
     }
 
     void give(String part, long offset, Parcel into) throws IOException {
@@ -173,6 +190,8 @@ final class Crate implements AutoCloseable {
         for (Part part : shipment.parts()) {
             Component component = component(part.name());
             components.add(component);
+            parts.add(part);
+            CRC32 crc = new CRC32();
             try (FileChannel file = FileChannel.open(path(component), CREATE_NEW, WRITE)) {
                 Drip drip = new Drip(file);
                 for (long offset = 0; offset < part.bytes(); offset += piece.size()) {
@@ -180,10 +199,12 @@ final class Crate implements AutoCloseable {
                     if (piece.size() == 0) {
                         throw new IOException(part + " ends at " + offset);
                     }
+                    crc.update(piece.contents().duplicate());
                     drip.append(piece.contents());
                     room.spend(piece.size());
                 }
             }
+            require(part, crc.getValue());
         }
     }
 
@@ -192,6 +213,10 @@ final class Crate implements AutoCloseable {
      * removes an SSTable that has none, but stops at one that has data and lacks something else.
      */
     void unpack() throws IOException {
+        // The table will take its own checksums from these files, which may have waited here for some time.
+        for (Part part : parts) {
+            require(part, checksum(component(part.name())));
+        }
         File home = descriptor.directory.parent().parent();
         Descriptor live = store.newSSTableDescriptor(home, descriptor.version);
         for (Component component : components) {

@@ -2,37 +2,32 @@ package dev.decant.node.catchup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.decant.core.catchup.CatchUpProtocol;
+import dev.decant.core.port.ReplicaPeers;
+import dev.decant.core.port.Unavailable;
 import dev.decant.node.Peers;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.cassandra.config.DatabaseDescriptor;
-import org.apache.cassandra.gms.Gossiper;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.locator.TokenMetadata;
 import org.apache.cassandra.schema.Schema;
 import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.utils.NoSpamLogger;
+import org.apache.cassandra.utils.concurrent.UncheckedInterruptedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Gets back every write that this node may have acknowledged and forgotten.
- *
- * <p>Such a write is on one more replica of this site, and nobody knows which, so the node pulls from <em>all</em> the
- * neighbours that share its data. That is enough unless the other replica forgot it too. So a damaged node beside a neighbour that is itself
- * behind, like a node with no neighbour, pulls from the other sites as well. Nodes that merely lost their power never
- * wait for another site. After a reboot, only the {@link Witnesses} can tell the two apart.
- */
-public final class CatchUp {
+/** Runs the {@link CatchUpProtocol} on this node's ring. */
+public final class CatchUp implements ReplicaPeers {
     private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
     private static final NoSpamLogger NOW_AND_THEN = NoSpamLogger.getLogger(LOG, 10, TimeUnit.SECONDS);
     private static final Duration PAUSE = Duration.ofMillis(250);
@@ -41,17 +36,12 @@ public final class CatchUp {
     private final Witnesses witnesses;
     private final List<InetAddressAndPort> neighbours;
     private final List<InetAddressAndPort> distant;
-    private Disk disk;
+    private UUID schema;
     private int missedDeadlines;
 
     /** Neighbours are the other nodes of this site; the distant are those of all other sites. */
     public CatchUp(
-            Disk disk,
-            Pulse pulse,
-            Witnesses witnesses,
-            List<InetAddressAndPort> neighbours,
-            List<InetAddressAndPort> distant) {
-        this.disk = disk;
+            Pulse pulse, Witnesses witnesses, List<InetAddressAndPort> neighbours, List<InetAddressAndPort> distant) {
         this.pulse = pulse;
         this.witnesses = witnesses;
         this.neighbours = neighbours;
@@ -59,57 +49,59 @@ public final class CatchUp {
     }
 
     /** Returns when the node may answer reads, however long that takes. The log says what it waits for. */
-    public void run() throws IOException, InterruptedException {
+    public void run(Disk disk) throws InterruptedException {
         if (disk == Disk.INTACT) {
             return;
         }
         LOG.warn("The disk is {}: answering no reads until this node has caught up", disk);
-        outwaitWritesInFlight();
-        while (!attempt()) {
+        // Cassandra loads the schema before it replays the commit log, but takes its version from what it has
+        // afterwards.
+        // The node would then seem to agree with its peers, and pull nothing for the tables that it has not loaded.
+        Schema.instance.reloadSchemaAndAnnounceVersion();
+        CatchUpProtocol protocol = new CatchUpProtocol(this, disk == Disk.DAMAGED);
+        while (!succeeds(protocol)) {
             Thread.sleep(PAUSE.toMillis());
         }
         LOG.info("Caught up");
     }
 
-    /** The last run may have acknowledged a write that has yet to reach its other replica, and so would not be pulled. */
-    private static void outwaitWritesInFlight() throws InterruptedException {
-        long uptime = ManagementFactory.getRuntimeMXBean().getUptime();
-        Thread.sleep(Math.max(0, DatabaseDescriptor.getWriteRpcTimeout(TimeUnit.MILLISECONDS) - uptime));
+    private boolean succeeds(CatchUpProtocol protocol) throws InterruptedException {
+        // Noted before the keyspaces are listed: the list is whole only if every source turns out to have this version.
+        schema = Schema.instance.getVersion();
+        try {
+            protocol.attempt().get();
+            return true;
+        } catch (ExecutionException failure) {
+            if (!(failure.getCause() instanceof Unavailable waiting)) {
+                throw new IllegalStateException("cannot catch up", failure.getCause());
+            }
+            NOW_AND_THEN.info("Catching up: " + waiting.getMessage());
+            return false;
+        }
     }
 
-    private boolean attempt() throws IOException, InterruptedException {
-        // Noted before the keyspaces are listed: the list is whole only if every source turns out to have this version.
-        UUID schema = Schema.instance.getVersion();
-        if (!areKnown(neighbours)) {
-            return false;
+    @Override
+    public List<String> inThisSite() {
+        return sourcesAmong(neighbours);
+    }
+
+    @Override
+    public List<String> inOtherSites() {
+        return sourcesAmong(distant);
+    }
+
+    /** In a large ring, only the few that share data with this node. Without a schema or their tokens, any might. */
+    private static List<String> sourcesAmong(List<InetAddressAndPort> peers) {
+        TokenMetadata ring = StorageService.instance.getTokenMetadata();
+        List<InetAddressAndPort> unknown =
+                peers.stream().filter(peer -> !ring.isMember(peer)).toList();
+        if (!unknown.isEmpty()) {
+            throw new Unavailable("waiting for " + unknown + " to show their tokens");
         }
-        List<InetAddressAndPort> sources = new ArrayList<>(sourcesAmong(neighbours));
-        if (!areUp(sources)) {
-            return false;
-        }
-        if (disk == Disk.UNPROVEN && witnesses.haveSeenALaterDisk()) {
-            LOG.warn("The disk is an old one: another node has seen this one get further");
-            pulse.condemn();
-            disk = Disk.DAMAGED;
-        }
-        // Asked before the pull: a neighbour that catches up during it may not yet have had everything to give.
-        boolean siteSuffices =
-                !sources.isEmpty() && (disk == Disk.UNPROVEN || all(sources, "answer reads", Peers::answersReads));
-        if (!siteSuffices) {
-            if (!areKnown(distant)) {
-                return false;
-            }
-            sources.addAll(sourcesAmong(distant));
-        }
-        if (!areUp(sources) || !all(sources, "have the same schema", peer -> Peers.hasSchema(peer, schema))) {
-            return false;
-        }
-        for (Pull pull : pullsFrom(sources)) {
-            if (!succeeds(pull)) {
-                return false;
-            }
-        }
-        return true;
+        List<InetAddressAndPort> sources = Schema.instance.getUserKeyspaces().isEmpty()
+                ? peers
+                : pullsFrom(peers).stream().map(Pull::peer).distinct().toList();
+        return sources.stream().map(InetAddressAndPort::getHostAddressAndPort).toList();
     }
 
     private static List<Pull> pullsFrom(List<InetAddressAndPort> peers) {
@@ -118,46 +110,72 @@ public final class CatchUp {
                 .toList();
     }
 
-    /** In a large ring, only the few that share data with this node. Without a schema, any might. */
-    private static List<InetAddressAndPort> sourcesAmong(List<InetAddressAndPort> peers) {
-        return Schema.instance.getUserKeyspaces().isEmpty()
-                ? peers
-                : pullsFrom(peers).stream().map(Pull::peer).distinct().toList();
+    /** Like every call here it blocks, so that the protocol stays on one thread, and off Cassandra's. */
+    @Override
+    public CompletableFuture<Status> status(String peer) {
+        return completedFuture(RunStatus.of(addressOf(peer))
+                .join()
+                .map(RunStatus.Report::status)
+                .orElseThrow(() -> new Unavailable("waiting for " + peer + " to be up")));
     }
 
-    /** Until the node knows every token, it cannot tell who shares its data. */
-    private static boolean areKnown(List<InetAddressAndPort> peers) {
-        TokenMetadata ring = StorageService.instance.getTokenMetadata();
-        return all(peers, "show their tokens", peer -> completedFuture(ring.isMember(peer)));
-    }
-
-    private static boolean areUp(List<InetAddressAndPort> peers) {
-        return all(peers, "be up", peer -> completedFuture(Gossiper.instance.isAlive(peer)));
-    }
-
-    private static boolean all(
-            List<InetAddressAndPort> peers, String what, Function<InetAddressAndPort, CompletableFuture<Boolean>> ask) {
-        List<CompletableFuture<Boolean>> answers = peers.stream().map(ask).toList();
-        List<InetAddressAndPort> lacking = peers.stream()
-                .filter(peer -> !answers.get(peers.indexOf(peer)).join())
-                .toList();
-        if (!lacking.isEmpty()) {
-            NOW_AND_THEN.info("Catching up: waiting for {} to " + what, lacking);
+    @Override
+    public CompletableFuture<Void> pull(String peer) {
+        InetAddressAndPort address = addressOf(peer);
+        if (!Peers.hasSchema(address, schema).join()) {
+            throw new Unavailable("waiting for " + peer + " to have the same schema");
         }
-        return lacking.isEmpty();
+        pullsFrom(List.of(address)).forEach(this::run);
+        return completedFuture(null);
     }
 
-    private boolean succeeds(Pull pull) throws InterruptedException {
+    private InetAddressAndPort addressOf(String peer) {
+        return Stream.concat(neighbours.stream(), distant.stream())
+                .filter(address -> address.getHostAddressAndPort().equals(peer))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private void run(Pull pull) {
         try {
             pull.run(missedDeadlines);
-            return true;
         } catch (ExecutionException failure) {
-            LOG.warn("Catching up: {} failed, and will be tried again: {}", pull, failure.getMessage());
+            // Apart, since the quiet logger keeps each text that it has seen.
+            LOG.warn("Catching up: {} failed: {}", pull, failure.getMessage());
+            throw new Unavailable("trying " + pull + " again");
         } catch (TimeoutException late) {
-            LOG.warn("Catching up: {} took too long, and will be tried again", pull);
             StorageService.instance.forceTerminateAllRepairSessions();
             missedDeadlines++;
+            throw new Unavailable(pull + " took too long, and will be tried again");
+        } catch (InterruptedException e) {
+            throw new UncheckedInterruptedException(e);
         }
-        return false;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> haveSeenALaterDisk() {
+        if (!witnesses.haveSeenALaterDisk()) {
+            return completedFuture(false);
+        }
+        LOG.warn("The disk is an old one: another node has seen this one get further");
+        try {
+            pulse.condemn();
+            return completedFuture(true);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public Duration uptime() {
+        return Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
+    }
+
+    /** A read that repairs a replica counts on the others' answers, just as a write does. */
+    @Override
+    public Duration requestTimeout() {
+        return Duration.ofMillis(Math.max(
+                DatabaseDescriptor.getWriteRpcTimeout(TimeUnit.MILLISECONDS),
+                DatabaseDescriptor.getReadRpcTimeout(TimeUnit.MILLISECONDS)));
     }
 }

@@ -6,6 +6,6 @@ public enum Disk {
     INTACT,
     /** Nothing shows either way, as after a reboot. */
     UNPROVEN,
-    /** It was emptied, replaced or changed while the node was down, or a witness has seen a later one. */
+    /** It was emptied, replaced or changed while the node was down, some file fails its checksum, or a witness has seen a later one. */
     DAMAGED
 }

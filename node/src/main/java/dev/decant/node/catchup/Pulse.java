@@ -89,8 +89,10 @@ public final class Pulse implements AutoCloseable {
     }
 
     /** The disk is damaged at every start, until it has caught up. */
-    void condemn() throws IOException {
+    public synchronized void condemn() throws IOException {
         Files.deleteIfExists(onDisk);
+        // Before any damaged file is taken away, or a loss of power could keep the one change and not the other.
+        syncFolder();
     }
 
     private Disk verdict() throws IOException {
@@ -118,8 +120,8 @@ public final class Pulse implements AutoCloseable {
         return false;
     }
 
-    /** From now until the process ends, the disk lacks nothing. */
-    public void start() throws IOException {
+    /** From now on the disk lacks nothing. Whoever finds otherwise holds this object's lock until the process has ended. */
+    public synchronized void start() throws IOException {
         MappedByteBuffer kept = map(onDisk);
         MappedByteBuffer witnessed = map(witness);
         Runnable beat = () -> {
@@ -131,11 +133,15 @@ public final class Pulse implements AutoCloseable {
         now().writeTo(kept);
         // Were the file lost with the power, the disk would pass for an emptied one.
         kept.force();
+        syncFolder();
+        beat.run();
+        heart.scheduleWithFixedDelay(beat, BEAT_MILLIS, BEAT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void syncFolder() throws IOException {
         try (FileChannel folder = FileChannel.open(dataDir, READ)) {
             folder.force(true);
         }
-        beat.run();
-        heart.scheduleWithFixedDelay(beat, BEAT_MILLIS, BEAT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private Beat now() {

@@ -15,6 +15,8 @@ public final class ReadGate {
     private final Predicate<Message<?>> allButReads =
             message -> message.verb() != Verb.READ_REQ && message.verb() != Verb.RANGE_REQ;
 
+    private volatile boolean open;
+
     /** Call it before the node listens. */
     public void shut() {
         MessagingService.instance().inboundSink.add(allButReads);
@@ -22,5 +24,10 @@ public final class ReadGate {
 
     public void open() {
         MessagingService.instance().inboundSink.remove(allButReads);
+        open = true;
+    }
+
+    boolean isOpen() {
+        return open;
     }
 }

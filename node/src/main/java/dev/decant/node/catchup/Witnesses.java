@@ -2,7 +2,6 @@ package dev.decant.node.catchup;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
-import dev.decant.node.Peers;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -14,10 +13,6 @@ import java.util.stream.Stream;
 import org.apache.cassandra.concurrent.ExecutorFactory;
 import org.apache.cassandra.gms.Gossiper;
 import org.apache.cassandra.locator.InetAddressAndPort;
-import org.apache.cassandra.net.Message;
-import org.apache.cassandra.net.MessagingService;
-import org.apache.cassandra.net.NoPayload;
-import org.apache.cassandra.net.Verb;
 import org.apache.cassandra.utils.FBUtilities;
 
 /**
@@ -28,7 +23,7 @@ import org.apache.cassandra.utils.FBUtilities;
  * behind has been put back. Every node is such a witness, also while it catches up.
  */
 public final class Witnesses {
-    private static final String MILEAGE = "decant.mileage";
+    private static final Echo MILEAGE = new Echo("decant.mileage");
     private static final long TICK_MILLIS = 250;
     private static final int NEAR = 4;
     private static final int FAR = 9;
@@ -46,7 +41,7 @@ public final class Witnesses {
         book.raise(self, 0);
         near = some(neighbours, NEAR);
         far = some(distant, FAR);
-        MessagingService.instance().inboundSink.add(message -> !testify(message));
+        MILEAGE.answerWith(this::testify);
     }
 
     /** The same ones at each start, and others for each node. */
@@ -89,37 +84,15 @@ public final class Witnesses {
         }
     }
 
-    /** Gives the most that the witness has been told. Cassandra takes no new kinds of message, so this is an echo. */
+    /** Gives the most that the witness has been told. */
     private static CompletableFuture<Long> tell(InetAddressAndPort witness, long mileage) {
-        return Peers.ask(witness, with(mileage, Message.out(Verb.ECHO_REQ, NoPayload.noPayload)))
-                .thenApply(answer -> answer.filter(Witnesses::hasMileage)
-                        .map(Witnesses::mileageOf)
-                        .orElse(0L));
+        return MILEAGE.ask(witness, Longs.toByteArray(mileage))
+                .thenApply(answer -> answer.map(Longs::fromByteArray).orElse(0L));
     }
 
-    private boolean testify(Message<?> message) {
-        if (message.verb() != Verb.ECHO_REQ || !hasMileage(message)) {
-            return false;
-        }
-        long peer = idOf(message.from());
-        book.raise(peer, mileageOf(message));
-        MessagingService.instance().send(with(book.of(peer), message.emptyResponse()), message.from());
-        return true;
-    }
-
-    private static Message<?> with(long mileage, Message<?> message) {
-        return Message.builder(message)
-                .withCustomParam(MILEAGE, Longs.toByteArray(mileage))
-                .build();
-    }
-
-    private static boolean hasMileage(Message<?> message) {
-        return message.header.customParams() != null
-                && message.header.customParams().containsKey(MILEAGE);
-    }
-
-    private static long mileageOf(Message<?> message) {
-        return Longs.fromByteArray(message.header.customParams().get(MILEAGE));
+    private byte[] testify(InetAddressAndPort peer, byte[] mileage) {
+        book.raise(idOf(peer), Longs.fromByteArray(mileage));
+        return Longs.toByteArray(book.of(idOf(peer)));
     }
 
     private static long idOf(InetAddressAndPort node) {

@@ -3,6 +3,6 @@
  *
  * <p>{@link dev.decant.node.catchup.Pulse} judges the disk, with the {@link dev.decant.node.catchup.Witnesses}
  * after a reboot. {@link dev.decant.node.catchup.ReadGate} holds reads back,
- * and {@link dev.decant.node.catchup.CatchUp} decides whom to pull from.
+ * and {@link dev.decant.node.catchup.CatchUp} gets the writes back.
  */
 package dev.decant.node.catchup;

@@ -1,0 +1,106 @@
+package dev.decant.lab.faults.scenario;
+
+import dev.decant.cluster.Member;
+import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.Trial;
+import dev.decant.lab.load.Stats;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** Rounds of {@link DiskFault}s at random. Each round ends when its nodes have mended themselves, or been mended. */
+public final class BadDisks {
+    private static final int REPLICAS = 3;
+
+    private final Trial trial;
+    /** Apart from the trial's, so that a seed always gives the same kinds of fault on the same nodes. */
+    private final SplittableRandom random;
+
+    private final Map<DiskFault.Kind, Integer> counts = new TreeMap<>();
+
+    private BadDisks(Trial trial) {
+        this.trial = trial;
+        this.random = new SplittableRandom(trial.programme().seed());
+    }
+
+    /** Every set of replicas in every site has one bad disk at a time, and clients should hardly notice. */
+    public static void oneAtATime(Trial trial) {
+        BadDisks disks = new BadDisks(trial);
+        trial.expectServed("with one bad disk at a time", disks.run(disks::oneInEachSet, 4), 0.99);
+    }
+
+    /** Two replicas of the same rows go bad together, often beside a stale third. Their site may then refuse. */
+    public static void twoAtOnce(Trial trial) {
+        BadDisks disks = new BadDisks(trial);
+        trial.note("with two bad disks at once: " + disks.run(disks::twoInOneSet, 2));
+    }
+
+    private Stats run(Supplier<List<DiskFault>> draw, int briefFaults) {
+        int wanted = trial.programme().diskFaults().orElse(trial.form().of(briefFaults, 40));
+        Stats served = new Stats();
+        for (int done = 0; done < wanted; ) {
+            List<DiskFault> faults = draw.get();
+            play(faults);
+            done += faults.size();
+            faults.forEach(fault -> counts.merge(fault.kind(), 1, Integer::sum));
+            Stats lap = trial.lap();
+            served = served.plus(lap);
+            trial.note("%d faults so far; %s".formatted(done, lap));
+        }
+        trial.note("faults: " + counts);
+        return served;
+    }
+
+    /** Tokens go round a site in the order of its nodes, so every third node shares no rows. */
+    private List<DiskFault> oneInEachSet() {
+        List<DiskFault> faults = new ArrayList<>();
+        for (String site : trial.sites()) {
+            List<Member> nodes = trial.stage().nodes(site, "hot");
+            for (int index = random.nextInt(REPLICAS); index < nodes.size(); index += REPLICAS) {
+                faults.add(prepare(nodes, index));
+            }
+        }
+        return faults;
+    }
+
+    private List<DiskFault> twoInOneSet() {
+        String site = trial.sites().get(random.nextInt(trial.sites().size()));
+        List<Member> nodes = trial.stage().nodes(site, "hot");
+        int first = random.nextInt(nodes.size());
+        List<DiskFault> faults = List.of(prepare(nodes, first), prepare(nodes, first + 1));
+        if (random.nextInt(3) > 0) {
+            Member third = nodes.get((first + 2) % nodes.size());
+            trial.stage().kill(third);
+            trial.pass(2, 5);
+            trial.stage().revive(List.of(third));
+            trial.note(third.name() + " has missed some writes");
+        }
+        return faults;
+    }
+
+    private DiskFault prepare(List<Member> nodes, int index) {
+        return DiskFault.prepare(
+                trial, random.split(), nodes.get(index % nodes.size()), nodes.get((index + 1) % nodes.size()));
+    }
+
+    private void play(List<DiskFault> faults) {
+        List<Member> others = new ArrayList<>(trial.cluster().processes(Member.Role.STORAGE));
+        others.removeIf(node -> faults.stream().anyMatch(fault -> fault.befalls(node)));
+        Logs bystanders = new Logs(trial.cluster(), others);
+        if (faults.stream().anyMatch(fault -> fault.kind() == DiskFault.Kind.HINTS)) {
+            // Longer than a write's timeout, after which it becomes a hint.
+            trial.cluster().cut(trial.lastSite());
+            trial.pass(7, 7);
+        }
+        trial.pass(2, 2);
+        faults.forEach(fault -> trial.note(fault.strike()));
+        trial.cluster().heal();
+        faults.forEach(DiskFault::restart);
+        faults.forEach(DiskFault::awaitMended);
+        trial.endFaults();
+        trial.expect(!bystanders.contain("The disk is"), "a node with a good disk had to catch up");
+    }
+}

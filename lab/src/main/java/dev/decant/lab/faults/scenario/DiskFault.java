@@ -1,0 +1,188 @@
+package dev.decant.lab.faults.scenario;
+
+import dev.decant.cluster.LocalCluster;
+import dev.decant.cluster.Member;
+import dev.decant.lab.faults.Disk;
+import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.Trial;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** One thing that goes wrong with one node's disk, and what an operator then does, if anything. */
+final class DiskFault {
+    /** The first six change a random byte of a random file of that kind. */
+    enum Kind {
+        DATA("data/decant[^/]*/[^/]*/[^/]*Data.db"),
+        OTHER_COMPONENT("data/decant[^/]*/[^/]*/[^/]*(?<!Data.db)"),
+        SYSTEM_TABLE("data/system[^/]*/[^/]*/[^/]*"),
+        COMMIT_LOG("commitlog/[^/]*"),
+        HINTS("hints/.*"),
+        /** Of Decant's own. */
+        OTHER_FILE("(?!data/|commitlog/|hints/|unreadable/|checksums/).*|checksums/decant.*Checksums.db"),
+        FULL(null),
+        OLD(null),
+        EMPTY(null),
+        FOREIGN(null);
+
+        private final String files;
+
+        Kind(String files) {
+            this.files = files;
+        }
+    }
+
+    private static final int TRIES = 20;
+    private static final int SPARE_MIB_WHEN_FILLING = 16;
+    private static final int SPARE_MIB_AFTERWARDS = 2048;
+
+    private final Trial trial;
+    private final LocalCluster cluster;
+    private final RandomGenerator random;
+    private final Member node;
+    private final Disk disk;
+    private Kind kind;
+    private Path copy;
+    private Path damaged;
+
+    private DiskFault(Trial trial, RandomGenerator random, Member node) {
+        this.trial = trial;
+        this.cluster = trial.cluster();
+        this.random = random;
+        this.node = node;
+        this.disk = new Disk(node);
+        this.kind = Kind.values()[random.nextInt(Kind.values().length)];
+    }
+
+    /** Does what must come before, and is no fault yet. */
+    static DiskFault prepare(Trial trial, RandomGenerator random, Member node, Member neighbour) {
+        DiskFault fault = new DiskFault(trial, random, node);
+        if (fault.kind == Kind.FULL && !Disk.canMount(Path.of(node.dataDir() + ".trial"))) {
+            fault.kind = Kind.DATA;
+        }
+        switch (fault.kind) {
+            case FULL -> trial.stage().smallDisk(node);
+            case OLD -> fault.copy(node);
+            case FOREIGN -> fault.copy(neighbour);
+            default -> {}
+        }
+        return fault;
+    }
+
+    Kind kind() {
+        return kind;
+    }
+
+    boolean befalls(Member member) {
+        return member.name().equals(node.name());
+    }
+
+    private void copy(Member of) {
+        cluster.pause(of.name());
+        copy = new Disk(of).snapshot();
+        cluster.resume(of.name());
+    }
+
+    /** Says what it did. */
+    String strike() {
+        switch (kind) {
+            case FULL -> {
+                disk.resize(SPARE_MIB_WHEN_FILLING);
+                trial.expect(disk.fill() < 1 << 20, "the disk did not fill");
+            }
+            case OLD, FOREIGN -> {
+                trial.stage().kill(node);
+                disk.putBack(copy);
+            }
+            case EMPTY -> {
+                trial.stage().kill(node);
+                disk.empty();
+            }
+            default -> {
+                return node.name() + ": " + damageAByte();
+            }
+        }
+        return node.name() + ": " + kind;
+    }
+
+    /** Always before any kill, so that the files' times give nothing away. */
+    private String damageAByte() {
+        for (int tries = 0; tries < TRIES; tries++) {
+            List<Path> files = disk.files(kind.files);
+            if (files.isEmpty()) {
+                // Any node has these.
+                kind = Kind.SYSTEM_TABLE;
+                continue;
+            }
+            damaged = files.get(random.nextInt(files.size()));
+            long offset = random.nextLong(Math.max(1, bytesInUse(damaged)));
+            if (Disk.flip(damaged, offset, random.nextInt(1, 256))) {
+                // A running node reads no other kind of file back, but for hints.
+                if (!(isOfATable() || kind == Kind.HINTS) || random.nextBoolean()) {
+                    trial.stage().kill(node);
+                }
+                return "byte %d of %s%s"
+                        .formatted(
+                                offset,
+                                disk.path().relativize(damaged),
+                                cluster.isRunning(node.name()) ? "" : ", and kill -9");
+            }
+        }
+        throw new IllegalStateException("found no file of " + node.name() + " to damage");
+    }
+
+    /** Logs are made at their full size, and a byte in the part that is still zero would seldom matter. */
+    private long bytesInUse(Path file) {
+        if (isOfATable()) {
+            return file.toFile().length();
+        }
+        try {
+            byte[] bytes = Files.readAllBytes(file);
+            int end = bytes.length;
+            while (end > 0 && bytes[end - 1] == 0) {
+                end--;
+            }
+            return end;
+        } catch (NoSuchFileException gone) {
+            return 0;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private boolean isOfATable() {
+        return damaged != null && damaged.startsWith(disk.path().resolve("data"));
+    }
+
+    /** A node whose damage came while it ran gets no help, and must not end. */
+    void restart() {
+        if (kind == Kind.FULL) {
+            trial.pass(4, 8);
+            trial.stage().kill(node);
+            disk.makeRoom();
+            disk.resize(SPARE_MIB_AFTERWARDS);
+        } else if (kind == Kind.FOREIGN) {
+            Logs logs = new Logs(cluster, List.of(node));
+            cluster.start(node.name());
+            trial.await(node.name() + " to refuse its neighbour's disk", () -> logs.contain("is the disk of"));
+            trial.stage().kill(node);
+            disk.empty();
+        }
+        if (trial.stage().wasKilled(node)) {
+            cluster.start(node.name());
+        }
+    }
+
+    void awaitMended() {
+        if (isOfATable()) {
+            trial.await(damaged + " to be set aside or compacted", () -> Files.notExists(damaged));
+        }
+        // A node sets a file aside just before it closes its ports.
+        trial.pass(1, 1);
+        cluster.awaitReady(node.name());
+    }
+}

@@ -1,0 +1,268 @@
+package dev.decant.lab.store;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import dev.decant.bulk.BulkNode;
+import dev.decant.bulk.wire.Access;
+import dev.decant.bulk.wire.Address;
+import dev.decant.bulk.wire.Dialer;
+import dev.decant.cassandra.RingConfig;
+import dev.decant.cluster.ClusterException;
+import dev.decant.cluster.Member;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import dev.decant.lab.faults.Disk;
+import dev.decant.lab.faults.Logs;
+import dev.decant.lab.load.Persist;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** One bad disk must not spoil a second, end a process, or lead to a wrong answer. */
+abstract class DamageCases extends SiteCases {
+    private static final String ROWS = "data/decant_hot/rows-\\w+/";
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+    DamageCases(RealStore store) {
+        super(store);
+    }
+
+    @Test
+    void aDamagedBloomFilterIsNeitherBelievedNorPassedOn() throws IOException {
+        writeEverywhere();
+        flush(a);
+        kill(a);
+        for (Path filter : new Disk(a).files(ROWS + ".*Filter.db")) {
+            byte[] bytes = Files.readAllBytes(filter);
+            Arrays.fill(bytes, 2 * Integer.BYTES, bytes.length, (byte) 0);
+            Files.write(filter, bytes);
+        }
+        start(a);
+        awaitReady(a);
+        emptyAndStart(c);
+        awaitReady(c);
+        assertEveryRowIsOn(a, c);
+        assertThat(filesSetAside(a)).isPositive();
+    }
+
+    @Test
+    void anIndexThatGoesBadUnderARunningNodeIsNotBelieved() throws IOException {
+        writeEverywhere();
+        flush(a);
+        for (Path index : new Disk(a).files(ROWS + ".*Partitions.db")) {
+            Files.write(index, new byte[(int) Files.size(index)], StandardOpenOption.WRITE);
+        }
+        assertThat(firstCountOn(a, storage)).isEqualTo(rows.size());
+    }
+
+    @Test
+    void damagedDataThatANeighboursCatchUpMeetsEndsNoProcess() {
+        writeEverywhere();
+        flush(b);
+        new Disk(b).files(ROWS + ".*Data.db").forEach(DamageCases::flipInTheMiddle);
+        emptyAndStart(a);
+        await(() -> cluster.isReady(a.name()) || !cluster.isRunning(b.name()));
+        awaitReady(b, a);
+        assertEveryRowIsOn(a, b);
+    }
+
+    @Test
+    void aReplicaThatMissedALoadDoesNotAdoptADamagedFile() {
+        writeEverywhere();
+        Storage loaded = Samples.storage("hot", 1);
+        int setAside = filesSetAside(c);
+        kill(c);
+        store.callUntilAnswered(0, ports -> ports.bulk().load(storage, loaded, Span.ALL, 1L << 30));
+        String kept = ROWS + "tmp/.*Data.db";
+        Member writer = new Disk(a).files(kept).isEmpty() ? b : a;
+        assertThat(new Disk(writer).files(kept)).isNotEmpty().allMatch(DamageCases::flipInTheMiddle);
+        start(c);
+        // The writer lets go of the file when it is taken, or when it finds the damage itself.
+        await(() -> new Disk(writer).files(kept).isEmpty());
+        awaitReady(c);
+        assertThat(firstCountOn(c, loaded)).isIn(0L, (long) rows.size());
+        assertThat(firstCountOn(writer, loaded)).isEqualTo(rows.size());
+        assertThat(filesSetAside(c)).isEqualTo(setAside);
+    }
+
+    @Test
+    void aWriteThatTheCommitLogHasLostComesBackBeforeTheNodeAnswers() throws IOException {
+        writeEverywhere();
+        String id = new String(HexFormat.of().parseHex(storage.id()), ISO_8859_1);
+        // Paused, so that the damage comes before its death, and the files' times show nothing.
+        cluster.pause(a.name());
+        for (Path segment : new Disk(a).files("commitlog/[^/]*")) {
+            String log = Files.readString(segment, ISO_8859_1);
+            for (int at = log.indexOf(id); at >= 0; at = log.indexOf(id, at + 1)) {
+                Disk.flip(segment, at, 1);
+            }
+        }
+        kill(a);
+        start(a);
+        awaitReady(a);
+        assertEveryRowIsOn(a);
+    }
+
+    @Test
+    void aNodeStartsWithDamagedSystemTablesAndHints() {
+        kill(c);
+        writeThrough(a);
+        settle();
+        await(() -> !new Disk(a).files("hints/.*hints").isEmpty());
+        kill(a);
+        Disk disk = new Disk(a);
+        disk.files("data/system(/local|_schema/columns)-.*Data.db").forEach(DamageCases::flipInTheMiddle);
+        disk.files("hints/.*hints").forEach(file -> Disk.flip(file, 10, 1));
+        start(c, a);
+        awaitReady(c, a);
+        assertEveryRowIsOn(a);
+        // A node that has not loaded a table can neither serve it nor give it to another.
+        flush(a);
+    }
+
+    @Test
+    void aNodeRefusesItsNeighboursDisk() {
+        cluster.pause(a.name());
+        Path copy = new Disk(a).snapshot();
+        cluster.resume(a.name());
+        kill(b);
+        Path own = new Disk(b).snapshot();
+        new Disk(b).putBack(copy);
+        try {
+            start(b);
+            assertThatThrownBy(() -> awaitReady(b))
+                    .isInstanceOf(ClusterException.class)
+                    .hasMessageContaining("is the disk of")
+                    .hasMessageContaining(a.address());
+        } finally {
+            kill(b);
+            new Disk(b).putBack(own);
+        }
+    }
+
+    /** The simulation tries every timing. This tries one, and cannot fail by missing it. */
+    @Test
+    void aDiskThatIsSwappedDuringAPullVouchesForNothing() {
+        cluster.pause(c.name());
+        Path old = new Disk(c).snapshot();
+        cluster.resume(c.name());
+        kill(b);
+        writeThrough(a);
+        settle();
+        cluster.cut(a.site());
+        // Its hints go with its disk, so the one that missed the rows does not get them.
+        kill(a);
+        start(b);
+        awaitReady(b);
+        Logs logs = new Logs(cluster, List.of(a));
+        emptyAndStart(a);
+        await(() -> logs.contain("Starting repair command"));
+        cluster.pause(b.name());
+        kill(c);
+        new Disk(c).putBack(old);
+        start(c);
+        cluster.awaitReadyFor(Duration.ofSeconds(10), c.name());
+        cluster.resume(b.name());
+        // Long enough for the two to have vouched for each other.
+        cluster.awaitReadyFor(Duration.ofSeconds(15), a.name());
+        if (cluster.isReady(a.name())) {
+            assertEveryRowIsOn(a);
+        }
+        cluster.heal();
+        assertEveryRowIsRead();
+    }
+
+    /** That node alone keeps the hints. */
+    private void writeThrough(Member coordinator) {
+        String insert = "INSERT INTO decant_hot.rows (storage, shard, hash, key, cell) VALUES (0x" + storage.id()
+                + ", 0, ?, ?, ?) USING TIMESTAMP ?";
+        try (CqlSession session = store.connect()) {
+            for (Row row : rows) {
+                Key key = row.key();
+                session.execute(SimpleStatement.newInstance(
+                                insert, key.hash(), key.text(), ByteBuffer.wrap(row.cell()), row.micros())
+                        .setConsistencyLevel(ConsistencyLevel.LOCAL_QUORUM)
+                        .setNode(nodeOf(session, coordinator)));
+            }
+        }
+    }
+
+    private void emptyAndStart(Member node) {
+        kill(node);
+        cluster.emptyDisk(node.name());
+        start(node);
+    }
+
+    private void writeEverywhere() {
+        write();
+        settle();
+        await(() ->
+                Stream.of(a, b, c).allMatch(node -> countOn(node, "decant_hot.rows", rowsOfStorage()) == rows.size()));
+    }
+
+    private void assertEveryRowIsOn(Member... nodes) {
+        for (Member node : nodes) {
+            assertThat(countOn(node, "decant_hot.rows", rowsOfStorage()))
+                    .as(node.name())
+                    .isEqualTo(rows.size());
+        }
+    }
+
+    /** It may refuse for a while, but its first answer counts. */
+    private long firstCountOn(Member node, Storage of) {
+        AtomicLong count = new AtomicLong();
+        await(() -> {
+            try {
+                count.set(countOn(node, "decant_hot.rows", "storage = 0x" + of.id() + " AND shard = 0"));
+                return true;
+            } catch (DriverException refused) {
+                return false;
+            }
+        });
+        return count.get();
+    }
+
+    private void flush(Member node) {
+        RingConfig.BulkPort port =
+                store.config(0).rings().values().iterator().next().bulk();
+        try (Dialer dialer = new Dialer(new Access(port.secret(), Optional.empty()), () -> {})) {
+            dialer.dial(BulkNode.class, new Address(node.address(), port.port()))
+                    .quiesce("decant_hot");
+        }
+    }
+
+    private int filesSetAside(Member node) {
+        try (CqlSession session = store.connect()) {
+            return session.execute("SELECT files_set_aside FROM decant_views.nodes WHERE address = ?", node.address())
+                    .one()
+                    .getInt(0);
+        }
+    }
+
+    private static boolean flipInTheMiddle(Path file) {
+        return Disk.flip(file, file.toFile().length() / 2, 1);
+    }
+
+    private static void await(BooleanSupplier condition) {
+        assertThat(Persist.await(PATIENCE, condition)).as("in time").isTrue();
+    }
+}

@@ -1,0 +1,219 @@
+package dev.decant.node.integrity;
+
+import dev.decant.node.catchup.Disk;
+import dev.decant.node.catchup.Pulse;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Looks at a node's files before Cassandra does, and leaves only those that it can start on and answer from.
+ *
+ * <p>The SSTables' data is read only on a disk that is known to be damaged. On any other, reads check it as they go.
+ */
+public final class DiskCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskCheck.class);
+    /** Keyspace, table, file. */
+    private static final int TABLE_DEPTH = 3;
+    /** A version, a time, a host id and a length. */
+    private static final int HINTS_FIELDS_BYTES = 32;
+    /** Those, their checksum, the two bytes {@code {}}, and a checksum of both. */
+    private static final int HINTS_HEADER_BYTES = HINTS_FIELDS_BYTES + 10;
+
+    private final Path dataDir;
+    private final Pulse pulse;
+    private final Quarantine quarantine;
+    private final boolean hasPeers;
+
+    /** @param hasPeers whether the ring has any other node, from which to get what a damaged file held */
+    public DiskCheck(Path dataDir, Pulse pulse, boolean hasPeers) {
+        this.dataDir = dataDir;
+        this.pulse = pulse;
+        this.quarantine = new Quarantine(dataDir);
+        this.hasPeers = hasPeers;
+    }
+
+    /** Takes what the {@link Pulse} says of the disk, and gives that or worse. */
+    public Disk run(Disk judged) throws IOException {
+        setAsideUnreadableHints();
+        boolean damaged = hasDamagedCommitLog(judged) || judged == Disk.DAMAGED || hasDamagedSSTable();
+        if (damaged) {
+            // First, so that a start which ends halfway is not taken for one that found nothing.
+            pulse.condemn();
+            forgetUnfinishedCompactions();
+            setAsideBadSSTables();
+            setAsideCommitLogWithoutSchema();
+        }
+        forgetChecksumsOfDeletedSSTables();
+        return damaged ? Disk.DAMAGED : judged;
+    }
+
+    private boolean hasDamagedCommitLog(Disk judged) throws IOException {
+        for (Path segment : segments()) {
+            CommitLogCheck.Verdict verdict = CommitLogCheck.of(segment);
+            // Only a loss of power tears a section, and that leaves the disk unproven.
+            if (verdict == CommitLogCheck.Verdict.DAMAGED
+                    || (verdict == CommitLogCheck.Verdict.TORN && judged == Disk.INTACT)) {
+                requirePeers(segment + " is damaged");
+                LOG.error("{} is damaged: what cannot be replayed will come from other nodes", segment);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasDamagedSSTable() throws IOException {
+        for (SSTableFiles sstable : sstables()) {
+            Optional<ComponentChecksums> checksums = checksumsOf(sstable);
+            // One that was being deleted has lost its data first.
+            if (checksums.isPresent()
+                    && Files.exists(sstable.file(SSTableFiles.DATA))
+                    && faultIn(() -> checksums.get().verify(sstable, bytes -> {}))
+                            .isPresent()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void setAsideBadSSTables() throws IOException {
+        for (SSTableFiles sstable : sstables()) {
+            if (Files.notExists(sstable.folder())) {
+                // It has gone with its whole keyspace.
+                continue;
+            }
+            Optional<ComponentChecksums> checksums = checksumsOf(sstable);
+            Optional<String> fault = faultIn(() -> {
+                (checksums.isPresent() ? checksums.get() : ComponentChecksums.compute(sstable))
+                        .verify(sstable, bytes -> {});
+                sstable.verifyData(bytes -> true);
+            });
+            if (fault.isPresent() && checksums.isPresent()) {
+                requirePeers(sstable + ": " + fault.get());
+                quarantine.takeDamaged(sstable, fault.get());
+            } else if (fault.isPresent()) {
+                // As in a copy of a running node.
+                quarantine.take(sstable, "it is half written or half deleted: " + fault.get());
+            }
+        }
+    }
+
+    /** Its replay would drop every row, and bring back whichever pieces of the schema it happens to hold. */
+    private void setAsideCommitLogWithoutSchema() throws IOException {
+        if (Files.notExists(dataDir.resolve("data/system_schema"))
+                && !segments().isEmpty()) {
+            quarantine.take(segments(), "commitlog", "it cannot be replayed without the schema");
+        }
+    }
+
+    private List<Path> segments() throws IOException {
+        return files("commitlog", 1, CommitLogCheck.NAME.pattern());
+    }
+
+    /** Empty for an SSTable that was not finished when the last run ended, or only just. */
+    private Optional<ComponentChecksums> checksumsOf(SSTableFiles sstable) throws IOException {
+        return ComponentChecksums.load(ComponentChecksums.fileFor(dataDir, sstable));
+    }
+
+    private static Optional<String> faultIn(DiskAction check) throws IOException {
+        try {
+            check.run();
+            return Optional.empty();
+        } catch (IOException fault) {
+            if (!SSTableFiles.isDamage(fault)) {
+                throw fault;
+            }
+            return Optional.of(fault.toString());
+        }
+    }
+
+    private void requirePeers(String fault) throws IOException {
+        if (!hasPeers) {
+            throw new IOException(fault + ", and no other node has a copy. Restore it, or delete it to do without");
+        }
+    }
+
+    /** Whether Cassandra has yet to tidy up after a compaction, which it refuses to do if the log of that is damaged. */
+    public boolean hasUnfinishedCompactions() throws IOException {
+        return !compactionLogs().isEmpty();
+    }
+
+    /** Without the log Cassandra keeps both the old files and the whole new ones, which only repeats rows. */
+    private void forgetUnfinishedCompactions() throws IOException {
+        for (Path log : compactionLogs()) {
+            Files.delete(log);
+        }
+    }
+
+    private List<Path> compactionLogs() throws IOException {
+        return files("data", TABLE_DEPTH, ".*_txn_.*\\.log");
+    }
+
+    private void forgetChecksumsOfDeletedSSTables() throws IOException {
+        Set<Path> needed = sstables().stream()
+                .map(sstable -> ComponentChecksums.fileFor(dataDir, sstable))
+                .collect(Collectors.toSet());
+        for (Path file : files(ComponentChecksums.FOLDER, TABLE_DEPTH, ".*")) {
+            if (!needed.contains(file)) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    /** Cassandra would not start on one with a bad header. Nothing rests on hints: a repair carries the same writes. */
+    private void setAsideUnreadableHints() throws IOException {
+        for (Path file : files("hints", 1, ".*\\.hints")) {
+            try (InputStream in = Files.newInputStream(file)) {
+                ByteBuffer header = ByteBuffer.wrap(in.readNBytes(HINTS_HEADER_BYTES));
+                if (header.limit() > 0 && !isHintsHeader(header)) {
+                    quarantine.take(file, "its header is damaged");
+                }
+            }
+        }
+    }
+
+    /** Its checksums take the low half of each of the three longs first. */
+    private static boolean isHintsHeader(ByteBuffer header) {
+        if (header.limit() < HINTS_HEADER_BYTES) {
+            return false;
+        }
+        CRC32 crc = new CRC32();
+        IntStream.of(0, 8, 4, 16, 12, 24, 20, 28).forEach(at -> crc.update(header.slice(at, Integer.BYTES)));
+        boolean fieldsMatch = header.getInt(HINTS_FIELDS_BYTES) == (int) crc.getValue();
+        crc.update(header.slice(HINTS_FIELDS_BYTES + Integer.BYTES, 2));
+        return fieldsMatch && header.getInt(HINTS_HEADER_BYTES - Integer.BYTES) == (int) crc.getValue();
+    }
+
+    private List<SSTableFiles> sstables() throws IOException {
+        return files("data", TABLE_DEPTH, ".*").stream()
+                .flatMap(file -> SSTableFiles.of(file).stream())
+                .distinct()
+                .toList();
+    }
+
+    private List<Path> files(String folder, int depth, String name) throws IOException {
+        if (!Files.isDirectory(dataDir.resolve(folder))) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.find(
+                dataDir.resolve(folder),
+                depth,
+                (path, is) ->
+                        is.isRegularFile() && path.getFileName().toString().matches(name),
+                FileVisitOption.FOLLOW_LINKS)) {
+            return files.toList();
+        }
+    }
+}

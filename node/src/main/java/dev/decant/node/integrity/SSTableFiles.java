@@ -1,0 +1,85 @@
+package dev.decant.node.integrity;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32;
+
+/**
+ * The components of one SSTable, by their names alone, so that they can be looked at before Cassandra starts.
+ *
+ * @param prefix what their names have in common, such as {@code da-1-bti-}
+ */
+record SSTableFiles(Path folder, String prefix) {
+    static final String DATA = "Data.db";
+
+    private static final String CONTENTS = "TOC.txt";
+    private static final String DIGEST = "Digest.crc32";
+    private static final Pattern COMPONENT = Pattern.compile("(\\w+-\\w+-[a-z]+-)\\w+\\.\\w+");
+    private static final int PIECE_BYTES = 64 << 10;
+
+    /** Empty for any other kind of file. */
+    static Optional<SSTableFiles> of(Path file) {
+        Matcher name = COMPONENT.matcher(String.valueOf(file.getFileName()));
+        return name.matches() ? Optional.of(new SSTableFiles(file.getParent(), name.group(1))) : Optional.empty();
+    }
+
+    Path file(String component) {
+        return folder.resolve(prefix + component);
+    }
+
+    /** Its keyspace's folder, its table's, and the prefix. */
+    Path name() {
+        return folder.subpath(folder.getNameCount() - 2, folder.getNameCount()).resolve(prefix);
+    }
+
+    /** The components that it says it has. The list is written last. */
+    List<String> contents() throws IOException {
+        List<String> names = Files.readAllLines(file(CONTENTS), StandardCharsets.ISO_8859_1);
+        if (!names.contains(DATA) || !names.stream().allMatch(name -> name.matches("[\\w.]+"))) {
+            throw new IOException(CONTENTS + " is no list of components");
+        }
+        return names;
+    }
+
+    /** Whether a check failed because of the file, rather than for want of permission or of file descriptors. */
+    static boolean isDamage(IOException failure) {
+        return failure instanceof NoSuchFileException || !(failure instanceof FileSystemException);
+    }
+
+    /**
+     * Reads all the data, and fails unless it has the checksum that Cassandra wrote beside it.
+     *
+     * @param goOn is told of each piece's size, and may take its time or end the check
+     */
+    void verifyData(IntPredicate goOn) throws IOException {
+        CRC32 crc = new CRC32();
+        ByteBuffer piece = ByteBuffer.allocate(PIECE_BYTES);
+        try (FileChannel data = FileChannel.open(file(DATA))) {
+            while (data.read(piece.clear()) > 0) {
+                crc.update(piece.flip());
+                if (!goOn.test(piece.limit())) {
+                    return;
+                }
+            }
+        }
+        if (!Files.readString(file(DIGEST), StandardCharsets.ISO_8859_1).equals(Long.toString(crc.getValue()))) {
+            throw new IOException(DATA + " does not match " + DIGEST);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return file("*").toString();
+    }
+}

@@ -1,0 +1,152 @@
+package dev.decant.node.integrity;
+
+import com.google.common.collect.Streams;
+import com.google.common.util.concurrent.RateLimiter;
+import dev.decant.bulk.wire.Threads;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.lifecycle.SSTableSet;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.notifications.INotification;
+import org.apache.cassandra.notifications.INotificationConsumer;
+import org.apache.cassandra.notifications.SSTableAddedNotification;
+import org.apache.cassandra.notifications.SSTableListChangedNotification;
+import org.apache.cassandra.schema.Schema;
+import org.apache.cassandra.schema.SchemaChangeListener;
+import org.apache.cassandra.schema.TableMetadata;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives each new SSTable its {@link ComponentChecksums} and a {@link CheckedIndex}. It also rereads all of them, slowly
+ * and for ever, so that damage which no client meets is mended while the other replicas still have the rows.
+ */
+public final class SSTableVerifier implements INotificationConsumer, SchemaChangeListener {
+    private static final Logger LOG = LoggerFactory.getLogger(SSTableVerifier.class);
+    /** A terabyte in three days. */
+    private static final int BYTES_PER_SECOND = 4 << 20;
+
+    private static final Duration BETWEEN_PASSES = Duration.ofSeconds(20);
+
+    private final Path dataDir;
+    private final DiskErrorHandler errors;
+    private final RateLimiter pace = RateLimiter.create(BYTES_PER_SECOND);
+
+    private SSTableVerifier(Path dataDir, DiskErrorHandler errors) {
+        this.dataDir = dataDir;
+        this.errors = errors;
+    }
+
+    /** Once Cassandra has opened its tables, and before the node answers reads. */
+    public static void start(Path dataDir, DiskErrorHandler errors) {
+        SSTableVerifier verifier = new SSTableVerifier(dataDir, errors);
+        Schema.instance.registerListener(verifier);
+        ColumnFamilyStore.all().forEach(verifier::watch);
+        long rest = BETWEEN_PASSES.toMillis();
+        Executors.newSingleThreadScheduledExecutor(Threads.named("sstable-verifier"))
+                .scheduleWithFixedDelay(verifier::rereadAll, rest, rest, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void onCreateTable(TableMetadata table) {
+        Optional.ofNullable(ColumnFamilyStore.getIfExists(table.id)).ifPresent(this::watch);
+    }
+
+    private void watch(ColumnFamilyStore table) {
+        table.getTracker().subscribe(this);
+        finished(table).forEach(this::protect);
+    }
+
+    @Override
+    public void handleNotification(INotification notification, Object sender) {
+        if (notification instanceof SSTableAddedNotification flushedOrReceived) {
+            flushedOrReceived.added.forEach(this::protect);
+        } else if (notification instanceof SSTableListChangedNotification compacted) {
+            compacted.added.forEach(this::protect);
+            compacted.removed.stream()
+                    .filter(SSTableReader::isMarkedCompacted)
+                    .forEach(gone -> ComponentChecksums.fileFor(dataDir, filesOf(gone))
+                            .toFile()
+                            .delete());
+        }
+    }
+
+    private void protect(SSTableReader reader) {
+        try {
+            CheckedIndex.install(reader, checksumsOf(filesOf(reader)));
+        } catch (IOException fault) {
+            report(reader, fault);
+        }
+    }
+
+    private ComponentChecksums checksumsOf(SSTableFiles sstable) throws IOException {
+        Path file = ComponentChecksums.fileFor(dataDir, sstable);
+        Optional<ComponentChecksums> kept = ComponentChecksums.load(file);
+        if (kept.isPresent()) {
+            return kept.get();
+        }
+        ComponentChecksums fresh = ComponentChecksums.compute(sstable);
+        try {
+            fresh.save(file);
+        } catch (IOException full) {
+            LOG.warn("Could not save {}, and will try again: {}", file, full.toString());
+        }
+        return fresh;
+    }
+
+    /** A failure must not end the passes to come. */
+    private void rereadAll() {
+        try {
+            ColumnFamilyStore.all().forEach(table -> finished(table).forEach(this::reread));
+        } catch (RuntimeException e) {
+            LOG.warn("A pass over the SSTables failed", e);
+        }
+    }
+
+    /** Takes no reference, which would keep a compacted file's space for hours. */
+    private void reread(SSTableReader reader) {
+        SSTableFiles sstable = filesOf(reader);
+        try {
+            checksumsOf(sstable).verify(sstable, this::rest);
+            sstable.verifyData(bytes -> {
+                rest(bytes);
+                return !reader.isMarkedCompacted();
+            });
+        } catch (IOException fault) {
+            report(reader, fault);
+        }
+    }
+
+    private void rest(int bytes) {
+        pace.acquire(Math.max(bytes, ComponentChecksums.PAGE_BYTES));
+    }
+
+    /** An SSTable is marked before any of its files is deleted. */
+    private void report(SSTableReader reader, IOException fault) {
+        if (reader.isMarkedCompacted()) {
+            return;
+        }
+        if (SSTableFiles.isDamage(fault)) {
+            errors.handleDamaged(filesOf(reader), fault.toString());
+        } else {
+            LOG.warn("Could not check {}", reader, fault);
+        }
+    }
+
+    /** Without the readers that a compaction opens early, on files that it is still writing. */
+    private static List<SSTableReader> finished(ColumnFamilyStore table) {
+        return Streams.stream(table.getSSTables(SSTableSet.CANONICAL))
+                .filter(reader -> reader.openReason != SSTableReader.OpenReason.EARLY)
+                .toList();
+    }
+
+    private static SSTableFiles filesOf(SSTableReader reader) {
+        return SSTableFiles.of(Path.of(reader.getFilename())).orElseThrow();
+    }
+}

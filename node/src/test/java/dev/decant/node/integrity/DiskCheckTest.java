@@ -1,0 +1,143 @@
+package dev.decant.node.integrity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.node.catchup.Disk;
+import dev.decant.node.catchup.Pulse;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+class DiskCheckTest {
+    private static final List<String> BESIDE_THE_DATA = List.of(
+            "CompressionInfo.db", "Digest.crc32", "Filter.db", "Partitions.db", "Rows.db", "Statistics.db", "TOC.txt");
+
+    @TempDir
+    private Path disk;
+
+    @TempDir
+    private Path run;
+
+    @ParameterizedTest
+    @FieldSource("BESIDE_THE_DATA")
+    void anSSTableWithAnyComponentChangedIsSetAsideAndTheDiskCondemned(String component) throws IOException {
+        SSTableFiles good = sstable("hot", 1);
+        SSTableFiles bad = sstable("hot", 2);
+        Files.writeString(disk.resolve("pulse"), "");
+        assertThat(check(Disk.INTACT)).isEqualTo(Disk.INTACT);
+
+        flipFirstByte(bad.file(component));
+        assertThat(check(Disk.INTACT)).isEqualTo(Disk.DAMAGED);
+        assertThat(good.folder().toFile().list()).hasSize(8).allMatch(name -> name.startsWith(good.prefix()));
+        assertThat(setAside()).hasSize(8).contains(bad.prefix() + "Data.db");
+        assertThat(disk.resolve("pulse")).doesNotExist();
+        assertThat(ComponentChecksums.fileFor(disk, bad)).doesNotExist();
+    }
+
+    @Test
+    void onADamagedDiskTheDataIsReadTooAndHalfWrittenFilesGo() throws IOException {
+        SSTableFiles good = sstable("hot", 1);
+        flipFirstByte(sstable("hot", 2).file("Data.db"));
+        Files.writeString(good.folder().resolve("da-3-bti-Data.db"), "half");
+        check(Disk.DAMAGED);
+        assertThat(good.folder().toFile().list()).hasSize(8).allMatch(name -> name.startsWith(good.prefix()));
+        assertThat(setAside()).contains("da-2-bti-Data.db", "da-3-bti-Data.db");
+    }
+
+    @Test
+    void checksumsThatAreDamagedThemselvesCostNoSSTable() throws IOException {
+        SSTableFiles sstable = sstable("hot", 1);
+        Path checksums = ComponentChecksums.fileFor(disk, sstable);
+        byte[] bytes = Files.readAllBytes(checksums);
+        bytes[bytes.length - 6]++;
+        Files.write(checksums, bytes);
+        assertThat(check(Disk.INTACT)).isEqualTo(Disk.INTACT);
+        check(Disk.DAMAGED);
+        assertThat(sstable.file("Data.db")).exists();
+    }
+
+    @Test
+    void theSchemaGoesAsAWholeAndWithTheCommitLog() throws IOException {
+        flipFirstByte(sstable("system_schema", 1).file("Filter.db"));
+        sstable("system_schema", 2);
+        Path log = Files.createFile(
+                Files.createDirectory(disk.resolve("commitlog")).resolve("CommitLog-8-1.log"));
+        assertThat(check(Disk.UNPROVEN)).isEqualTo(Disk.DAMAGED);
+        assertThat(log).doesNotExist();
+        assertThat(disk.resolve("data/system_schema")).doesNotExist();
+    }
+
+    @Test
+    void hintsAreKeptUnlessTheirHeaderIsDamagedAndCostNoCatchUp() throws IOException {
+        byte[] asCassandraWroteIt = HexFormat.of()
+                .parseHex("00000003000001a2e399565e6a0e3213764b4137a2a43ae6ffa2259f00000002e777882d7b7d60ef09c9");
+        Path hints = Files.createDirectory(disk.resolve("hints"));
+        Files.write(hints.resolve("good.hints"), asCassandraWroteIt);
+        for (int at = 0; at < asCassandraWroteIt.length; at++) {
+            byte[] changed = asCassandraWroteIt.clone();
+            changed[at] ^= 1;
+            Files.write(hints.resolve(at + ".hints"), changed);
+        }
+        assertThat(check(Disk.INTACT)).isEqualTo(Disk.INTACT);
+        assertThat(hints.toFile().list()).containsExactly("good.hints");
+    }
+
+    @Test
+    void aRingsOnlyNodeDoesNotStartWithoutItsOnlyCopy() throws IOException {
+        SSTableFiles only = sstable("hot", 1);
+        flipFirstByte(only.file("Filter.db"));
+        assertThatThrownBy(() -> new DiskCheck(disk, Pulse.of(disk, run), false).run(Disk.INTACT))
+                .hasMessageContaining("no other node has a copy");
+        assertThat(only.file("Data.db")).exists();
+    }
+
+    @Test
+    void anotherNodesDiskIsRefused() throws IOException {
+        new DiskOwner(disk, "hot-10.0.0.1").claim();
+        new DiskOwner(disk, "hot-10.0.0.1").refuseAnothersDisk();
+        assertThatThrownBy(new DiskOwner(disk, "hot-10.0.0.11")::refuseAnothersDisk)
+                .hasMessageContaining("is the disk of hot-10.0.0.1,");
+    }
+
+    private Disk check(Disk judged) throws IOException {
+        return new DiskCheck(disk, Pulse.of(disk, run), true).run(judged);
+    }
+
+    private SSTableFiles sstable(String keyspace, int id) throws IOException {
+        SSTableFiles sstable = new SSTableFiles(
+                Files.createDirectories(disk.resolve("data").resolve(keyspace).resolve("table")), "da-" + id + "-bti-");
+        for (String component : BESIDE_THE_DATA) {
+            Files.writeString(sstable.file(component), component);
+        }
+        Files.writeString(sstable.file("Data.db"), "rows");
+        int digest = ComponentChecksums.crc(ByteBuffer.wrap("rows".getBytes(StandardCharsets.UTF_8)));
+        Files.writeString(sstable.file("Digest.crc32"), Integer.toUnsignedString(digest));
+        Files.writeString(sstable.file("TOC.txt"), String.join("\n", BESIDE_THE_DATA) + "\nData.db\n");
+        ComponentChecksums.compute(sstable).save(ComponentChecksums.fileFor(disk, sstable));
+        return sstable;
+    }
+
+    private static void flipFirstByte(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[0] ^= 1;
+        Files.write(file, bytes);
+    }
+
+    private List<String> setAside() throws IOException {
+        try (Stream<Path> files = Files.walk(disk.resolve("unreadable"))) {
+            return files.filter(Files::isRegularFile)
+                    .map(file -> file.getFileName().toString())
+                    .toList();
+        }
+    }
+}

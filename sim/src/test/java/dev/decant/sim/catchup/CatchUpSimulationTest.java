@@ -1,0 +1,52 @@
+package dev.decant.sim.catchup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.sim.catchup.CatchUpSimulation.Evidence;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class CatchUpSimulationTest {
+    private static final int SEEDS = Integer.getInteger("catchUpSeeds", 2_000);
+
+    @Test
+    void withTwoLostDisksAtOnceNoQuorumLacksAWrite() {
+        assertThat(violations(null).limit(3)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void withoutAnyOneRuleSomeQuorumDoes(Evidence hidden) {
+        assertThat(violations(hidden).findFirst()).get().asString().contains("would answer without");
+    }
+
+    @Test
+    void aSiteThatLosesPowerWhileCutOffComesBackByItself() {
+        CatchUpSimulation world = new CatchUpSimulation(1, null);
+        List<SimulatedReplica> site = world.sameSite(world.replicas.get(0));
+        world.cut = true;
+        site.forEach(SimulatedReplica::losePower);
+        world.pass(Duration.ofMinutes(5));
+        assertThat(site).allMatch(SimulatedReplica::answersReads);
+    }
+
+    @Test
+    void oneSeedIsOneRun() {
+        List<Long> fingerprints = Stream.of(new CatchUpSimulation(1, null), new CatchUpSimulation(1, null))
+                .map(world -> world.run().map(broken -> 0L).orElseGet(world.time::fingerprint))
+                .toList();
+        assertThat(fingerprints.get(0)).isNotZero().isEqualTo(fingerprints.get(1));
+    }
+
+    private static Stream<String> violations(Evidence hidden) {
+        return LongStream.rangeClosed(1, SEEDS)
+                .boxed()
+                .flatMap(seed ->
+                        new CatchUpSimulation(seed, hidden).run().map(why -> "seed " + seed + ": " + why).stream());
+    }
+}

@@ -1,0 +1,201 @@
+package dev.decant.sim.catchup;
+
+import dev.decant.core.catchup.CatchUpProtocol;
+import dev.decant.core.flow.Async;
+import dev.decant.core.port.ReplicaPeers;
+import dev.decant.core.port.Unavailable;
+import dev.decant.sim.catchup.CatchUpSimulation.Evidence;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** One storage node. After any fault it starts again by itself, sooner or later. */
+final class SimulatedReplica {
+    /** What it can tell of its disk at a start. */
+    private enum Proof {
+        INTACT,
+        UNPROVEN,
+        DAMAGED
+    }
+
+    private static final Duration SLOWEST_MESSAGE = Duration.ofMillis(500);
+    private static final Duration SLOWEST_STEP = Duration.ofSeconds(10);
+
+    final int site;
+    final String name;
+    BitSet disk = new BitSet();
+
+    private final CatchUpSimulation world;
+    private BitSet oldDisk = new BitSet();
+    private Proof proof = Proof.INTACT;
+    private boolean lacksWhatItHad;
+    private int starts;
+    /** Null while it is down. */
+    private Run run;
+
+    SimulatedReplica(CatchUpSimulation world, int site, String name) {
+        this.world = world;
+        this.site = site;
+        this.name = name;
+        this.run = new Run();
+    }
+
+    boolean answersReads() {
+        return run != null && proof == Proof.INTACT;
+    }
+
+    boolean lacksWhatItHad() {
+        return lacksWhatItHad;
+    }
+
+    /** It takes writes also while it catches up. */
+    boolean take(int write) {
+        if (run != null) {
+            disk.set(write);
+        }
+        return run != null;
+    }
+
+    void kill() {
+        run = null;
+        int start = ++starts;
+        world.time.after(world.dice.between(Duration.ofMillis(10), SLOWEST_STEP), () -> {
+            if (start == starts) {
+                run = new Run();
+                run.catchUp(new CatchUpProtocol(run, proof == Proof.DAMAGED));
+            }
+        });
+    }
+
+    void losePower() {
+        proof = proof == Proof.DAMAGED ? proof : Proof.UNPROVEN;
+        kill();
+    }
+
+    void copyDisk() {
+        oldDisk = (BitSet) disk.clone();
+    }
+
+    void emptyDisk() {
+        replaceDisk(new BitSet(), Proof.DAMAGED);
+    }
+
+    void findDamagedFile() {
+        BitSet rest = new BitSet();
+        disk.stream().filter(write -> world.dice.chance(0.7)).forEach(rest::set);
+        replaceDisk(rest, Proof.DAMAGED);
+    }
+
+    void putBackOldDisk() {
+        replaceDisk((BitSet) oldDisk.clone(), Proof.DAMAGED);
+    }
+
+    void putBackOldDiskAndReboot() {
+        replaceDisk((BitSet) oldDisk.clone(), Proof.UNPROVEN);
+    }
+
+    private void replaceDisk(BitSet next, Proof shown) {
+        BitSet lost = disk;
+        lost.andNot(next);
+        disk = next;
+        proof = shown;
+        lacksWhatItHad = true;
+        world.noteLost(lost);
+        kill();
+    }
+
+    private final class Run implements ReplicaPeers {
+        private final int id = starts;
+        private final long began = world.time.now();
+
+        void catchUp(CatchUpProtocol protocol) {
+            if (proof == Proof.INTACT) {
+                world.check();
+                return;
+            }
+            protocol.attempt().whenComplete((done, failure) -> {
+                if (failure == null) {
+                    proof = Proof.INTACT;
+                    lacksWhatItHad = false;
+                } else if (!(Async.cause(failure) instanceof Unavailable)) {
+                    return;
+                }
+                later(SLOWEST_MESSAGE, () -> null).thenRun(() -> catchUp(protocol));
+                world.check();
+            });
+        }
+
+        @Override
+        public List<String> inThisSite() {
+            return peers(true);
+        }
+
+        @Override
+        public List<String> inOtherSites() {
+            return peers(false);
+        }
+
+        private List<String> peers(boolean near) {
+            return world.replicas.stream()
+                    .filter(peer -> peer != SimulatedReplica.this && (peer.site == site) == near)
+                    .map(peer -> peer.name)
+                    .toList();
+        }
+
+        @Override
+        public CompletableFuture<Status> status(String peer) {
+            return later(SLOWEST_MESSAGE, () -> reach(peer))
+                    .thenApply(it -> new Status(
+                            world.hidden == Evidence.A_PEER_RESTARTED ? 0 : it.run.id,
+                            world.hidden == Evidence.A_PEER_IS_BEHIND || it.answersReads()))
+                    .thenCompose(status -> later(SLOWEST_MESSAGE, () -> status));
+        }
+
+        @Override
+        public CompletableFuture<Void> pull(String peer) {
+            return later(SLOWEST_STEP, () -> (BitSet) reach(peer).disk.clone())
+                    .thenCompose(given -> later(SLOWEST_STEP, () -> given))
+                    .thenAccept(given -> disk.or(given));
+        }
+
+        /** Some witness always answers. Where none can, docs/storage.md says that an old disk goes unnoticed. */
+        @Override
+        public CompletableFuture<Boolean> haveSeenALaterDisk() {
+            return later(SLOWEST_MESSAGE, () -> {
+                boolean seen = lacksWhatItHad && world.hidden != Evidence.WITNESSES;
+                proof = seen ? Proof.DAMAGED : proof;
+                return seen;
+            });
+        }
+
+        @Override
+        public Duration uptime() {
+            return Duration.ofNanos(world.time.now() - began);
+        }
+
+        @Override
+        public Duration requestTimeout() {
+            return world.hidden == Evidence.WRITES_ARE_UNDER_WAY ? Duration.ZERO : CatchUpSimulation.REQUEST_TIMEOUT;
+        }
+
+        private SimulatedReplica reach(String peer) {
+            return world.replicas.stream()
+                    .filter(it -> it.name.equals(peer) && it.run != null && (it.site == site || !world.cut))
+                    .findAny()
+                    .orElseThrow(() -> new Unavailable(peer + " does not answer"));
+        }
+
+        /** Never completes if this run has ended by then. */
+        private <T> CompletableFuture<T> later(Duration atMost, Supplier<T> step) {
+            CompletableFuture<Void> due = new CompletableFuture<>();
+            world.time.after(world.dice.between(atMost.dividedBy(100), atMost), () -> {
+                if (run == this) {
+                    due.complete(null);
+                }
+            });
+            return due.thenApply(now -> step.get());
+        }
+    }
+}
