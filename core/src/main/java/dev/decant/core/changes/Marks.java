@@ -1,5 +1,6 @@
 package dev.decant.core.changes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.decant.core.flow.Wire;
 import dev.decant.core.port.ChangeLog.Mark;
 import java.util.Map;
@@ -18,7 +19,7 @@ public record Marks(SortedMap<String, Mark> byNode) {
 
     /** A short name that stands for just these marks. */
     public static UUID digest(Marks one, Marks other) {
-        return UUID.nameUUIDFromBytes(other.write(one.write(Wire.out())).seal());
+        return UUID.nameUUIDFromBytes((one.byNode + " " + other.byNode).getBytes(UTF_8));
     }
 
     public Wire.Out write(Wire.Out out) {

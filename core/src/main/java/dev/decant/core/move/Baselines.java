@@ -35,6 +35,12 @@ final class Baselines {
             return new Baseline(rank, from, to, tally, later, toMarks, true);
         }
 
+        Line toLine() {
+            Wire.Out value = Wire.out().storage(from).storage(to).flag(verified);
+            toMarks.write(fromMarks.write(tally.write(value)));
+            return new Line(rank.key() + from.id() + (verified ? "v" : "l"), Fact.STAMP, value.seal());
+        }
+
         boolean leads(Storage source, Storage target) {
             return from.equals(source) && to.equals(target);
         }
@@ -55,10 +61,7 @@ final class Baselines {
     }
 
     CompletableFuture<Void> save(String table, Baseline baseline) {
-        Wire.Out value = Wire.out().storage(baseline.from).storage(baseline.to).flag(baseline.verified);
-        baseline.toMarks.write(baseline.fromMarks.write(baseline.tally.write(value)));
-        String key = baseline.rank.key() + baseline.from.id() + (baseline.verified ? "v" : "l");
-        return ports.ledger().write(sheetOf(table), List.of(new Line(key, Fact.STAMP, value.seal())));
+        return ports.ledger().write(sheetOf(table), List.of(baseline.toLine()));
     }
 
     /** Forgets those of a finished order, and of the orders of its life below it. */

@@ -1,5 +1,6 @@
 package dev.decant.core.move;
 
+import java.util.concurrent.CompletionException;
 import dev.decant.core.Limits;
 import dev.decant.core.Safeguard;
 import dev.decant.core.Settings;
@@ -37,7 +38,11 @@ final class Mirror {
      * @param label names the checkpoints of its full passes. Only work that began after these marks may share it
      * @param isLast whether no later round follows, so that nothing may be left to one
      */
-    private record Round(ChangeReader reader, Marks since, Marks until, String label, boolean isLast) {}
+    private record Round(ChangeReader reader, Marks since, Marks until, String label, boolean isLast) {
+        String labelOf(Span span) {
+            return label + "/" + span.from() + "-" + span.to();
+        }
+    }
 
     private final Ports ports;
     private final Settings settings;
@@ -203,7 +208,7 @@ final class Mirror {
                 round,
                 source -> source != Source.FILE || Safeguard.SWEEP_FILES.holds(),
                 hashes -> copier.sweep(from, to, hashes),
-                span -> run(round.label + "/" + span.from() + "-" + span.to(), Pass.Kind.SWEEP, from, span));
+                span -> run(round.labelOf(span), Pass.Kind.SWEEP, from, span));
     }
 
     /** What another site acknowledged is that site's to carry. */
@@ -211,11 +216,23 @@ final class Mirror {
         if (settings.sites().size() == 1) {
             return Async.done();
         }
+        String what = "placement " + storage.placement() + " to carry this site's recent writes to every other";
+        turn.mayWaitFor(() -> copier.obstacle().or(() -> Optional.of(what)));
         return visit(
-                round,
-                source -> source == Source.LOCAL_WRITE,
-                hashes -> copier.settle(storage, hashes),
-                span -> run(round.label + "/" + span.from() + "-" + span.to(), Pass.Kind.SETTLE, storage, span));
+                        round,
+                        source -> source == Source.LOCAL_WRITE,
+                        hashes -> copier.settle(storage, hashes),
+                        span -> run(round.labelOf(span), Pass.Kind.SETTLE, storage, span))
+                .handle((settled, failure) -> {
+                    turn.mayWaitFor(copier::obstacle);
+                    if (failure == null) {
+                        return null;
+                    }
+                    Throwable cause = Async.cause(failure);
+                    throw cause instanceof Unavailable
+                            ? new Unavailable(what + " (" + cause.getMessage() + ")")
+                            : new CompletionException(cause);
+                });
     }
 
     private CompletableFuture<Void> visit(
