@@ -1,7 +1,7 @@
 package dev.decant.core.catalog;
 
 import dev.decant.core.Event;
-import dev.decant.core.Limits;
+import dev.decant.core.ProtocolLimits;
 import dev.decant.core.flow.Gate;
 import dev.decant.core.flow.Sheets;
 import dev.decant.core.port.Line;
@@ -17,7 +17,7 @@ import java.util.function.IntSupplier;
 /** Each table's facts, as one sheet of the ledger. */
 public final class Catalog {
     private final Ports ports;
-    private final Limits limits;
+    private final ProtocolLimits limits;
     private final Gate calls;
 
     /** Calls to other sites hang during a cut, so they must not share a gate with those that a site needs to serve. */
@@ -25,11 +25,11 @@ public final class Catalog {
 
     private Consumer<String> onUnreadable = table -> {};
 
-    public Catalog(Ports ports, Limits limits) {
+    public Catalog(Ports ports, ProtocolLimits limits) {
         this(ports, limits, limits::catalogCalls);
     }
 
-    Catalog(Ports ports, Limits limits, IntSupplier callsAtOnce) {
+    public Catalog(Ports ports, ProtocolLimits limits, IntSupplier callsAtOnce) {
         this.ports = ports;
         this.limits = limits;
         this.calls = new Gate(callsAtOnce);

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Writes facts so that movers will find them, and files them away when they no longer matter. */
-public final class Clerk {
+public final class Clerk implements FactRecorder {
     private final Catalog catalog;
     private final Indexes indexes;
     private final History history;
@@ -24,6 +24,7 @@ public final class Clerk {
     }
 
     /** The agenda comes first: were this process to die in between, nobody would know to drive the order. */
+    @Override
     public CompletableFuture<Void> place(String table, Fact.Reached first) {
         Order order = first.order();
         CompletableFuture<Void> indexed =
@@ -42,11 +43,13 @@ public final class Clerk {
     }
 
     /** A site that takes writes to a table must list it too, or a backup would miss it. Its line may have been lost. */
+    @Override
     public CompletableFuture<Void> confirm(String table, Order order, Fact.Confirmed fact) {
         boolean opens = order.kind() == Order.Kind.CREATION && fact.step() == Step.MIRRORING;
         return (opens ? indexes.list(table, order) : Async.done()).thenCompose(listed -> record(table, fact));
     }
 
+    @Override
     public CompletableFuture<Void> record(String table, Fact fact) {
         return record(table, List.of(fact));
     }

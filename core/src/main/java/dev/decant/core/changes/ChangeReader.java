@@ -1,7 +1,7 @@
 package dev.decant.core.changes;
 
 import dev.decant.core.Event;
-import dev.decant.core.Limits;
+import dev.decant.core.ProtocolLimits;
 import dev.decant.core.Safeguard;
 import dev.decant.core.flow.Async;
 import dev.decant.core.port.ChangeLog.Change;
@@ -43,12 +43,12 @@ public final class ChangeReader {
     public record Unlisted(List<Span> changed, List<Span> unmarked) {}
 
     private final Ports ports;
-    private final Limits limits;
+    private final ProtocolLimits limits;
     private final Storage storage;
     private final Duration patience;
 
     /** @param patience how long to wait for a silent node, such as one that restarts, before doing without its log */
-    public ChangeReader(Ports ports, Limits limits, Storage storage, Duration patience) {
+    public ChangeReader(Ports ports, ProtocolLimits limits, Storage storage, Duration patience) {
         this.ports = ports;
         this.limits = limits;
         this.storage = storage;

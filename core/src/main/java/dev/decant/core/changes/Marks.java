@@ -1,6 +1,7 @@
 package dev.decant.core.changes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.decant.core.flow.Wire;
 import dev.decant.core.port.ChangeLog.Mark;
 import java.util.Map;

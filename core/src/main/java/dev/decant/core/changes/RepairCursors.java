@@ -1,6 +1,6 @@
 package dev.decant.core.changes;
 
-import dev.decant.core.Limits;
+import dev.decant.core.ProtocolLimits;
 import dev.decant.core.flow.Sheets;
 import dev.decant.core.flow.Wire;
 import dev.decant.core.port.ChangeLog.Mark;
@@ -69,9 +69,9 @@ public final class RepairCursors {
     }
 
     private final Ports ports;
-    private final Limits limits;
+    private final ProtocolLimits limits;
 
-    public RepairCursors(Ports ports, Limits limits) {
+    public RepairCursors(Ports ports, ProtocolLimits limits) {
         this.ports = ports;
         this.limits = limits;
     }

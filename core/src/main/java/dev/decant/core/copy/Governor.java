@@ -125,7 +125,7 @@ public final class Governor {
         Lap site = Lap.empty();
         servers.stream()
                 .filter(server -> server.still().compareTo(limits.heartbeat().multipliedBy(2)) < 0)
-                .forEach(server -> site.add(server.heartbeat().clients()));
+                .forEach(server -> site.add(Lap.fromBytes(server.heartbeat().report())));
         return site;
     }
 

@@ -1,6 +1,6 @@
 package dev.decant.core.documents;
 
-import dev.decant.core.Limits;
+import dev.decant.core.ProtocolLimits;
 import dev.decant.core.Refusal;
 import dev.decant.core.Safeguard;
 import dev.decant.core.catalog.Catalog;
@@ -10,10 +10,7 @@ import dev.decant.core.catalog.View;
 import dev.decant.core.flow.Async;
 import dev.decant.core.flow.PageSize;
 import dev.decant.core.lease.Lease;
-import dev.decant.core.lease.Stopwatch;
-import dev.decant.core.lease.Stopwatch.Lap;
 import dev.decant.core.lease.ViewCache;
-import dev.decant.core.plan.Usage;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Unavailable;
 import dev.decant.core.row.Key;
@@ -40,32 +37,39 @@ public final class Documents {
     private record Write(int life, Row row) {}
 
     private final Ports ports;
-    private final Limits limits;
+    private final ProtocolLimits limits;
     private final Catalog catalog;
     private final Guard guard;
-    private final Stopwatch stopwatch;
+    private final RequestListener listener;
 
-    public Documents(Ports ports, Limits limits, Catalog catalog, Lease lease, ViewCache cache, Usage usage) {
+    public Documents(
+            Ports ports,
+            ProtocolLimits limits,
+            Catalog catalog,
+            Lease lease,
+            ViewCache cache,
+            RequestListener listener) {
         this.ports = ports;
         this.limits = limits;
         this.catalog = catalog;
-        this.guard = new Guard(lease, cache, usage, limits, ports.witness());
-        this.stopwatch = lease.stopwatch();
+        this.guard = new Guard(lease, cache, listener, limits, ports.witness());
+        this.listener = listener;
     }
 
     /** Empty if there is no such document, or it has been deleted. */
     public CompletableFuture<Optional<Row>> get(TableRef table, Key key) {
-        return stopwatch
-                .time(Lap::reads, guard.run(table, view -> live(view).read(key)))
-                .thenApply(found -> found.filter(row -> !row.isDeletion()));
+        CompletableFuture<Optional<Row>> read =
+                guard.run(table, view -> live(view).read(key));
+        listener.readBegan(read);
+        return read.thenApply(found -> found.filter(row -> !row.isDeletion()));
     }
 
     public CompletableFuture<Version> put(TableRef table, Key key, byte[] document) {
-        return stopwatch.time(Lap::writes, write(table, key, version -> Row.document(key, version, document)));
+        return write(table, key, version -> Row.document(key, version, document));
     }
 
     public CompletableFuture<Version> delete(TableRef table, Key key) {
-        return stopwatch.time(Lap::writes, write(table, key, version -> Row.deletion(key, version)));
+        return write(table, key, version -> Row.deletion(key, version));
     }
 
     /** Stores a document from a backup, with the version that it had. Like any copy of a row, it yields to a greater one. */
@@ -98,11 +102,13 @@ public final class Documents {
 
     /** The version is chosen once. A write that took a new one when it repeats could be read, replaced, and return. */
     private CompletableFuture<Version> write(TableRef table, Key key, Function<Version, Row> row) {
-        return guard.run(
+        CompletableFuture<Version> written = guard.run(
                         table,
                         Safeguard.CHECK_AFTER_VERSION_READ.holds(),
                         view -> nextVersion(view, key).thenApply(version -> new Write(view.life(), row.apply(version))))
                 .thenCompose(write -> store(TableRef.of(table.name(), write.life()), write.row()));
+        listener.writeBegan(written);
+        return written;
     }
 
     /** Above what is there, so that a slow clock cannot hide this write behind an earlier one. */

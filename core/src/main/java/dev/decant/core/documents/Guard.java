@@ -1,14 +1,13 @@
 package dev.decant.core.documents;
 
 import dev.decant.core.Event;
-import dev.decant.core.Limits;
+import dev.decant.core.ProtocolLimits;
 import dev.decant.core.Safeguard;
 import dev.decant.core.catalog.TableRef;
 import dev.decant.core.catalog.View;
 import dev.decant.core.flow.Async;
 import dev.decant.core.lease.Lease;
 import dev.decant.core.lease.ViewCache;
-import dev.decant.core.plan.Usage;
 import dev.decant.core.port.Unavailable;
 import dev.decant.core.port.Witness;
 import java.util.concurrent.CompletableFuture;
@@ -22,14 +21,14 @@ import java.util.function.Function;
 final class Guard {
     private final Lease lease;
     private final ViewCache cache;
-    private final Usage usage;
-    private final Limits limits;
+    private final RequestListener listener;
+    private final ProtocolLimits limits;
     private final Witness witness;
 
-    Guard(Lease lease, ViewCache cache, Usage usage, Limits limits, Witness witness) {
+    Guard(Lease lease, ViewCache cache, RequestListener listener, ProtocolLimits limits, Witness witness) {
         this.lease = lease;
         this.cache = cache;
-        this.usage = usage;
+        this.listener = listener;
         this.limits = limits;
         this.witness = witness;
     }
@@ -90,7 +89,7 @@ final class Guard {
             } else if (failure != null) {
                 answer.completeExceptionally(Async.cause(failure));
             } else {
-                usage.count(table.name());
+                listener.used(table.name());
                 answer.complete(result);
             }
         }

@@ -1,7 +1,7 @@
 package dev.decant.core.flow;
 
 import dev.decant.core.Event;
-import dev.decant.core.Limits;
+import dev.decant.core.ProtocolLimits;
 import dev.decant.core.Safeguard;
 import dev.decant.core.port.Witness;
 import dev.decant.core.row.Page;
@@ -16,16 +16,16 @@ public final class PageSize {
     private static final int GROWTH = 8;
     private static final int ATTEMPTS = 4;
 
-    private final Limits limits;
+    private final ProtocolLimits limits;
     private final Witness witness;
     private final int mostRows;
     private int rows;
 
-    public PageSize(Limits limits, Witness witness) {
+    public PageSize(ProtocolLimits limits, Witness witness) {
         this(limits, witness, limits.pageRows());
     }
 
-    public PageSize(Limits limits, Witness witness, int mostRows) {
+    public PageSize(ProtocolLimits limits, Witness witness, int mostRows) {
         this.mostRows = mostRows;
         this.limits = limits;
         this.witness = witness;

@@ -1,7 +1,7 @@
 package dev.decant.core.lease;
 
 import dev.decant.core.Event;
-import dev.decant.core.Limits;
+import dev.decant.core.ProtocolLimits;
 import dev.decant.core.flow.Async;
 import dev.decant.core.flow.Sheets;
 import dev.decant.core.flow.Wire;
@@ -26,10 +26,10 @@ final class Bulletin {
     record Entry(String log, long number, List<String> tables) {}
 
     private final Ports ports;
-    private final Limits limits;
+    private final ProtocolLimits limits;
     private final Runs heads;
 
-    Bulletin(Ports ports, Limits limits) {
+    Bulletin(Ports ports, ProtocolLimits limits) {
         this.ports = ports;
         this.limits = limits;
         this.heads = new Runs(ports, limits, HEADS);

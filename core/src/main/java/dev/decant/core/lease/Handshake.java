@@ -1,9 +1,8 @@
 package dev.decant.core.lease;
 
 import dev.decant.core.Event;
-import dev.decant.core.Limits;
+import dev.decant.core.ProtocolLimits;
 import dev.decant.core.flow.Async;
-import dev.decant.core.flow.Crowd;
 import dev.decant.core.flow.Routine;
 import dev.decant.core.port.Ports;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A mover's side of the leases. One announcement, and one wait, covers every table that asked in the meantime. */
 public final class Handshake {
@@ -27,9 +27,9 @@ public final class Handshake {
     private record Stored(long number, long nanos, List<CompletableFuture<Void>> waiters) {}
 
     private final Ports ports;
-    private final Limits limits;
+    private final ProtocolLimits limits;
     private final String run;
-    private final Crowd crowd;
+    private final Supplier<Duration> gathering;
     private final Roster roster;
     private final Bulletin bulletin;
     private final Routine announcing;
@@ -46,8 +46,9 @@ public final class Handshake {
     private long trimNext;
     private long trimNextSince;
 
-    public Handshake(Ports ports, Limits limits, String run, Crowd crowd) {
-        this.crowd = crowd;
+    /** @param gathering how long to let further tables ask, after an announcement */
+    public Handshake(Ports ports, ProtocolLimits limits, String run, Supplier<Duration> gathering) {
+        this.gathering = gathering;
         this.ports = ports;
         this.limits = limits;
         this.run = run;
@@ -65,7 +66,7 @@ public final class Handshake {
     /** Done when no server of this site can answer by facts of the table that it loaded before this call. */
     public CompletableFuture<Void> flush(String table) {
         CompletableFuture<Void> flushed = asked.computeIfAbsent(table, it -> new CompletableFuture<>());
-        // Not at once: the other tables of this wave are about to ask too.
+        // Not at once: other tables may be about to ask too.
         ports.loop().execute(announcing::hurry);
         return flushed;
     }
@@ -93,7 +94,7 @@ public final class Handshake {
                 announcing.hurry();
             }
             // Every server answers every announcement, so the more there are, the longer the next one gathers.
-            return Async.sleep(ports.loop(), crowd.gather().plusMillis(20 + 2L * servers.size()));
+            return Async.sleep(ports.loop(), gathering.get().plusMillis(20 + 2L * servers.size()));
         });
     }
 

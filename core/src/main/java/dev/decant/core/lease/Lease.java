@@ -1,8 +1,8 @@
 package dev.decant.core.lease;
 
 import dev.decant.core.Event;
+import dev.decant.core.ProtocolSettings;
 import dev.decant.core.Safeguard;
-import dev.decant.core.Settings;
 import dev.decant.core.flow.Async;
 import dev.decant.core.flow.Routine;
 import dev.decant.core.port.Line;
@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A server's right to trust its cache, renewed with every heartbeat. */
 public final class Lease {
@@ -33,20 +34,21 @@ public final class Lease {
     }
 
     private final Ports ports;
-    private final Settings settings;
+    private final ProtocolSettings settings;
     private final String run;
     private final ViewCache cache;
     private final Roster roster;
     private final Bulletin bulletin;
     private final Routine heartbeats;
-    private final Stopwatch stopwatch;
+    private final Supplier<byte[]> report;
     private final Map<String, Long> applied = new TreeMap<>();
     private Optional<Moment> renewed = Optional.empty();
     private CompletableFuture<Void> nextRenewal = new CompletableFuture<>();
     private long counter;
     private boolean rung;
 
-    public Lease(Ports ports, Settings settings, String run, ViewCache cache) {
+    /** @param report gives what else goes out with each heartbeat */
+    public Lease(Ports ports, ProtocolSettings settings, String run, ViewCache cache, Supplier<byte[]> report) {
         this.ports = ports;
         this.settings = settings;
         this.run = run;
@@ -54,12 +56,7 @@ public final class Lease {
         this.roster = new Roster(ports, settings.limits());
         this.bulletin = new Bulletin(ports, settings.limits());
         this.heartbeats = new Routine(ports, settings.limits()::heartbeat, this::round);
-        this.stopwatch = new Stopwatch(ports.loop());
-    }
-
-    /** What it times goes out with the heartbeats. */
-    public Stopwatch stopwatch() {
-        return stopwatch;
+        this.report = report;
     }
 
     public void start() {
@@ -102,11 +99,8 @@ public final class Lease {
     /** The time is noted first: the lease must not outlast what the bulletin said, however long the calls take. */
     private CompletableFuture<Void> renew() {
         Moment noted = Moment.now(ports.loop());
-        Roster.Heartbeat heartbeat = new Roster.Heartbeat(
-                settings.lease(),
-                ports.doorbell().address(),
-                applied,
-                stopwatch.latest(settings.limits().heartbeat()));
+        Roster.Heartbeat heartbeat =
+                new Roster.Heartbeat(settings.lease(), ports.doorbell().address(), applied, report.get());
         return roster.beat(run, ++counter, heartbeat)
                 .thenCompose(written -> applyBulletin())
                 .thenAccept(foundNews -> {

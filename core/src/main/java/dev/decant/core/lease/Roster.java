@@ -1,6 +1,6 @@
 package dev.decant.core.lease;
 
-import dev.decant.core.Limits;
+import dev.decant.core.ProtocolLimits;
 import dev.decant.core.flow.Wire;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Sheet;
@@ -17,9 +17,9 @@ public final class Roster {
      *
      * @param lease how long its leases are, so that no mover has to be configured to match
      * @param applied how far it has applied each log of the bulletin
-     * @param clients how long its latest requests took
+     * @param report whatever else it has to tell the movers
      */
-    public record Heartbeat(Duration lease, String doorbell, Map<String, Long> applied, Stopwatch.Lap clients) {}
+    public record Heartbeat(Duration lease, String doorbell, Map<String, Long> applied, byte[] report) {}
 
     public record Server(String run, Heartbeat heartbeat, Duration still) {
         public String name() {
@@ -34,7 +34,7 @@ public final class Roster {
 
     private final Runs runs;
 
-    public Roster(Ports ports, Limits limits) {
+    public Roster(Ports ports, ProtocolLimits limits) {
         this.runs = new Runs(ports, limits, Sheet.ofSite("roster"));
     }
 
@@ -49,9 +49,7 @@ public final class Roster {
                 .list(
                         heartbeat.applied().entrySet(),
                         (out, log) -> out.text(log.getKey()).number(log.getValue()));
-        heartbeat.clients().reads().write(value);
-        heartbeat.clients().writes().write(value);
-        return value.seal();
+        return value.bytes(heartbeat.report()).seal();
     }
 
     CompletableFuture<Void> leave(String run, long counter) {
@@ -79,6 +77,6 @@ public final class Roster {
         String doorbell = in.text();
         Map<String, Long> applied = new TreeMap<>();
         in.list(log -> Map.entry(log.text(), log.number())).forEach(log -> applied.put(log.getKey(), log.getValue()));
-        return new Heartbeat(lease, doorbell, applied, new Stopwatch.Lap(Latencies.read(in), Latencies.read(in)));
+        return new Heartbeat(lease, doorbell, applied, in.bytes());
     }
 }

@@ -1,7 +1,7 @@
 package dev.decant.core.lease;
 
 import dev.decant.core.Event;
-import dev.decant.core.Limits;
+import dev.decant.core.ProtocolLimits;
 import dev.decant.core.Safeguard;
 import dev.decant.core.flow.Async;
 import dev.decant.core.flow.Sheets;
@@ -26,11 +26,11 @@ public final class Runs {
     private record Since(long counter, long nanos) {}
 
     private final Ports ports;
-    private final Limits limits;
+    private final ProtocolLimits limits;
     private final Sheet sheet;
     private Map<String, Since> since = new HashMap<>();
 
-    public Runs(Ports ports, Limits limits, Sheet sheet) {
+    public Runs(Ports ports, ProtocolLimits limits, Sheet sheet) {
         this.ports = ports;
         this.limits = limits;
         this.sheet = sheet;

@@ -1,7 +1,7 @@
 package dev.decant.core.lease;
 
 import dev.decant.core.Event;
-import dev.decant.core.Limits;
+import dev.decant.core.ProtocolLimits;
 import dev.decant.core.Safeguard;
 import dev.decant.core.catalog.Catalog;
 import dev.decant.core.catalog.Facts;
@@ -35,7 +35,7 @@ public final class ViewCache {
 
     private final Loop loop;
     private final Catalog catalog;
-    private final Limits limits;
+    private final ProtocolLimits limits;
     private final Witness witness;
     private final Routine reloading;
     private final Map<String, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
@@ -43,7 +43,7 @@ public final class ViewCache {
     /** The tables that were cached until an announcement, and when that came, the earliest first. */
     private final Map<String, Long> announcedAt = new LinkedHashMap<>();
 
-    public ViewCache(Ports ports, Catalog catalog, Limits limits) {
+    public ViewCache(Ports ports, Catalog catalog, ProtocolLimits limits) {
         this.loop = ports.loop();
         this.catalog = catalog;
         this.limits = limits;

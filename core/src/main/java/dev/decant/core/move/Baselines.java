@@ -1,6 +1,6 @@
 package dev.decant.core.move;
 
-import dev.decant.core.Limits;
+import dev.decant.core.ProtocolLimits;
 import dev.decant.core.catalog.Fact;
 import dev.decant.core.catalog.Rank;
 import dev.decant.core.catalog.Tally;
@@ -47,9 +47,9 @@ final class Baselines {
     }
 
     private final Ports ports;
-    private final Limits limits;
+    private final ProtocolLimits limits;
 
-    Baselines(Ports ports, Limits limits) {
+    Baselines(Ports ports, ProtocolLimits limits) {
         this.ports = ports;
         this.limits = limits;
     }

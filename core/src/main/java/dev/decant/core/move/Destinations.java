@@ -1,6 +1,6 @@
 package dev.decant.core.move;
 
-import dev.decant.core.Limits;
+import dev.decant.core.ProtocolLimits;
 import dev.decant.core.flow.Async;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Unavailable;
@@ -15,10 +15,10 @@ final class Destinations {
     private record Probe(long askedAt, CompletableFuture<Void> answer) {}
 
     private final Ports ports;
-    private final Limits limits;
+    private final ProtocolLimits limits;
     private final Map<String, Probe> probes = new HashMap<>();
 
-    Destinations(Ports ports, Limits limits) {
+    Destinations(Ports ports, ProtocolLimits limits) {
         this.ports = ports;
         this.limits = limits;
     }

@@ -1,9 +1,8 @@
 package dev.decant.core.move;
 
-import java.util.concurrent.CompletionException;
-import dev.decant.core.Limits;
+import dev.decant.core.ProtocolLimits;
+import dev.decant.core.ProtocolSettings;
 import dev.decant.core.Safeguard;
-import dev.decant.core.Settings;
 import dev.decant.core.catalog.Step;
 import dev.decant.core.catalog.Tally;
 import dev.decant.core.changes.ChangeReader;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -31,6 +31,7 @@ import java.util.function.Predicate;
  */
 final class Mirror {
     private static final int MOST_ROUNDS = 8;
+    private static final int PASSES_AT_ONCE = 8;
 
     /**
      * The changes to one storage between two marks.
@@ -45,14 +46,14 @@ final class Mirror {
     }
 
     private final Ports ports;
-    private final Settings settings;
-    private final Limits limits;
+    private final ProtocolSettings settings;
+    private final ProtocolLimits limits;
     private final Copier copier;
     private final Baselines baselines;
     private final Turn turn;
     private final Storage to;
 
-    Mirror(Ports ports, Settings settings, Copier copier, Turn turn) {
+    Mirror(Ports ports, ProtocolSettings settings, Copier copier, Turn turn) {
         this.ports = ports;
         this.settings = settings;
         this.limits = settings.limits();
@@ -160,7 +161,7 @@ final class Mirror {
 
     /** A round carries what was written during the one before, so after a short one little is left. */
     private CompletableFuture<Baseline> catchUp(Baseline baseline, int roundsLeft) {
-        if (roundsLeft == 0 || baseline.tally().bytes() < limits.firstStretchBytes()) {
+        if (roundsLeft == 0 || baseline.tally().bytes() < limits.smallTableBytes()) {
             return CompletableFuture.completedFuture(baseline);
         }
         long began = ports.loop().nanos();
@@ -252,7 +253,7 @@ final class Mirror {
                     if (round.isLast) {
                         spans.addAll(unlisted.unmarked());
                     }
-                    return Async.forEach(Span.union(spans), limits.lanes(), fullPass);
+                    return Async.forEach(Span.union(spans), PASSES_AT_ONCE, fullPass);
                 });
     }
 

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Deletes a retired storage, and once more later for writes that were still on their way. */
-public final class Purge {
+public final class Purge implements Purger {
     /** Storages that await their second purge, by the time at which it is due. */
     private static final Sheet GRAVES = Sheet.ofSite("graves");
 
@@ -44,7 +44,8 @@ public final class Purge {
     }
 
     /** The first site writes tombstones unasked, for the rows that no quorum shows. The others only if they see rows. */
-    CompletableFuture<Void> purge(String subject, Storage storage, boolean first) {
+    @Override
+    public CompletableFuture<Void> purge(String subject, Storage storage, boolean first) {
         long due =
                 ports.loop().wallMicros() + settings.limits().secondPurgeAfter().toMillis() * 1000;
         Line grave = new Line(HexFormat.of().toHexDigits(due) + storage.id(), 1, encode(storage));

@@ -1,10 +1,11 @@
 package dev.decant.core.move;
 
 import dev.decant.core.Event;
+import dev.decant.core.ProtocolSettings;
 import dev.decant.core.Safeguard;
-import dev.decant.core.Settings;
-import dev.decant.core.catalog.Books;
+import dev.decant.core.catalog.Catalog;
 import dev.decant.core.catalog.Fact;
+import dev.decant.core.catalog.FactRecorder;
 import dev.decant.core.catalog.Facts;
 import dev.decant.core.catalog.Life;
 import dev.decant.core.catalog.Order;
@@ -28,24 +29,33 @@ public final class Steps {
     private static final CompletableFuture<Tally> NO_WORK = CompletableFuture.completedFuture(Tally.NONE);
 
     private final Ports ports;
-    private final Settings settings;
-    private final Books books;
+    private final ProtocolSettings settings;
+    private final Catalog catalog;
+    private final FactRecorder recorder;
     private final Announcer announcer;
     private final Copier copier;
-    private final Purge purge;
+    private final Purger purger;
     private final Destinations destinations;
 
-    public Steps(Ports ports, Settings settings, Books books, Announcer announcer, Copier copier, Purge purge) {
+    public Steps(
+            Ports ports,
+            ProtocolSettings settings,
+            Catalog catalog,
+            FactRecorder recorder,
+            Announcer announcer,
+            Copier copier,
+            Purger purger) {
         this.ports = ports;
         this.settings = settings;
-        this.books = books;
+        this.catalog = catalog;
+        this.recorder = recorder;
         this.announcer = announcer;
         this.copier = copier;
-        this.purge = purge;
+        this.purger = purger;
         this.destinations = new Destinations(ports, settings.limits());
     }
 
-    CompletableFuture<Void> confirm(Turn turn, Step step) {
+    public CompletableFuture<Void> confirm(Turn turn, Step step) {
         Fact.Reached reached = new Fact.Reached(turn.order(), step);
         Facts known = turn.facts().with(reached);
         return mayReach(turn, step)
@@ -57,15 +67,15 @@ public final class Steps {
                 .thenCompose(facts -> finish(turn, step, facts));
     }
 
-    CompletableFuture<Void> reach(Turn turn, Step step) {
+    public CompletableFuture<Void> reach(Turn turn, Step step) {
         Fact.Reached reached = new Fact.Reached(turn.order(), step);
         if (turn.life().top().reached(step)) {
-            return books.catalog().record(turn.table(), List.of(reached));
+            return catalog.record(turn.table(), List.of(reached));
         }
         // Only a move's start is news. The other sites come to any later step by the same confirmations as this one.
         CompletableFuture<Void> written = step == Step.CREATED
-                ? books.clerk().record(turn.table(), reached)
-                : books.catalog().record(turn.table(), List.of(reached));
+                ? recorder.record(turn.table(), reached)
+                : catalog.record(turn.table(), List.of(reached));
         return written.thenRun(() -> ports.witness().saw(Event.STEP_REACHED, turn.subject(), step.toString()));
     }
 
@@ -92,18 +102,16 @@ public final class Steps {
     private CompletableFuture<Facts> lookAgain(Turn turn, Step step, Facts known) {
         // The comparison needs to know what each site swept from, and the step may have got here before that.
         if (step == Step.COPIED && sweptFrom(turn.life()).isEmpty()) {
-            return books.catalog().settle(known.table());
+            return catalog.settle(known.table());
         }
         // A site may hold copied rows of a superseded order that it never heard of, and miss the tombstones too. So
         // whoever may be the first to purge gives every site the facts that any has.
         if (step == Step.PURGED
                 && Safeguard.SETTLE_BEFORE_PURGE.holds()
                 && turn.life().top().confirmations().stream().noneMatch(it -> it.step() == Step.PURGED)) {
-            return books.catalog().settle(known.table());
+            return catalog.settle(known.table());
         }
-        return Safeguard.LOOK_AGAIN.holds()
-                ? books.catalog().load(known.table())
-                : CompletableFuture.completedFuture(known);
+        return Safeguard.LOOK_AGAIN.holds() ? catalog.load(known.table()) : CompletableFuture.completedFuture(known);
     }
 
     private CompletableFuture<Void> finish(Turn turn, Step step, Facts facts) {
@@ -124,8 +132,7 @@ public final class Steps {
         return work(turn, step, life).thenCompose(tally -> {
             Fact.Confirmed confirmed = new Fact.Confirmed(
                     order.rank(), step, settings.site(), ports.loop().wallMicros(), idOf(life.primary()), tally);
-            return books.clerk()
-                    .confirm(turn.table(), order, confirmed)
+            return recorder.confirm(turn.table(), order, confirmed)
                     .thenRun(() -> ports.witness().saw(Event.STEP_CONFIRMED, turn.subject(), step.toString()));
         });
     }
@@ -198,7 +205,7 @@ public final class Steps {
             Async.bestEffort(new Baselines(ports, settings.limits())
                     .forget(turn.table(), turn.order().rank()));
         }
-        return Async.forEach(retired, 1, storage -> purge.purge(turn.subject(), storage, first));
+        return Async.forEach(retired, 1, storage -> purger.purge(turn.subject(), storage, first));
     }
 
     /**
@@ -212,22 +219,22 @@ public final class Steps {
                 ? late.rank().justAbove(ports.loop().random().nextInt())
                 : late.rank().next(ports.loop());
         Order replacement = stay(rank, Order.Kind.REPLACEMENT, life.primaryBelow(late.rank()), life);
-        return books.clerk().place(turn.table(), new Fact.Reached(replacement, Step.CREATED));
+        return recorder.place(turn.table(), new Fact.Reached(replacement, Step.CREATED));
     }
 
-    CompletableFuture<Void> endRetention(Turn turn, Rank rank) {
-        return books.clerk().record(turn.table(), new Fact.Elapsed(rank, settings.site()));
+    public CompletableFuture<Void> endRetention(Turn turn, Rank rank) {
+        return recorder.record(turn.table(), new Fact.Elapsed(rank, settings.site()));
     }
 
     /**
      * The finished order's promotion is confirmed everywhere, and this one has the same target. So it starts at its
      * expiry, which races a rollback as any other does.
      */
-    CompletableFuture<Void> expireSpared(Turn turn) {
+    public CompletableFuture<Void> expireSpared(Turn turn) {
         Rank rank = turn.order().rank().justAbove(ports.loop().random().nextInt());
         Order expiry = stay(rank, Order.Kind.EXPIRY, turn.order().target(), turn.life());
         ports.witness().saw(Event.KEPT_COPY_EXPIRED, turn.subject(), "its retention is over");
-        return books.clerk().place(turn.table(), new Fact.Reached(expiry, Step.EXPIRED));
+        return recorder.place(turn.table(), new Fact.Reached(expiry, Step.EXPIRED));
     }
 
     private Order stay(Rank rank, Order.Kind kind, Optional<Storage> primary, Life life) {
@@ -239,13 +246,5 @@ public final class Steps {
                 Order.Terms.retaining(Duration.ZERO),
                 new Order.Origin(settings.site(), settings.name(), ports.loop().wallMicros(), ""),
                 life.stillRetained(settings.sites()));
-    }
-
-    /** The last confirmations may not have reached every site, and nobody would send them once the agenda is clear. */
-    CompletableFuture<Void> close(Turn turn) {
-        return books.catalog()
-                .settle(turn.table())
-                .thenCompose(facts -> books.clerk().prune(facts, turn.order(), settings.sites()))
-                .thenCompose(pruned -> books.indexes().leave(turn.table(), turn.order()));
     }
 }

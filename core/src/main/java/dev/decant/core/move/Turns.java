@@ -26,6 +26,7 @@ public final class Turns {
     static final Optional<Duration> AT_ONCE = Optional.of(Duration.ZERO);
 
     private final Loop loop;
+    private final List<String> sites;
     private final Limits limits;
     private final Crowd crowd;
     private final Planner planner;
@@ -44,6 +45,7 @@ public final class Turns {
             Overseer overseer) {
         this.loop = loop;
         this.crowd = crowd;
+        this.sites = settings.sites();
         this.limits = settings.limits();
         this.planner = new Planner(settings.site(), settings.sites());
         this.books = books;
@@ -179,10 +181,18 @@ public final class Turns {
         List<Turn> finished = turns.stream()
                 .filter(turn -> turn.action() instanceof Action.Close)
                 .toList();
-        return Async.forEach(finished, 1, steps::close).thenApply(closed -> {
+        return Async.forEach(finished, 1, this::close).thenApply(closed -> {
             job.setMayClose(false);
             return finished.size() == turns.size() ? NO_MORE : Optional.of(limits.firstRetry());
         });
+    }
+
+    /** The last confirmations may not have reached every site, and nobody would send them once the agenda is clear. */
+    private CompletableFuture<Void> close(Turn turn) {
+        return books.catalog()
+                .settle(turn.table())
+                .thenCompose(facts -> books.clerk().prune(facts, turn.order(), sites))
+                .thenCompose(pruned -> books.indexes().leave(turn.table(), turn.order()));
     }
 
     private Duration await(Job job, Turn turn) {

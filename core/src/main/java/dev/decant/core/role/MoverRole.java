@@ -50,13 +50,13 @@ public final class MoverRole {
         Books books = Books.open(inWaves, limits, run);
         crew = new Crew(ports, limits, run);
 
-        Handshake handshake = new Handshake(ports, limits, run, crowd);
+        Handshake handshake = new Handshake(ports, limits, run, crowd::gather);
         Announcer announcer = new Announcer(handshake, ports.witness());
         RateCap cap = new RateCap(ports, limits);
         Governor governor = new Governor(ports, limits, crew, run, () -> shareOf(cap));
         passes = new Passes(ports, settings, crew, governor.pace());
         Purge purge = new Purge(inWaves, settings, crew, governor);
-        Steps steps = new Steps(ports, settings, books, announcer, passes, purge);
+        Steps steps = new Steps(ports, settings, books.catalog(), books.clerk(), announcer, passes, purge);
         Overseer overseer = new Overseer(ports, crowd, books.catalog(), announcer, new Notes(inWaves, settings));
         mover = new Mover(
                 ports,

@@ -11,6 +11,7 @@ import dev.decant.core.flow.Crowd;
 import dev.decant.core.flow.Waves;
 import dev.decant.core.lease.Lease;
 import dev.decant.core.lease.Runs;
+import dev.decant.core.lease.Stopwatch;
 import dev.decant.core.lease.ViewCache;
 import dev.decant.core.plan.Gauge;
 import dev.decant.core.plan.Placements;
@@ -48,9 +49,15 @@ public final class ServerRole {
         cache = new ViewCache(ports, new Catalog(ports, limits), limits);
         // The fact might be a promotion, so the view from before it must not be served.
         books.catalog().onUnreadable(cache::markStale);
-        lease = new Lease(ports, settings, run, cache);
         usage = new Usage(ports, limits, settings.site() + "/" + settings.name());
-        documents = new Documents(ports, limits, books.catalog(), lease, cache, usage);
+        Stopwatch stopwatch = new Stopwatch(ports.loop(), usage::count);
+        lease = new Lease(
+                ports,
+                settings,
+                run,
+                cache,
+                () -> stopwatch.latest(limits.heartbeat()).toBytes());
+        documents = new Documents(ports, limits, books.catalog(), lease, cache, stopwatch);
         Desk desk = new Desk(ports.loop(), settings, books, crowd, cache::noticed);
         tables = new Tables(ports, settings, desk);
         moves = new Moves(ports, settings, books, desk);
