@@ -52,7 +52,7 @@ final class CqlRows implements Rows {
     public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
         return in(
                 storage,
-                table -> table.room().admit(storage, () -> table.reads().read(storage, key)));
+                table -> table.room().admit(storage, shared -> table.reads().read(storage, key, shared)));
     }
 
     @Override
@@ -153,7 +153,7 @@ final class CqlRows implements Rows {
                 new ReadRoom(loop),
                 new SharedReads(keyspace, loop),
                 new SharedWrites(keyspace, loop),
-                new Scans(keyspace));
+                new Scans(keyspace, loop));
     }
 
     /** Of a statement that selects {@link #COLUMNS}. A row that has lost its cell shows as a corrupt one. */

@@ -77,7 +77,11 @@ public final class Doctor {
             return List.of(new Finding(
                     BREAKS, ring, "settings", "unknown", "The node could not be examined: " + e.getMessage()));
         }
-        return Rule.check(Rule.OF_NODES, ring, settings);
+        boolean rows =
+                config.placements().values().stream().anyMatch(it -> it.ring().equals(ring));
+        List<Finding> findings = new ArrayList<>(Rule.check(Rule.OF_NODES, ring, settings));
+        findings.addAll(Rule.checkReadSizes(ring, settings, rows, ring.equals(config.catalogRing())));
+        return findings;
     }
 
     private List<Finding> examine(Part part) {

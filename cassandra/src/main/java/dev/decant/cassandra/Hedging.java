@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Picks the node for each call, and asks another if it fails or falls silent. Every call must be safe to repeat.
@@ -45,6 +46,7 @@ final class Hedging<N, R> {
     private static final int LONGEST_SILENCE_ONE_IN = 5;
 
     private final Loop loop;
+    private final Predicate<Throwable> isAnswer;
     /** A running median of how long an answer takes. */
     private final Map<Pace, Double> usualNanos = new EnumMap<>(Pace.class);
 
@@ -55,8 +57,10 @@ final class Hedging<N, R> {
     private boolean watching;
     private int allowance = MAX_ALLOWANCE;
 
-    Hedging(Loop loop) {
+    /** @param isAnswer which failures are a healthy node's answer, so that no other is asked */
+    Hedging(Loop loop, Predicate<Throwable> isAnswer) {
         this.loop = loop;
+        this.isAnswer = isAnswer;
     }
 
     CompletableFuture<R> ask(Collection<N> nodes, Pace pace, Function<N, CompletionStage<R>> send) {
@@ -168,6 +172,11 @@ final class Hedging<N, R> {
                     learn(call.pace, loop.nanos() - sentAt);
                 }
                 call.result.complete(answer);
+                return;
+            }
+            if (isAnswer.test(failure)) {
+                peer.answered(loop.nanos());
+                call.result.completeExceptionally(failure);
                 return;
             }
             peer.shun(loop.nanos());

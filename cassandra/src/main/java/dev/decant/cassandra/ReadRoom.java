@@ -10,11 +10,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
- * Bounds the bytes that point reads have asked for. Cassandra bounds only what it is sent, and a few hundred reads of
- * large documents at once fill a node's heap and end it.
+ * Paces point reads of large documents, so that nodes seldom have to refuse them, and sends again those that they do.
  *
  * <p>Nobody knows a row's size before it is read, so each storage's recent rows stand in for it. Reads of small rows
  * never wait.
@@ -22,14 +20,19 @@ import java.util.function.Supplier;
 final class ReadRoom {
     private static final int ROOM_BYTES = 8 << 20;
     private static final int SMALL_BYTES = 4 << 10;
+    private static final int SHARED_BYTES = ReadSize.LIMIT_BYTES / 2 / SharedReads.MAX_KEYS;
     private static final int UNKNOWN_BYTES = 512 << 10;
+    private static final int LARGEST_BYTES = 1 << 20;
     private static final int STORAGES_REMEMBERED = 100_000;
 
+    @FunctionalInterface
+    interface Read {
+        /** @param shared whether it may share a statement with others */
+        CompletableFuture<Optional<Row>> send(boolean shared);
+    }
+
     private record Waiting(
-            Storage storage,
-            Supplier<CompletableFuture<Optional<Row>>> send,
-            long since,
-            CompletableFuture<Optional<Row>> result) {}
+            Storage storage, Read read, long since, boolean refused, CompletableFuture<Optional<Row>> result) {}
 
     private final Loop loop;
     private final Map<String, Integer> rowBytes = new LinkedHashMap<>(16, 0.75f, true);
@@ -41,14 +44,19 @@ final class ReadRoom {
     }
 
     /** The callers bound how many wait. */
-    CompletableFuture<Optional<Row>> admit(Storage storage, Supplier<CompletableFuture<Optional<Row>>> send) {
+    CompletableFuture<Optional<Row>> admit(Storage storage, Read read) {
+        Waiting call = new Waiting(storage, read, loop.nanos(), false, new CompletableFuture<>());
         if (expected(storage) <= SMALL_BYTES) {
-            return send.get().thenApply(found -> learn(storage, found));
+            send(call, 0);
+        } else {
+            enqueue(call);
         }
-        Waiting read = new Waiting(storage, send, loop.nanos(), new CompletableFuture<>());
-        waiting.add(read);
+        return call.result();
+    }
+
+    private void enqueue(Waiting call) {
+        waiting.add(call);
         sendWhatFits();
-        return read.result();
     }
 
     /** Rises at once and falls slowly, as a table may mix large rows with small ones. */
@@ -57,11 +65,6 @@ final class ReadRoom {
         if (rowBytes.size() > STORAGES_REMEMBERED) {
             rowBytes.remove(rowBytes.keySet().iterator().next());
         }
-    }
-
-    private Optional<Row> learn(Storage storage, Optional<Row> found) {
-        saw(storage, found.isPresent() ? found.get().bytes() : 0);
-        return found;
     }
 
     private int expected(Storage storage) {
@@ -74,20 +77,25 @@ final class ReadRoom {
             if (loop.nanos() - next.since() > Pace.QUICK.timeout.toNanos()) {
                 next.result().completeExceptionally(new Unavailable("too many reads of large documents are waiting"));
             } else {
-                send(next);
+                send(next, next.refused() ? LARGEST_BYTES : expected(next.storage()));
             }
         }
     }
 
-    private void send(Waiting read) {
-        int bytes = expected(read.storage());
+    private void send(Waiting call, int bytes) {
         asked += bytes;
-        read.send().get().whenComplete((found, failure) -> {
+        call.read().send(bytes <= SHARED_BYTES).whenComplete((found, failure) -> {
             asked -= bytes;
             if (failure == null) {
-                read.result().complete(learn(read.storage(), found));
+                saw(call.storage(), found.map(Row::bytes).orElse(0));
+                call.result().complete(found);
+            } else if (ReadSize.isRefusal(failure)) {
+                saw(call.storage(), LARGEST_BYTES);
+                ReadSize.pause(loop)
+                        .thenRun(() ->
+                                enqueue(new Waiting(call.storage(), call.read(), call.since(), true, call.result())));
             } else {
-                read.result().completeExceptionally(failure);
+                call.result().completeExceptionally(failure);
             }
             sendWhatFits();
         });

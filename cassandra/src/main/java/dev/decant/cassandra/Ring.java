@@ -44,7 +44,7 @@ final class Ring {
         this.site = config.site();
         this.loop = loop;
         this.builder = () -> Sessions.builder(site, config.rings().get(name), wiring);
-        this.hedging = new Hedging<>(loop);
+        this.hedging = new Hedging<>(loop, ReadSize::isRefusal);
         connect();
     }
 

@@ -4,6 +4,8 @@ import static dev.decant.cassandra.Finding.Severity.BREAKS;
 import static dev.decant.cassandra.Finding.Severity.WARNS;
 
 import dev.decant.cassandra.Finding.Severity;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -34,8 +36,6 @@ record Rule(Severity severity, String setting, Predicate<String> isBad, String a
                     "tombstone_failure_threshold",
                     below(10_000_000),
                     "Reads of the catalog fail after a large batch of moves (P4). Set 2000000000"),
-            breaks("local_read_size_fail_threshold", below(128 * MIB), "Reads of large documents fail. Unset it"),
-            breaks("coordinator_read_size_fail_threshold", below(128 * MIB), "Reads of large documents fail. Unset it"),
             breaks("partition_keys_in_select_fail_threshold", below(256), "Scans of many shards fail. Set -1"),
             breaks("in_select_cartesian_product_fail_threshold", below(256), "Scans of many shards fail. Set -1"),
             breaks("batch_size_fail_threshold", below(50 << 10), "Writes that travel together fail. Set 50KiB or more"),
@@ -50,6 +50,10 @@ record Rule(Severity severity, String setting, Predicate<String> isBad, String a
                     "internode_timeout",
                     is("true"),
                     "Nodes drop each other's messages when their clocks differ by seconds. Set false"),
+            warns(
+                    "batch_size_warn_threshold",
+                    below(50 << 10),
+                    "Writes that travel together fill the log with warnings. Set 8MiB"),
             warns("hinted_handoff_enabled", is("false"), "Missed writes wait for a repair. Set true"),
             warns(
                     "concurrent_writes",
@@ -77,6 +81,38 @@ record Rule(Severity severity, String setting, Predicate<String> isBad, String a
                 .filter(rule -> settings.get(rule.setting) != null && rule.isBad.test(settings.get(rule.setting)))
                 .map(rule -> new Finding(rule.severity, where, rule.setting, settings.get(rule.setting), rule.advice))
                 .toList();
+    }
+
+    /** What the thresholds on a read's size must be depends on what the ring holds, and on who runs the node. */
+    static List<Finding> checkReadSizes(String where, Map<String, String> settings, boolean rows, boolean catalog) {
+        boolean stock = !settings.getOrDefault("endpoint_snitch", "").contains("dev.decant.");
+        boolean enabled = "true".equals(settings.get("read_thresholds_enabled"));
+        List<Rule> rules = new ArrayList<>();
+        Map<String, String> values = new HashMap<>(settings);
+        if (rows && stock) {
+            rules.add(breaks(
+                    "read_thresholds_enabled",
+                    is("false"),
+                    "One scan of large documents can end the node. Set true, and keep the catalog on another ring"));
+        }
+        for (String limit : List.of("local_read_size_fail_threshold", "coordinator_read_size_fail_threshold")) {
+            values.putIfAbsent(limit, "unset");
+            if (rows && (stock || limit.startsWith("local"))) {
+                rules.add(
+                        breaks(
+                                limit,
+                                value -> quantity(value) != ReadSize.LIMIT_BYTES,
+                                "With less, large documents cannot be read. With more, they can end a node or a server. Set 4MiB"));
+            }
+            if (catalog && enabled) {
+                rules.add(
+                        breaks(
+                                limit,
+                                below(128 * MIB),
+                                "Reads of the catalog fail for good, as erased lines count too (P4). Set read_thresholds_enabled to false"));
+            }
+        }
+        return check(rules, where, values);
     }
 
     private static Rule breaks(String setting, Predicate<String> isBad, String advice) {

@@ -1,6 +1,7 @@
 package dev.decant.cassandra;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import dev.decant.core.port.Loop;
 import dev.decant.core.row.Page;
 import dev.decant.core.row.Row;
 import dev.decant.core.row.Span;
@@ -15,24 +16,35 @@ import java.util.stream.IntStream;
 
 /**
  * Reads pages of one keyspace's storages. A shard may hold a million rows or none, and a row 20 bytes or 1 MiB, so
- * each statement is sized by what the storage's last one found. Hashes are uniform, which makes that a fair sample.
+ * each statement is sized by what the storage's last one found. That is only a guess: where a node refuses a statement,
+ * the next asks for a quarter as much, and each that succeeds doubles that again.
  */
 final class Scans {
     private static final String SELECT = "SELECT " + CqlRows.COLUMNS + " FROM %s.rows"
             + " WHERE storage = ? AND shard IN ? AND hash >= ? AND hash < ? PER PARTITION LIMIT ?";
 
-    /** A quarter of what one read repair may carry. */
-    private static final int PAGE_BYTES = 4 << 20;
-    /** Until a storage's rows have been seen, they may be the largest. */
-    private static final int ASSUMED_ROW_BYTES = 512 << 10;
+    /** A page with this much takes in no further statement. */
+    private static final int PAGE_BYTES = 1 << 20;
+
+    private static final int STATEMENT_BYTES = ReadSize.LIMIT_BYTES / 2;
+    /** Until a storage's rows have been seen, they may be large. */
+    private static final int ASSUMED_ROW_BYTES = 256 << 10;
+
+    /** So many bring any statement down to one row of one shard. */
+    private static final int MAX_HALVINGS = 10;
 
     private static final int MAX_SHARDS = 256;
     private static final int MAX_STATEMENTS = 8;
     private static final int REMEMBERED_STORAGES = 1024;
 
-    private record Sample(double rowsPerShard, long rowBytes) {}
+    private record Sample(double rowsPerShard, long rowBytes, int halvings) {
+        Sample refused() {
+            return new Sample(rowsPerShard, rowBytes, Math.min(MAX_HALVINGS, halvings + 2));
+        }
+    }
 
     private final Keyspace keyspace;
+    private final Loop loop;
     private final Map<String, Sample> samples = new LinkedHashMap<>(16, 0.75f, true) {
         @Override
         protected boolean removeEldestEntry(Map.Entry<String, Sample> eldest) {
@@ -40,8 +52,9 @@ final class Scans {
         }
     };
 
-    Scans(Keyspace keyspace) {
+    Scans(Keyspace keyspace, Loop loop) {
         this.keyspace = keyspace;
+        this.loop = loop;
     }
 
     CompletableFuture<Page> page(Storage storage, Span span, int limit, ConsistencyLevel level) {
@@ -53,6 +66,8 @@ final class Scans {
         final int limit;
         final ConsistencyLevel level;
         final List<Row> rows = new ArrayList<>();
+        final long startedAt = loop.nanos();
+        Sample sample;
         Span rest;
         long bytes;
         int statements;
@@ -62,27 +77,37 @@ final class Scans {
             this.rest = span;
             this.limit = limit;
             this.level = level;
+            this.sample = samples.getOrDefault(storage.id(), new Sample(1, ASSUMED_ROW_BYTES, 0));
         }
 
         CompletableFuture<Page> next() {
-            if (rest.isEmpty() || rows.size() >= limit || bytes >= PAGE_BYTES / 2 || statements++ == MAX_STATEMENTS) {
+            if (rest.isEmpty() || rows.size() >= limit || bytes >= PAGE_BYTES || statements == MAX_STATEMENTS) {
                 return CompletableFuture.completedFuture(trimmed(new Page(rows, rest.from()), limit));
             }
-            Sample sample = samples.getOrDefault(storage.id(), new Sample(1, ASSUMED_ROW_BYTES));
-            int wanted = (int) Math.min(limit - rows.size(), Math.max(1, PAGE_BYTES / sample.rowBytes()));
+            int fitting = (int) Math.min(limit - rows.size(), Math.max(1, STATEMENT_BYTES / sample.rowBytes()));
+            int wanted = halved(fitting);
             int first = storage.shardOf(rest.from());
-            int shards = (int) Math.min(Math.ceil(wanted / sample.rowsPerShard()), MAX_SHARDS);
+            int shards = halved((int) Math.min(Math.ceil(fitting / sample.rowsPerShard()), MAX_SHARDS));
             int last = Math.min(first + shards - 1, storage.shardOf(rest.to() - 1));
             Span asked = rest.endingAt(Math.min(rest.to(), storage.spanOf(last).to()));
             // One row more than is wanted shows where the page ends. Of several shards, any may hold twice its share.
             int perShard = shards == 1 ? wanted + 1 : Math.min(wanted + 1, 2 * wanted / (last - first + 1) + 4);
-            return fetch(asked, perShard).thenCompose(page -> {
-                remember(asked.endingAt(page.end()), page, sample);
-                rows.addAll(page.rows());
-                bytes += page.bytes();
-                rest = rest.startingAt(page.end());
-                return next();
-            });
+            return fetch(asked, perShard)
+                    .thenAccept(page -> add(asked.endingAt(page.end()), page))
+                    .exceptionallyCompose(this::shrink)
+                    .thenCompose(ready -> next());
+        }
+
+        private int halved(int count) {
+            return Math.max(1, count >> sample.halvings());
+        }
+
+        private CompletableFuture<Void> shrink(Throwable failure) {
+            if (!ReadSize.isRefusal(failure) || loop.nanos() - startedAt > Pace.HEAVY.timeout.toNanos()) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            sample = sample.refused();
+            return ReadSize.pause(loop);
         }
 
         private CompletableFuture<Page> fetch(Span span, int perShard) {
@@ -93,13 +118,22 @@ final class Scans {
                     .thenApply(
                             select -> select.bind(Shard.idBytes(storage.id()), shards, span.from(), span.to(), perShard)
                                     .setConsistencyLevel(level)
+                                    .setPageSize(pageSize(shards.size()))
                                     .setRoutingKey(Shard.routingKey(storage.id(), shards.get(0))))
                     .thenCompose(bound -> keyspace.execute(bound, level.isDcLocal() ? Pace.HEAVY : Pace.FAR))
                     .thenApply(answer -> complete(CqlRows.rowsOf(answer), span, perShard))
                     // Only keys that share the span's first hash can fill a shard's limit and get nowhere.
                     .thenCompose(page -> page.end() > span.from()
                             ? CompletableFuture.completedFuture(page)
-                            : fetch(span, 2 * perShard));
+                            : fetch(span.endingAt(span.from() + 1), Integer.MAX_VALUE - 1));
+        }
+
+        /**
+         * There is never a second page. But with paging on, a stock node reads the shards one by one and stops at its {@code
+         * coordinator_read_size_fail_threshold}, instead of holding them all. Across sites that would take too long.
+         */
+        private int pageSize(int shards) {
+            return shards > 1 && level.isDcLocal() ? Integer.MAX_VALUE - 1 : 0;
         }
 
         /** What is known to be whole: up to the last hash of the first shard that reached its limit. */
@@ -115,11 +149,17 @@ final class Scans {
             return new Page(found, span.to());
         }
 
-        private void remember(Span covered, Page page, Sample before) {
+        private void add(Span covered, Page page) {
+            rows.addAll(page.rows());
+            bytes += page.bytes();
+            rest = rest.startingAt(page.end());
+            statements++;
+
             int count = page.rows().size();
             double rowsPerShard = (count + 0.25) / (covered.fraction() * storage.shards());
-            long rowBytes = count == 0 ? before.rowBytes() : page.bytes() / count + Row.HEADER_BYTES;
-            samples.put(storage.id(), new Sample(rowsPerShard, rowBytes));
+            long rowBytes = count == 0 ? sample.rowBytes() : page.bytes() / count + Row.HEADER_BYTES;
+            sample = new Sample(rowsPerShard, rowBytes, Math.max(0, sample.halvings() - 1));
+            samples.put(storage.id(), sample);
         }
     }
 

@@ -24,9 +24,9 @@ final class SharedReads {
     private static final String MANY =
             "SELECT " + CqlRows.COLUMNS + " FROM %s.rows WHERE storage = ? AND shard = ? AND hash IN ?";
 
-    private static final int MAX_KEYS = 64;
-    /** So many of the largest documents still fit the 16 MiB of one read repair. */
-    private static final int SAFE_KEYS = 12;
+    static final int MAX_KEYS = 64;
+    /** A read of more keys may take a while before another node is asked too. */
+    private static final int QUICK_KEYS = 12;
 
     private record Read(Key key, CompletableFuture<Optional<Row>> result) {}
 
@@ -39,37 +39,40 @@ final class SharedReads {
         this.loop = loop;
     }
 
-    CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
+    /** @param shared whether the row is likely to be small enough to share a statement */
+    CompletableFuture<Optional<Row>> read(Storage storage, Key key, boolean shared) {
+        Read read = new Read(key, new CompletableFuture<>());
+        Shard shard = Shard.of(storage, key);
+        if (!shared) {
+            send(shard, List.of(read));
+            return read.result();
+        }
         if (gathered.isEmpty()) {
             loop.execute(this::flush);
         }
-        Read read = new Read(key, new CompletableFuture<>());
-        gathered.computeIfAbsent(Shard.of(storage, key), unused -> new ArrayList<>(1))
-                .add(read);
+        gathered.computeIfAbsent(shard, unused -> new ArrayList<>(1)).add(read);
         return read.result();
     }
 
     private void flush() {
         Map<Shard, List<Read>> shards = gathered;
         gathered = new LinkedHashMap<>();
-        shards.forEach((shard, reads) -> sendInGroups(shard, reads, MAX_KEYS));
+        shards.forEach(this::sendInGroups);
     }
 
-    private void sendInGroups(Shard shard, List<Read> reads, int size) {
-        for (int from = 0; from < reads.size(); from += size) {
-            send(shard, reads.subList(from, Math.min(reads.size(), from + size)));
+    private void sendInGroups(Shard shard, List<Read> reads) {
+        for (int from = 0; from < reads.size(); from += MAX_KEYS) {
+            send(shard, reads.subList(from, Math.min(reads.size(), from + MAX_KEYS)));
         }
     }
 
     private void send(Shard shard, List<Read> reads) {
         statement(shard, reads)
-                .thenCompose(bound -> keyspace.execute(bound, reads.size() > SAFE_KEYS ? Pace.HEAVY : Pace.QUICK))
+                .thenCompose(bound -> keyspace.execute(bound, reads.size() > QUICK_KEYS ? Pace.HEAVY : Pace.QUICK))
                 .thenApply(SharedReads::byKey)
                 .whenComplete((found, failure) -> {
                     if (failure == null) {
                         reads.forEach(read -> read.result().complete(Optional.ofNullable(found.get(read.key()))));
-                    } else if (reads.size() > SAFE_KEYS) {
-                        sendInGroups(shard, reads, SAFE_KEYS);
                     } else {
                         reads.forEach(read -> read.result().completeExceptionally(failure));
                     }

@@ -19,7 +19,7 @@ class HedgingTest {
     private static final List<String> NODES = List.of("a", "b", "c");
 
     private final ManualLoop loop = new ManualLoop();
-    private final Hedging<String, String> hedging = new Hedging<>(loop);
+    private final Hedging<String, String> hedging = new Hedging<>(loop, failure -> false);
     private final Map<String, Duration> takes = new HashMap<>();
     private final List<String> failing = new ArrayList<>();
     private final List<String> paused = new ArrayList<>();

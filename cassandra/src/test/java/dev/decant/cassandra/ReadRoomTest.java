@@ -2,12 +2,17 @@ package dev.decant.cassandra;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.servererrors.ReadFailureException;
+import dev.decant.core.port.Unavailable;
 import dev.decant.core.row.Key;
 import dev.decant.core.row.Row;
 import dev.decant.core.row.Storage;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -18,6 +23,7 @@ class ReadRoomTest {
     private static final Storage SMALL = new Storage("small", "hot", 1);
 
     private final HedgingTest.ManualLoop loop = new HedgingTest.ManualLoop();
+    private boolean lastShared;
     private final ReadRoom room = new ReadRoom(loop);
     private final List<CompletableFuture<Optional<Row>>> sent = new ArrayList<>();
 
@@ -54,9 +60,26 @@ class ReadRoomTest {
         assertThat(reads.get(16)).isCompletedExceptionally();
     }
 
+    @Test
+    void readsThatANodeRefusedGoAgainAloneAndAFewAtATime() {
+        room.saw(SMALL, 100);
+        List<CompletableFuture<Optional<Row>>> reads = read(SMALL, 64);
+        assertThat(lastShared).isTrue();
+
+        var tooLarge = new ReadFailureException(
+                null, ConsistencyLevel.LOCAL_QUORUM, 0, 2, 1, false, Map.of(InetAddress.getLoopbackAddress(), 4));
+        List.copyOf(sent).forEach(read -> read.completeExceptionally(new Unavailable("refused", tooLarge)));
+        loop.runFor(Duration.ofSeconds(1));
+
+        assertThat(sent).hasSize(64 + 8);
+        assertThat(lastShared).isFalse();
+        assertThat(reads).noneMatch(CompletableFuture::isDone);
+    }
+
     private List<CompletableFuture<Optional<Row>>> read(Storage storage, int times) {
         return IntStream.range(0, times)
-                .mapToObj(n -> room.admit(storage, () -> {
+                .mapToObj(n -> room.admit(storage, shared -> {
+                    lastShared = shared;
                     sent.add(new CompletableFuture<>());
                     return sent.get(sent.size() - 1);
                 }))

@@ -2,6 +2,7 @@ package dev.decant.cassandra;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ class RuleTest {
             tombstone_failure_threshold             | 100000                      | 2000000000
             partition_keys_in_select_fail_threshold | 20                          | -1
             batch_size_fail_threshold               | 5KiB                        | 12MiB
+            batch_size_warn_threshold               | 5KiB                        | 8MiB
             max_mutation_size                       | 8192KiB                     | 16384KiB
             read_consistency_levels_disallowed      | [EACH_QUORUM]               | [ALL]
             endpoint_snitch                         | GossipingPropertyFileSnitch | dev.decant.node.SteeringSnitch
@@ -34,6 +36,32 @@ class RuleTest {
                 .matches(found ->
                         found.setting().equals(setting) && found.value().equals(bad));
         assertThat(Rule.check(ALL, "here", Map.of(setting, good))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            dev.decant.node.SteeringSnitch | false | 4MiB  |      | true  | true  | 0
+            dev.decant.node.SteeringSnitch | false | 64MiB |      | true  | true  | 1
+            dev.decant.node.SteeringSnitch | true  | 4MiB  |      | true  | true  | 1
+            SimpleSnitch                   | false |       |      | true  | false | 3
+            SimpleSnitch                   | true  | 4MiB  | 4MiB | true  | false | 0
+            SimpleSnitch                   | true  | 4MiB  | 4MiB | true  | true  | 2
+            SimpleSnitch                   | false |       |      | false | true  | 0
+            """)
+    void readsOfDocumentsMustBeBoundedAndThoseOfTheCatalogNot(
+            String snitch,
+            String enabled,
+            String local,
+            String coordinator,
+            boolean rows,
+            boolean catalog,
+            int faults) {
+        Map<String, String> settings = new HashMap<>();
+        settings.put("endpoint_snitch", snitch);
+        settings.put("read_thresholds_enabled", enabled);
+        settings.put("local_read_size_fail_threshold", local);
+        settings.put("coordinator_read_size_fail_threshold", coordinator);
+        assertThat(Rule.checkReadSizes("here", settings, rows, catalog)).hasSize(faults);
     }
 
     @Test

@@ -53,7 +53,7 @@ public interface ProtocolLimits {
     }
 
     default long scanBytes() {
-        return 4 << 20;
+        return 2 << 20;
     }
 
     default int sheetPageLines() {

@@ -12,6 +12,7 @@ import dev.decant.node.hints.HintPacing;
 import dev.decant.node.integrity.DiskErrorHandler;
 import dev.decant.node.integrity.Quarantine;
 import dev.decant.node.integrity.SSTableVerifier;
+import dev.decant.node.reads.BoundedQueryHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -55,6 +56,7 @@ final class Daemon extends CassandraDaemon {
         // Past this count, hints for a site that is cut off would make the node refuse its own site's writes.
         StorageProxy.instance.setMaxHintsInProgress(Integer.MAX_VALUE);
         SpareReads.install();
+        BoundedQueryHandler.install();
         return daemon;
     }
 

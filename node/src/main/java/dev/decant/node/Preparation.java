@@ -2,6 +2,10 @@ package dev.decant.node;
 
 import dev.decant.node.bulk.WriteHook;
 import dev.decant.node.catchup.Disk;
+import dev.decant.node.reads.BoundedQueryHandler;
+import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** What must be settled before any class of Cassandra loads, since they read their properties once. */
@@ -24,6 +28,7 @@ final class Preparation {
                 folder.resolve("cassandra-rackdc.properties").toUri().toString());
         System.setProperty("cassandra.triggers_dir", folder.toString());
         System.setProperty("cassandra.storage_hook", WriteHook.class.getName());
+        System.setProperty("cassandra.custom_query_handler_class", BoundedQueryHandler.class.getName());
         System.setProperty("cassandra-foreground", "true");
         System.setProperty("cassandra.start_native_transport", "false");
         // Tokens are assigned beforehand and nothing bootstraps, so there is no change of the ring to wait out.

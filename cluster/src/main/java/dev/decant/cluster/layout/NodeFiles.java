@@ -63,6 +63,8 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
     }
 
     private String cassandraYaml(Jvm jvm) {
+        // A peer's queue must hold the largest mutation, which is 16 MiB.
+        int peerQueueMiB = Math.max(20, Math.min(128, jvm.heapMiB() / 16));
         return new Template("cassandra.yaml")
                 .with("ring", clusterName())
                 .with("address", node.address())
@@ -72,6 +74,9 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
                 .with("token", ring.token(node))
                 .with("data", data)
                 .with("commitLogMiB", Math.min(MAX_COMMIT_LOG_MIB, jvm.heapMiB()))
+                .with("concurrentReads", Math.max(4, Math.min(32, jvm.heapMiB() / 40)))
+                .with("peerQueueMiB", peerQueueMiB)
+                .with("allQueuesMiB", 4 * peerQueueMiB)
                 .text();
     }
 

@@ -63,6 +63,15 @@ read_request_timeout: 4s
 write_request_timeout: 4s
 range_request_timeout: 4s
 
+# The node holds reads of documents to this. read_thresholds_enabled stays off, as it would hold the catalog to it too.
+local_read_size_fail_threshold: 4MiB
+# Each read, and each answer that waits to be sent, may be that large. The defaults suit a heap of 8 GiB.
+concurrent_reads: ${concurrentReads}
+internode_application_send_queue_reserve_endpoint_capacity: ${peerQueueMiB}MiB
+internode_application_send_queue_reserve_global_capacity: ${allQueuesMiB}MiB
+internode_application_receive_queue_reserve_endpoint_capacity: ${peerQueueMiB}MiB
+internode_application_receive_queue_reserve_global_capacity: ${allQueuesMiB}MiB
+
 # The node paces hints itself. Each peer's hold a thread, and no peer should wait for another's backlog.
 max_hints_delivery_threads: 32
 hints_flush_period: 1s

@@ -23,6 +23,9 @@ final class Walker {
 
     private static final int DOUBTS_AT_ONCE = 8;
 
+    /** The target's rows are kept up to this many pages' worth. */
+    private static final int PAGES_HELD = 2;
+
     private final Ports ports;
     private final Limits limits;
     private final Pass pass;
@@ -129,8 +132,11 @@ final class Walker {
     private CompletableFuture<Stretch> sweepPage(Span rest) {
         return sourcePage(rest)
                 .thenCompose(source -> targetRows(rest.endingAt(source.end()))
-                        .thenCompose(target -> keys.reconcile(pass.from(), source.rows(), pass.to(), target))
-                        .thenApply(written -> stretchOf(source)));
+                        .thenCompose(target -> reconcile(source.before(target.end()), target)));
+}
+
+private CompletableFuture<Stretch> reconcile(Page source, Page target) {
+return keys.reconcile(pass.from(), source.rows(), pass.to(), target.rows()).thenApply(written -> stretchOf(source));
     }
 
     private CompletableFuture<Page> sourcePage(Span rest) {
@@ -140,17 +146,19 @@ final class Walker {
         });
     }
 
-    private CompletableFuture<List<Row>> targetRows(Span span) {
+    /** May end early: where the source has deletion markers, the target may still have the largest documents. */
+    private CompletableFuture<Page> targetRows(Span span) {
         List<Row> found = new ArrayList<>();
         Span[] rest = {span};
         return Async.repeatWhile(
-                        () -> !rest[0].isEmpty(),
+                        () -> !rest[0].isEmpty()
+                                && new Page(found, rest[0].from()).bytes() < PAGES_HELD * limits.pageBytes(),
                         () -> size.read(rows -> ports.rows().scan(pass.to(), rest[0], rows))
                                 .thenAccept(page -> {
                                     found.addAll(page.rows());
                                     rest[0] = span.startingAt(page.end());
                                 }))
-                .thenApply(ended -> found);
+                .thenApply(ended -> new Page(found, rest[0].from()));
     }
 
     private static Stretch stretchOf(Page page) {

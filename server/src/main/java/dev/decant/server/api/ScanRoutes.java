@@ -19,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 /** Scans. A cursor is one table's span of hashes. It names no storage, so it is good on any server through any move. */
 public final class ScanRoutes implements RouteGroup {
     private final Documents documents;
-    private final ScanTurns turns = new ScanTurns();
 
     public ScanRoutes(Documents documents) {
         this.documents = documents;
@@ -59,11 +58,11 @@ public final class ScanRoutes implements RouteGroup {
     /** Whoever deleted a table took it from its readers, so only an operator sees what is retained. */
     private CompletableFuture<Documents.Scanned> read(Call call, Position at, int limit) {
         if (!Inputs.flag(call, "deleted")) {
-            return turns.take(call.table(), () -> documents.scan(at.table(), at.span(), limit));
+            return documents.scan(at.table(), at.span(), limit);
         }
 
         call.require(Role.OPERATOR);
-        return turns.take(call.table(), () -> documents.scanDeleted(at.table(), at.span(), limit));
+        return documents.scanDeleted(at.table(), at.span(), limit);
     }
 
     private static Span segmentOf(Call call) {

@@ -140,7 +140,10 @@ final class Waves {
                                 .thenApply(Waves::stored);
                     case DELETE -> documents.delete(op.table(), op.key()).thenApply(Waves::stored);
                 })
-                .exceptionally(failure -> failed(call.problemOf(failure)));
+                // A get may have waited in vain behind the others of a wave that turned out far too large.
+                .exceptionally(failure -> op.kind() == Op.Kind.GET && !itsTurn && isOverfull()
+                        ? READ_AGAIN
+                        : failed(call.problemOf(failure)));
     }
 
     private Result read(Optional<Row> found, boolean itsTurn) {
@@ -149,10 +152,14 @@ final class Waves {
         }
         Row row = found.get();
         bytesRead += row.bytes();
-        if (!itsTurn && (bytesRead > 2 * WAVE_BYTES || !call.tryHold(row.bytes()))) {
+        if (!itsTurn && (isOverfull() || !call.tryHold(row.bytes()))) {
             return READ_AGAIN;
         }
         return json -> json.add("\"status\":200,").addVersionAndDocument(row);
+    }
+
+    private boolean isOverfull() {
+        return bytesRead > 2 * WAVE_BYTES;
     }
 
     private static Result stored(Version version) {

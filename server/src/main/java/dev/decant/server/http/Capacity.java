@@ -1,13 +1,17 @@
 package dev.decant.server.http;
 
 import dev.decant.core.port.Loop;
+import dev.decant.server.access.Grant;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Bounds all that requests in flight hold, so that an overload is answered with 429s and not with a dead server. */
 final class Capacity {
     static final String ANSWERS = "large answers waiting to be read";
-    static final int SCANS_AND_BATCHES = 32;
+    private static final int MOST_SCANS_AND_BATCHES = 32;
+
+    /** A scan holds up to half of this while it reads, whatever the sizes of its documents. A batch holds less. */
+    private static final int HEAP_PER_SCAN = 16 << 20;
 
     /** Bodies and answers this small are bounded by the number of requests alone. */
     private static final int SMALL_BYTES = 8 << 10;
@@ -35,9 +39,13 @@ final class Capacity {
         long bytes = Math.min(heapBytes / 8, 256 << 20);
         control = new Budget(loop, "calls on tables and moves", CONTROL_CALLS, LONG_WAIT);
         documents = new Budget(loop, "calls on documents", MOST_DOCUMENT_CALLS, SHORT_WAIT);
-        scansAndBatches = new Budget(loop, "scans and batches", SCANS_AND_BATCHES, LONG_WAIT);
+        scansAndBatches = new Budget(loop, "scans and batches", scansAndBatches(heapBytes), LONG_WAIT);
         bodies = new Budget(loop, "large requests", bytes, LONG_WAIT);
         answers = new Budget(loop, ANSWERS, 2 * bytes, Duration.ZERO);
+    }
+
+    static long scansAndBatches(long heapBytes) {
+        return Math.min(MOST_SCANS_AND_BATCHES, heapBytes / HEAP_PER_SCAN);
     }
 
     /**
@@ -57,32 +65,33 @@ final class Capacity {
 
     /** What one request holds. */
     final class Share {
+        private String token;
         private Budget lane;
-        private long enteredAt;
         private long bodyBytes;
         private long answerBytes;
 
         /** Always the lane first and then the bytes, so that no two requests wait for each other. */
-        CompletableFuture<Void> enter(Route.Lane which, long length) {
+        CompletableFuture<Void> enter(Grant grant, Route.Lane which, long length) {
+            token = grant.actor();
             Budget wanted =
                     switch (which) {
                         case CONTROL -> control;
                         case DOCUMENT -> documents;
                         case MANY_DOCUMENTS -> scansAndBatches;
                     };
-            return wanted.take(1).thenCompose(turn -> {
+            return wanted.take(token, 1).thenCompose(turn -> {
                 lane = wanted;
-                enteredAt = loop.nanos();
+
                 return length <= SMALL_BYTES
                         ? Budget.GRANTED
-                        : bodies.take(length).thenRun(() -> bodyBytes = length);
+                        : bodies.take(token, length).thenRun(() -> bodyBytes = length);
             });
         }
 
         /** For a body whose length was not told. It cannot wait: it holds bytes that those ahead of it wait for. */
         void growBodyTo(long length) {
             if (length > SMALL_BYTES && length > bodyBytes) {
-                if (!bodies.tryTake(length - bodyBytes)) {
+                if (!bodies.tryTake(token, length - bodyBytes)) {
                     throw bodies.refusal();
                 }
                 bodyBytes = length;
@@ -93,24 +102,29 @@ final class Capacity {
             if (bytes <= SMALL_BYTES && lane == documents) {
                 return true;
             }
-            boolean fits = answers.tryTake(bytes);
+            boolean fits = answers.tryTake(token, bytes);
             answerBytes += fits ? bytes : 0;
             return fits;
         }
 
         void releaseAnswer() {
-            answers.giveBack(answerBytes);
+            answers.giveBack(token, answerBytes);
             answerBytes = 0;
+        }
+
+        /** Only the work is timed: a client that sends or reads slowly says nothing about storage. */
+        void worked(long nanos) {
+            if (lane == documents) {
+                judge(nanos);
+            }
         }
 
         void release() {
             releaseAnswer();
-            bodies.giveBack(bodyBytes);
-            if (lane == documents) {
-                judge(loop.nanos() - enteredAt);
-            }
+            bodies.giveBack(token, bodyBytes);
+
             if (lane != null) {
-                lane.giveBack(1);
+                lane.giveBack(token, 1);
             }
         }
     }

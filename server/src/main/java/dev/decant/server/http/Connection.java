@@ -123,6 +123,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return exchange == null && !closing;
     }
 
+    /** Closing it loses no work. */
+    boolean isExpendable() {
+        return !closing && (exchange == null || exchange.isRefused());
+    }
+
     long idleSince() {
         return idleSince;
     }

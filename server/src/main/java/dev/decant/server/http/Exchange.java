@@ -91,7 +91,7 @@ final class Exchange {
             grant = identified;
             table = listener.gate().authorize(grant, this);
             route.requireRoomFor(length);
-            return share.enter(route.lane(), length)
+            return share.enter(grant, route.lane(), length)
                     .thenRun(() -> body = length == 0 ? NO_BODY : new byte[(int) length]);
         });
     }
@@ -154,9 +154,10 @@ final class Exchange {
         enter(Phase.WORKING);
         Call call = new Call(this, grant, received == body.length ? body : Arrays.copyOf(body, (int) received));
         body = NO_BODY;
-        Budget.GRANTED
-                .thenCompose(now -> answer(call))
-                .whenComplete((reply, failure) -> send(failure == null ? reply : replyTo(failure)));
+        Budget.GRANTED.thenCompose(now -> answer(call)).whenComplete((reply, failure) -> {
+            share.worked(listener.now() - phaseBeganAt);
+            send(failure == null ? reply : replyTo(failure));
+        });
     }
 
     private CompletableFuture<Reply> answer(Call call) {
@@ -259,6 +260,11 @@ final class Exchange {
         if (wantsBody()) {
             giveUp(bodyNeverCame());
         }
+    }
+
+    /** It has been refused, and is only being heard out. */
+    boolean isRefused() {
+        return phase == Phase.DISCARDING;
     }
 
     boolean hasWaitedForClientSince(long nanos) {

@@ -99,10 +99,12 @@ public final class Listener {
         channel.pipeline().addLast(new HttpServerCodec(limits), connection);
     }
 
-    /** Idle connections have no timeout, which could cross a request on its way. They go only to make room. */
+    /** Idle connections have no timeout, which could cross a request on its way. They go only to make room,
+     * as do those that still send a request which has been refused. */
     private boolean closeLongestIdle() {
-        Optional<Connection> longest =
-                connections.stream().filter(Connection::isIdle).min(Comparator.comparingLong(Connection::idleSince));
+        Optional<Connection> longest = connections.stream()
+                .filter(Connection::isExpendable)
+                .min(Comparator.comparingLong(Connection::idleSince));
         longest.ifPresent(Connection::close);
         return longest.isPresent();
     }

@@ -153,7 +153,7 @@ class ListenerTest {
     @Test
     void anOverloadIsRefusedWhileOtherLanesServeAndThenRecovers() throws Exception {
         List<RawClient> held = new ArrayList<>();
-        while (held.size() < Capacity.SCANS_AND_BATCHES) {
+        while (held.size() < Capacity.scansAndBatches(Runtime.getRuntime().maxMemory())) {
             held.add(new RawClient(address).send(get("/wait")));
             waiting.acquire();
         }

@@ -1,0 +1,77 @@
+package dev.decant.node.reads;
+
+import java.nio.ByteBuffer;
+import java.util.Map;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.cql3.BatchQueryOptions;
+import org.apache.cassandra.cql3.CQLStatement;
+import org.apache.cassandra.cql3.QueryHandler;
+import org.apache.cassandra.cql3.QueryOptions;
+import org.apache.cassandra.cql3.QueryProcessor;
+import org.apache.cassandra.cql3.statements.BatchStatement;
+import org.apache.cassandra.cql3.statements.SelectStatement;
+import org.apache.cassandra.service.ClientState;
+import org.apache.cassandra.service.QueryState;
+import org.apache.cassandra.transport.Dispatcher.RequestTime;
+import org.apache.cassandra.transport.messages.ResultMessage;
+import org.apache.cassandra.utils.MD5Digest;
+
+/** Gives prepared reads of documents to {@link BoundedReads}, and all else to Cassandra. Cassandra makes it by name. */
+public final class BoundedQueryHandler implements QueryHandler {
+    /** Once gossip has started, so that the snitch does not wait for the answer to a read that was held back. */
+    public static void install() {
+        if (DatabaseDescriptor.getLocalReadSizeFailThreshold() == null) {
+            throw new IllegalStateException("set local_read_size_fail_threshold: 4MiB in cassandra.yaml");
+        }
+        RemoteReads.install();
+    }
+
+    private final BoundedReads reads = new BoundedReads(Runtime.getRuntime().maxMemory());
+
+    @Override
+    public ResultMessage processPrepared(
+            CQLStatement statement,
+            QueryState state,
+            QueryOptions options,
+            Map<String, ByteBuffer> payload,
+            RequestTime time) {
+        return statement instanceof SelectStatement select && BoundedReads.covers(select, options)
+                ? reads.execute(select, state, options, time)
+                : QueryProcessor.instance.processPrepared(statement, state, options, payload, time);
+    }
+
+    @Override
+    public ResultMessage process(
+            CQLStatement statement,
+            QueryState state,
+            QueryOptions options,
+            Map<String, ByteBuffer> payload,
+            RequestTime time) {
+        return QueryProcessor.instance.process(statement, state, options, payload, time);
+    }
+
+    @Override
+    public ResultMessage processBatch(
+            BatchStatement statement,
+            QueryState state,
+            BatchQueryOptions options,
+            Map<String, ByteBuffer> payload,
+            RequestTime time) {
+        return QueryProcessor.instance.processBatch(statement, state, options, payload, time);
+    }
+
+    @Override
+    public CQLStatement parse(String query, QueryState state, QueryOptions options) {
+        return QueryProcessor.instance.parse(query, state, options);
+    }
+
+    @Override
+    public ResultMessage.Prepared prepare(String query, ClientState state, Map<String, ByteBuffer> payload) {
+        return QueryProcessor.instance.prepare(query, state, payload);
+    }
+
+    @Override
+    public Prepared getPrepared(MD5Digest id) {
+        return QueryProcessor.instance.getPrepared(id);
+    }
+}
