@@ -21,10 +21,12 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One run of one scenario. It makes new tables, starts clients in every site and operators on the tables, and hands
@@ -50,6 +52,7 @@ public final class Trial {
     private final List<Subject> subjects;
     private Traffic traffic;
     private Operators operators;
+    private MixedSizeLoad mixedSizes;
     private Stats total = new Stats();
 
     Trial(Scenario scenario, Programme programme, Stage stage, Consumer<String> progress) {
@@ -125,6 +128,7 @@ public final class Trial {
     private void play() {
         load.createTables();
         load.preload();
+        mixedSizes = new MixedSizeLoad(this, scenario);
         traffic = load.start(Mix.SEARCHING, rate());
         Duration tick = Duration.ofMillis(Form.SMALL_MACHINE ? 400 : 200);
         operators = new Operators(load, SUBJECTS, load.tables().size(), scenario.placements(), tick, random.nextLong());
@@ -139,7 +143,14 @@ public final class Trial {
     private void recover() {
         endFaults();
         if (operators != null) {
-            new Reckoning(this).run();
+            // Side by side, so that neither gives the other more time.
+            CompletableFuture<Void> mixed =
+                    CompletableFuture.runAsync(mixedSizes::finish, task -> new Thread(task).start());
+            try {
+                new Reckoning(this).run();
+            } finally {
+                attempt(mixed::join);
+            }
         }
     }
 
@@ -147,6 +158,9 @@ public final class Trial {
         if (operators != null) {
             operators.close();
             traffic.close();
+        }
+        if (mixedSizes != null) {
+            mixedSizes.close();
         }
     }
 
@@ -205,7 +219,18 @@ public final class Trial {
     /** Has the operators rest, and waits until their moves have ended. */
     public void rest() {
         operators.rest(true);
-        await("the moves to end", () -> operators.latest().stream().allMatch(Move::isOver));
+        mixedSizes.operators().rest(true);
+        await(
+                "the moves to end",
+                () -> Stream.of(operators, mixedSizes.operators())
+                        .flatMap(each -> each.latest().stream())
+                        .allMatch(Move::isOver));
+    }
+
+    /** Ends {@link #rest}. */
+    public void resume() {
+        operators.rest(false);
+        mixedSizes.operators().rest(false);
     }
 
     public Traffic traffic() {

@@ -15,6 +15,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -30,8 +31,12 @@ public final class Client {
     private final List<Table> tables;
     private final Recorder recorder;
 
-    Client(Site site, List<Table> tables, Recorder recorder) {
+    /** The puts that have stored an empty document, in any site. */
+    private final Set<Op> emptied;
+
+    Client(Site site, List<Table> tables, Recorder recorder, Set<Op> emptied) {
         this.site = site;
+        this.emptied = emptied;
         this.tables = tables;
         this.recorder = recorder;
     }
@@ -47,7 +52,7 @@ public final class Client {
     /** To this server if one is named, however slow it has been. */
     public CompletableFuture<Optional<String>> send(Op op, Optional<URI> server) {
         long request = nextId();
-        long write = carriesDocument(op) ? request * 2 + 1 : 0;
+        long write = writeOf(op, request * 2 + 1);
         byte[] body = carriesDocument(op) ? Reviews.document(name(op), op.key(), write) : NO_BODY;
         HttpMethod method =
                 op.verb() == Verb.GET ? HttpMethod.GET : op.verb() == Verb.DELETE ? HttpMethod.DELETE : HttpMethod.PUT;
@@ -69,9 +74,7 @@ public final class Client {
 
     public CompletableFuture<Optional<String>> send(List<Op> ops) {
         long request = nextId();
-        long[] writes = ops.stream()
-                .mapToLong(op -> carriesDocument(op) ? nextId() * 2 : 0)
-                .toArray();
+        long[] writes = ops.stream().mapToLong(op -> writeOf(op, nextId() * 2)).toArray();
         byte[] body = batchBody(ops, writes);
         long start = recorder.now();
         return site.call(Optional.empty(), HttpMethod.POST, "/v1/batch", body).thenApply(answer -> {
@@ -129,6 +132,14 @@ public final class Client {
         }
         body.writeBytes("]}".getBytes(UTF_8));
         return body.toByteArray();
+    }
+
+    /** Only the first put of a key may be empty, so that whoever reads it still knows which write it was. */
+    private long writeOf(Op op, long fresh) {
+        if (op.verb() == Verb.PUT && MixedSizes.startsEmpty(name(op), op.key()) && emptied.add(op)) {
+            return MixedSizes.EMPTY_WRITE;
+        }
+        return carriesDocument(op) ? fresh : 0;
     }
 
     private String name(Op op) {

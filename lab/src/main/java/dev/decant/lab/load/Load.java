@@ -21,7 +21,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
@@ -72,8 +74,9 @@ public final class Load implements AutoCloseable {
         this.moves = IntStream.range(0, tables.size())
                 .mapToObj(i -> new Moves(i, tables.get(i).name(), recorder))
                 .toList();
+        Set<Op> emptied = ConcurrentHashMap.newKeySet();
         this.clients = target.sites().stream()
-                .map(site -> new Client(new Site(target, site), this.tables, recorder))
+                .map(site -> new Client(new Site(target, site), this.tables, recorder, emptied))
                 .toList();
     }
 

@@ -49,6 +49,10 @@ public final class Reviews {
 
     /** An odd write has spacing and escapes that a server would lose if it parsed the document and printed it again. */
     public static byte[] document(String table, int key, long write) {
+        if (MixedSizes.appliesTo(table)) {
+            return MixedSizes.document(
+                    (OPENING + HexFormat.of().toHexDigits(write) + "\",\"\":\"").getBytes(US_ASCII), key, write);
+        }
         SplittableRandom random = new SplittableRandom(write * 31 + key);
         StringBuilder json =
                 new StringBuilder(1400).append(OPENING).append(HexFormat.of().toHexDigits(write));
@@ -71,7 +75,9 @@ public final class Reviews {
     /** The id of the write that these exact bytes belong to, or 0 if they are no review of this key. */
     static long identify(String table, int key, byte[] document) {
         if (document.length < OPENING.length() + 16) {
-            return 0;
+            return MixedSizes.startsEmpty(table, key) && Arrays.equals(document, MixedSizes.EMPTY)
+                    ? MixedSizes.EMPTY_WRITE
+                    : 0;
         }
         long write = parse(new String(document, OPENING.length(), 16, US_ASCII));
         return Arrays.equals(document, document(table, key, write)) ? write : 0;

@@ -33,6 +33,13 @@ public final class Site implements AutoCloseable {
     private static final long PATIENCE_MILLIS = 180_000;
 
     private static final int CONNECTIONS_PER_SERVER = 2048;
+
+    /**
+     * More than a server lets in and lets wait together, so that its refusals can be seen. So many to each of eight servers
+     * would be more files than a process may commonly open.
+     */
+    private static final int CONNECTIONS_TO_FIRST_SERVER = 4096;
+
     private static final int WAITING_PER_SERVER = 4096;
 
     /** With this many requests unanswered, a server is passed over for a less busy one. */
@@ -42,11 +49,13 @@ public final class Site implements AutoCloseable {
 
     private static final class Server {
         final URI url;
+        final HttpClient http;
         final AtomicInteger unanswered = new AtomicInteger();
         volatile long shunnedUntil = System.nanoTime();
 
-        Server(URI url) {
+        Server(URI url, HttpClient http) {
             this.url = url;
+            this.http = http;
         }
 
         int burden() {
@@ -63,21 +72,33 @@ public final class Site implements AutoCloseable {
     private final Vertx vertx =
             Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true));
     private final Context loop = vertx.getOrCreateContext();
-    private final HttpClient http;
 
     Site(Target target, String name) {
         this.index = target.sites().indexOf(name);
         this.name = name;
-        this.servers = target.servers().get(name).stream().map(Server::new).toList();
+
         this.authorization = HttpHeaders.createOptimized("Bearer " + target.token());
         HttpClientOptions options = new HttpClientOptions()
                 .setConnectTimeout(2_000)
                 .setKeepAliveTimeout(20)
                 .setMaxChunkSize(1 << 16);
         target.ca().ifPresent(ca -> options.setTrustOptions(new PemTrustOptions().addCertPath(ca)));
-        this.http = vertx.httpClientBuilder()
+        List<URI> urls = target.servers().get(name);
+        this.servers = urls.stream()
+                .map(url -> new Server(
+                        url,
+                        pool(
+                                options,
+                                index == 0 && url.equals(urls.get(0))
+                                        ? CONNECTIONS_TO_FIRST_SERVER
+                                        : CONNECTIONS_PER_SERVER)))
+                .toList();
+    }
+
+    private HttpClient pool(HttpClientOptions options, int connections) {
+        return vertx.httpClientBuilder()
                 .with(options)
-                .with(new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_SERVER).setMaxWaitQueueSize(WAITING_PER_SERVER))
+                .with(new PoolOptions().setHttp1MaxSize(connections).setMaxWaitQueueSize(WAITING_PER_SERVER))
                 // A broken connection is reported by the request that was on it.
                 .withConnectHandler(connection -> connection.exceptionHandler(reset -> {}))
                 .build();
@@ -136,7 +157,8 @@ public final class Site implements AutoCloseable {
                 .setSsl(server.url.getScheme().equals("https"))
                 .setURI(call.path());
         server.unanswered.incrementAndGet();
-        http.request(options)
+        server.http
+                .request(options)
                 .onComplete(
                         request -> send(call, request).otherwise(Answer::none).onSuccess(answer -> {
                             server.unanswered.decrementAndGet();

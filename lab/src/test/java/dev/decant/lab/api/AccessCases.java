@@ -7,6 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.decant.lab.api.OpenApi.Operation;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -43,6 +48,29 @@ abstract class AccessCases {
         }
         api.as("decant_" + "A".repeat(43)).get("/v1/tables").expect(401, "token-invalid");
         api.send("GET", "/v1/tables", new byte[0], "Decant-Site", "elsewhere").expect(421, "wrong-site");
+    }
+
+    @Test
+    void aTokenThatSendsSlowlyHoldsOnlyItsOwnRoom() throws IOException {
+        String table = sites.create("undisturbed", 1);
+        URI server = URI.create(api.url());
+        byte[] head = ("POST /v1/batch HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: 16000000\r\n\r\n{"
+                        .formatted(as("reader", "other-").token()))
+                .getBytes(StandardCharsets.US_ASCII);
+        List<Socket> slow = new ArrayList<>();
+        try {
+            while (slow.size() < 40) {
+                slow.add(api.http().sslContext().getSocketFactory().createSocket(server.getHost(), server.getPort()));
+                slow.get(slow.size() - 1).getOutputStream().write(head);
+            }
+
+            Map<String, String> versions = sites.fill(table, 500);
+            assertThat(Sites.scan(api, table)).isEqualTo(versions);
+        } finally {
+            for (Socket socket : slow) {
+                socket.close();
+            }
+        }
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -258,6 +259,28 @@ abstract class DocumentCases {
         api.get("/v1/tables/segments/docs?segments=2&segment=1&cursor="
                         + page.get("cursor").asText())
                 .expect(400, "invalid-cursor");
+    }
+
+    @Test
+    void batchesOfSmallDocumentsAndThenLargeOnesAreAllAnswered() {
+        String table = sites.create("skewed", 1);
+        sites.fill(table, 400);
+        String large = ofBytes(1 << 20);
+        List<String> gets = new ArrayList<>();
+        for (int n = 0; n < 400; n++) {
+            if (n >= 336) {
+                api.put(doc(table, Reviews.key(n)), large).expect(200);
+            }
+            gets.add(op("get", table, Reviews.key(n), "null").replace(",'doc':null", ""));
+        }
+        api.batch(gets.subList(0, 336));
+
+        List<CompletableFuture<List<JsonNode>>> batches = IntStream.range(0, 6)
+                .mapToObj(n -> CompletableFuture.supplyAsync(
+                        () -> api.batch(gets).findValues("status"), task -> new Thread(task).start()))
+                .toList();
+
+        batches.forEach(batch -> assertThat(batch.join()).hasSize(400).allMatch(status -> status.asInt() == 200));
     }
 
     private static String op(String op, String table, String key, String doc) {

@@ -4,12 +4,30 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.IntSummaryStatistics;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ReviewsTest {
 
     private final byte[] review = Reviews.document("t", 7, 41);
+
+    @Test
+    void mixedSizesRunFromTwoBytesToTheLimitAndAreEachToldApart() throws Exception {
+        String table = MixedSizes.PREFIX + "t";
+        IntSummaryStatistics sizes = new IntSummaryStatistics();
+        for (int key = 0; key < 400; key++) {
+            long write = key % 2 == 0 && MixedSizes.startsEmpty(table, key) ? MixedSizes.EMPTY_WRITE : 41;
+            byte[] document = Reviews.document(table, key, write);
+            sizes.accept(document.length);
+            assertThat(Answer.JSON.readTree(document).isObject()).isTrue();
+            assertThat(Reviews.identify(table, key, document)).isEqualTo(write);
+            assertThat(write == 41 ? Reviews.identify(table, key + 1, document) : 0)
+                    .isZero();
+        }
+        assertThat(sizes.getMin()).isEqualTo(2);
+        assertThat(sizes.getMax()).isEqualTo(1 << 20);
+    }
 
     @Test
     void reviewsAverageAKilobyte() {

@@ -106,6 +106,13 @@ class CassandraStoreIT {
     }
 
     @Nested
+    class LargeRows extends LargeRowCases {
+        LargeRows() {
+            super(store);
+        }
+    }
+
+    @Nested
     class Bulk extends BulkContract {
         Bulk() {
             super(store);

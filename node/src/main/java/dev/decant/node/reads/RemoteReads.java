@@ -1,7 +1,9 @@
 package dev.decant.node.reads;
 
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.apache.cassandra.db.ReadResponse;
 import org.apache.cassandra.exceptions.RequestFailureReason;
 import org.apache.cassandra.locator.InetAddressAndPort;
@@ -20,7 +22,7 @@ final class RemoteReads implements AutoCloseable {
     private static final Map<Request, RemoteReads> UNANSWERED = new ConcurrentHashMap<>();
 
     private final ReadBudget.Share share;
-    private final Map<Request, Message<?>> sent = new ConcurrentHashMap<>();
+    private final Queue<Request> sent = new ConcurrentLinkedQueue<>();
 
     RemoteReads(ReadBudget.Share share) {
         this.share = share;
@@ -30,7 +32,7 @@ final class RemoteReads implements AutoCloseable {
     static void install() {
         MessagingService.instance().outboundSink.add((message, to) -> {
             RemoteReads reads = message.verb() == Verb.READ_REQ ? OF_THREAD.get() : null;
-            return reads == null || reads.maySend(message, to);
+            return reads == null || reads.maySend(new Request(message.id(), to));
         });
         MessagingService.instance().inboundSink.add(message -> {
             if (message.verb() == Verb.READ_RSP) {
@@ -40,14 +42,13 @@ final class RemoteReads implements AutoCloseable {
         });
     }
 
-    private boolean maySend(Message<?> message, InetAddressAndPort to) {
-        Request request = new Request(message.id(), to);
-        sent.put(request, message);
+    private boolean maySend(Request request) {
         if (share.isRefused()) {
             fail(request);
             return false;
         }
         UNANSWERED.put(request, this);
+        sent.add(request);
 
         return true;
     }
@@ -58,13 +59,13 @@ final class RemoteReads implements AutoCloseable {
                 && !response.isDigestResponse()
                 && !reads.share.tryTake(
                         ReadResponse.serializer.serializedSize(response, MessagingService.current_version))) {
-            reads.fail(request);
+            fail(request);
             reads.failUnanswered();
         }
     }
 
     private void failUnanswered() {
-        for (Request request : sent.keySet()) {
+        for (Request request : sent) {
             if (UNANSWERED.remove(request) != null) {
                 fail(request);
             }
@@ -72,11 +73,14 @@ final class RemoteReads implements AutoCloseable {
     }
 
     /** As if the replica had refused. That removes the request's callback, so Cassandra drops the real answer. */
-    private void fail(Request request) {
-        Message<?> refusal = sent.get(request).failureResponse(RequestFailureReason.READ_SIZE);
-        MessagingService.instance()
-                .inboundSink
-                .accept(Message.builder(refusal).from(request.replica()).build());
+    private static void fail(Request request) {
+        // Made as an answer first, since the builder wants a timeout and a failure has none.
+        Message<?> refusal = Message.builder(Verb.READ_RSP, RequestFailureReason.READ_SIZE)
+                .ofVerb(Verb.FAILURE_RSP)
+                .withId(request.id())
+                .from(request.replica())
+                .build();
+        MessagingService.instance().inboundSink.accept(refusal);
     }
 
     /** A callback that still waited for a slow replica would keep the other replicas' answers on the heap, uncounted. */

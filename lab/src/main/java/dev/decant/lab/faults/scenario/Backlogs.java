@@ -65,7 +65,7 @@ public final class Backlogs {
             imported.settleWritten(Duration.ZERO, 5 * READ_BACK);
             trial.note("the import was read back: " + trial.expectKept(imported));
         }
-        trial.operators().rest(false);
+        trial.resume();
     }
 
     private static void writeAndLoseHints(Trial trial, Load crowd) {
@@ -130,7 +130,7 @@ public final class Backlogs {
         trial.demand(
                 after.writes().millisAt(99) <= TOLERATED * normal.writes().millisAt(99),
                 "after healing, p99 of writes was over %d times normal".formatted(TOLERATED));
-        trial.operators().rest(false);
+        trial.resume();
     }
 
     /** Stands for the news of thousands of waiting moves. It lies beside the facts, in a sheet that nobody reads. */

@@ -25,6 +25,10 @@ public final class Overload {
         trial.demand(served < 2.5 * capacity, "the cluster was not overloaded");
         trial.demand(served > 0.3 * capacity, "under overload the cluster served less than a third of what it can");
 
+        trial.demand(
+                crush.failures().containsKey("429 overloaded"),
+                "the excess was left waiting, and never refused with a 429");
+
         long eased = System.nanoTime();
         trial.await("the cluster to recover", () -> {
             trial.pass(2, 2);

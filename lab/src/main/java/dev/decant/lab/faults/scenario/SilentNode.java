@@ -64,7 +64,7 @@ public final class SilentNode {
             expectBarelyNoticed(trial, probe, "dead", normal);
         }
         trial.endFaults();
-        trial.operators().rest(false);
+        trial.resume();
         trial.pass(0, 20);
     }
 

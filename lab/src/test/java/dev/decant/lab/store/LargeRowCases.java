@@ -1,0 +1,86 @@
+package dev.decant.lab.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.core.flow.Async;
+import dev.decant.core.row.Key;
+import dev.decant.core.row.Row;
+import dev.decant.core.row.Span;
+import dev.decant.core.row.Storage;
+import dev.decant.core.row.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** A long run of the smallest rows and then the largest, so that whatever was learnt from the first misleads. */
+abstract class LargeRowCases {
+    private static final int SMALL = 900;
+    private static final int LARGE = 100;
+
+    private final RealStore store;
+    private final List<Key> keys =
+            Samples.rows(SMALL + LARGE, 1).stream().map(Row::key).toList();
+
+    LargeRowCases(RealStore store) {
+        this.store = store;
+    }
+
+    @Test
+    void oneShardIsReadAndRepairedAlsoWhereMarkersHideTheLargeRows() {
+        Storage storage = Samples.storage("hot", 1);
+        List<Row> rows = skewedRows();
+        List<Row> markers = keys.subList(SMALL, SMALL + LARGE / 2).stream()
+                .map(key -> Row.deletion(key, new Version(2, 0)))
+                .toList();
+        store.whileCut(() -> {
+            write(0, storage, rows);
+            write(1, storage, markers);
+            assertThat(Samples.all(
+                            Span.ALL,
+                            span -> store.call(0, ports -> ports.rows().scan(storage, span, 1000))))
+                    .isEqualTo(rows);
+        });
+
+        List<Row> merged = new ArrayList<>(rows.subList(0, SMALL));
+        merged.addAll(markers);
+        merged.addAll(rows.subList(merged.size(), rows.size()));
+        assertThat(settle(storage)).isEqualTo(merged);
+        assertThat(Samples.scan(store, 1, storage)).isEqualTo(merged);
+    }
+
+    @Test
+    void manyShardsAreScannedRepairedAndReadAllAtOnce() {
+        Storage storage = Samples.storage("hot", 128);
+        List<Row> rows = skewedRows();
+        write(0, storage, rows);
+
+        assertThat(Samples.scan(store, 0, storage)).isEqualTo(rows);
+        assertThat(settle(storage)).isEqualTo(rows);
+        for (List<Row> wanted : List.of(rows.subList(0, SMALL), rows.subList(SMALL, SMALL + LARGE / 2))) {
+            List<Optional<Row>> found =
+                    store.call(1, ports -> Async.map(wanted, row -> ports.rows().read(storage, row.key())));
+            assertThat(found).map(Optional::orElseThrow).isEqualTo(wanted);
+        }
+    }
+
+    private List<Row> skewedRows() {
+        List<Row> rows = new ArrayList<>();
+        keys.forEach(key ->
+                rows.add(Row.document(key, new Version(1, 0), new byte[rows.size() < SMALL ? 2 : 1 << 20])));
+        return rows;
+    }
+
+    private void write(int site, Storage storage, List<Row> rows) {
+        for (int from = 0; from < rows.size(); from += 10) {
+            List<Row> some = rows.subList(from, from + 10);
+            store.callUntilAnswered(site, ports -> ports.rows().write(storage, some));
+        }
+    }
+
+    private List<Row> settle(Storage storage) {
+        return Samples.all(
+                Span.ALL,
+                span -> store.callUntilAnswered(1, ports -> ports.rows().settle(storage, span, 1000)));
+    }
+}
