@@ -4,6 +4,7 @@ import dev.decant.core.port.Loop;
 import dev.decant.core.port.Unavailable;
 import dev.decant.core.row.Row;
 import dev.decant.core.row.Storage;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  * Paces point reads of large documents, so that nodes seldom have to refuse them, and sends again those that they do.
  *
  * <p>Nobody knows a row's size before it is read, so each storage's recent rows stand in for it. Reads of small rows
- * never wait.
+ * never wait, and storages take turns, so one that is read heavily holds up no other.
  */
 final class ReadRoom {
     private static final int ROOM_BYTES = 8 << 20;
@@ -24,6 +25,9 @@ final class ReadRoom {
     private static final int UNKNOWN_BYTES = 512 << 10;
     private static final int LARGEST_BYTES = 1 << 20;
     private static final int STORAGES_REMEMBERED = 100_000;
+
+    /** While other reads are being answered. Otherwise a read waits no longer than it would for a node. */
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
 
     @FunctionalInterface
     interface Read {
@@ -36,11 +40,16 @@ final class ReadRoom {
 
     private final Loop loop;
     private final Map<String, Integer> rowBytes = new LinkedHashMap<>(16, 0.75f, true);
-    private final Queue<Waiting> waiting = new ArrayDeque<>();
+
+    /** By storage, in the order of their turns. None is empty. */
+    private final Map<String, Queue<Waiting>> waiting = new LinkedHashMap<>();
+
+    private long answeredAt;
     private long asked;
 
     ReadRoom(Loop loop) {
         this.loop = loop;
+        this.answeredAt = loop.nanos();
     }
 
     /** The callers bound how many wait. */
@@ -55,7 +64,8 @@ final class ReadRoom {
     }
 
     private void enqueue(Waiting call) {
-        waiting.add(call);
+        waiting.computeIfAbsent(call.storage().id(), first -> new ArrayDeque<>())
+                .add(call);
         sendWhatFits();
     }
 
@@ -73,8 +83,8 @@ final class ReadRoom {
 
     private void sendWhatFits() {
         while (asked < ROOM_BYTES && !waiting.isEmpty()) {
-            Waiting next = waiting.remove();
-            if (loop.nanos() - next.since() > Pace.QUICK.timeout.toNanos()) {
+            Waiting next = nextInTurn();
+            if (hasWaitedTooLong(next)) {
                 next.result().completeExceptionally(new Unavailable("too many reads of large documents are waiting"));
             } else {
                 send(next, next.refused() ? LARGEST_BYTES : expected(next.storage()));
@@ -82,11 +92,28 @@ final class ReadRoom {
         }
     }
 
+    private Waiting nextInTurn() {
+        String storage = waiting.keySet().iterator().next();
+        Queue<Waiting> line = waiting.remove(storage);
+        Waiting next = line.remove();
+        if (!line.isEmpty()) {
+            waiting.put(storage, line);
+        }
+        return next;
+    }
+
+    private boolean hasWaitedTooLong(Waiting call) {
+        long waited = loop.nanos() - call.since();
+        return waited > LONGEST_WAIT.toNanos()
+                || Math.min(waited, loop.nanos() - answeredAt) > Pace.QUICK.timeout.toNanos();
+    }
+
     private void send(Waiting call, int bytes) {
         asked += bytes;
         call.read().send(bytes <= SHARED_BYTES).whenComplete((found, failure) -> {
             asked -= bytes;
             if (failure == null) {
+                answeredAt = loop.nanos();
                 saw(call.storage(), found.map(Row::bytes).orElse(0));
                 call.result().complete(found);
             } else if (ReadSize.isRefusal(failure)) {

@@ -51,13 +51,39 @@ class ReadRoomTest {
     }
 
     @Test
-    void aReadThatHasWaitedTooLongIsNotSent() {
+    void aReadThatHasWaitedLongWithNoneAnsweredIsNotSent() {
         List<CompletableFuture<Optional<Row>>> reads = read(LARGE, 17);
         loop.runFor(Duration.ofSeconds(6));
-        answer(0, 100);
+        sent.get(0).completeExceptionally(new Unavailable("timed out"));
 
         assertThat(sent).hasSize(16);
         assertThat(reads.get(16)).isCompletedExceptionally();
+    }
+
+    @Test
+    void aLineThatMovesIsWaitedInButNotForEver() {
+        room.saw(LARGE, 1 << 20);
+        List<CompletableFuture<Optional<Row>>> reads = read(LARGE, 10);
+        loop.runFor(Duration.ofSeconds(6));
+        answer(0, 1 << 20);
+        assertThat(sent).hasSize(9);
+
+        loop.runFor(Duration.ofSeconds(25));
+        answer(1, 1 << 20);
+        assertThat(sent).hasSize(9);
+        assertThat(reads.get(9)).isCompletedExceptionally();
+    }
+
+    @Test
+    void anotherStorageDoesNotWaitBehindALongLine() {
+        room.saw(LARGE, 1 << 20);
+        read(LARGE, 600);
+        CompletableFuture<Optional<Row>> other = read(SMALL, 1).get(0);
+        answer(0, 1 << 20);
+        answer(1, 1 << 20);
+        answer(9, 100);
+
+        assertThat(other).isCompleted();
     }
 
     @Test

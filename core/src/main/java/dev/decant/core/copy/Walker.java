@@ -133,10 +133,11 @@ final class Walker {
         return sourcePage(rest)
                 .thenCompose(source -> targetRows(rest.endingAt(source.end()))
                         .thenCompose(target -> reconcile(source.before(target.end()), target)));
-}
+    }
 
-private CompletableFuture<Stretch> reconcile(Page source, Page target) {
-return keys.reconcile(pass.from(), source.rows(), pass.to(), target.rows()).thenApply(written -> stretchOf(source));
+    private CompletableFuture<Stretch> reconcile(Page source, Page target) {
+        return keys.reconcile(pass.from(), source.rows(), pass.to(), target.rows())
+                .thenApply(written -> stretchOf(source));
     }
 
     private CompletableFuture<Page> sourcePage(Span rest) {
