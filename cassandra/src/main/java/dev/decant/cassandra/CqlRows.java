@@ -91,15 +91,26 @@ final class CqlRows implements Rows {
 
     @Override
     public CompletableFuture<List<Row>> lookUp(ShardId shard, List<Long> hashes) {
-        return lookUp(shard, hashes, ConsistencyLevel.LOCAL_QUORUM).thenApply(CqlRows::rowsOf);
+        return lookUp(shard, hashes, ConsistencyLevel.LOCAL_QUORUM, loop.nanos())
+                .thenApply(CqlRows::rowsOf);
     }
 
     @Override
     public CompletableFuture<List<Row>> settle(ShardId shard, List<Long> hashes) {
-        return lookUp(shard, hashes, ConsistencyLevel.EACH_QUORUM).thenApply(CqlRows::rowsOf);
+        return lookUp(shard, hashes, ConsistencyLevel.EACH_QUORUM, loop.nanos()).thenApply(CqlRows::rowsOf);
     }
 
-    private CompletableFuture<AsyncResultSet> lookUp(ShardId shard, List<Long> hashes, ConsistencyLevel level) {
+    /** The caller halves what a node refuses. One hash cannot be halved, and is refused only while the node is full. */
+    private CompletableFuture<AsyncResultSet> lookUp(
+            ShardId shard, List<Long> hashes, ConsistencyLevel level, long since) {
+        return select(shard, hashes, level)
+                .exceptionallyCompose(failure -> hashes.size() == 1
+                        ? ReadSize.beforeRetry(loop, failure, since)
+                                .thenCompose(ready -> lookUp(shard, hashes, level, since))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<AsyncResultSet> select(ShardId shard, List<Long> hashes, ConsistencyLevel level) {
         return in(
                 shard.placement(),
                 table -> table.keyspace()

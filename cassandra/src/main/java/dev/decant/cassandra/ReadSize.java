@@ -27,6 +27,13 @@ final class ReadSize {
                 : failure != null && isRefusal(failure.getCause());
     }
 
+    /** Pauses, if the failure is a refusal and a read that began at that time may go on. Otherwise passes the failure on. */
+    static CompletableFuture<Void> beforeRetry(Loop loop, Throwable failure, long since) {
+        return isRefusal(failure) && loop.nanos() - since < Pace.HEAVY.timeout.toNanos()
+                ? pause(loop)
+                : CompletableFuture.failedFuture(failure);
+    }
+
     /** Of random length, so that reads which were refused together do not come back together. */
     static CompletableFuture<Void> pause(Loop loop) {
         return Async.sleep(loop, Duration.ofMillis(loop.random().nextInt(LONGEST_PAUSE_MILLIS)));

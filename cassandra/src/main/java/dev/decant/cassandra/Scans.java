@@ -103,11 +103,7 @@ final class Scans {
         }
 
         private CompletableFuture<Void> shrink(Throwable failure) {
-            if (!ReadSize.isRefusal(failure) || loop.nanos() - startedAt > Pace.HEAVY.timeout.toNanos()) {
-                return CompletableFuture.failedFuture(failure);
-            }
-            sample = sample.refused();
-            return ReadSize.pause(loop);
+            return ReadSize.beforeRetry(loop, failure, startedAt).thenRun(() -> sample = sample.refused());
         }
 
         private CompletableFuture<Page> fetch(Span span, int perShard) {

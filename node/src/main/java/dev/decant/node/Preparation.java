@@ -3,9 +3,6 @@ package dev.decant.node;
 import dev.decant.node.bulk.WriteHook;
 import dev.decant.node.catchup.Disk;
 import dev.decant.node.reads.BoundedQueryHandler;
-import java.io.IOException;
-import java.nio.file.FileVisitOption;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** What must be settled before any class of Cassandra loads, since they read their properties once. */

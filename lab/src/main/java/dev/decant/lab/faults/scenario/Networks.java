@@ -72,7 +72,7 @@ public final class Networks {
         trial.note("every move had ended %.1f s after the lag".formatted(took.toMillis() / 1e3));
         trial.demand(took.compareTo(Duration.ofMinutes(2)) < 0, "moves took over 2 minutes after the lag");
         trial.expectServed("after the lag", trial.lap(), 1);
-        trial.operators().rest(false);
+        trial.resume();
     }
 
     private static Move startAndHoldAtMirroring(Trial trial, Subject subject) {
