@@ -46,7 +46,8 @@ function placementCard(status) {
     Tables: ({ tables }) => number(tables),
     Data: (placement) => bytes(placement.bytes),
     Disk: disk,
-    "Repaired up to": ({ agreedUpTo }) => ago(agreedUpTo),
+    "Repaired up to": ({ agreedUpTo, agreementWaitingFor }) =>
+      ago(agreedUpTo) + (agreementWaitingFor ? `, waiting for ${agreementWaitingFor}` : ""),
   };
   return card("Placements", "tables and data are counted now and then", grid(placements, columns, "No placements."));
 }

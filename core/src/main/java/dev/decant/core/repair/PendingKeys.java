@@ -13,9 +13,11 @@ import java.util.TreeMap;
 final class PendingKeys {
     /**
      * Three writes, as three replicas log each, or many more, as one excerpt drops repeats. Such a key is often on its way to another site when it is read,
-     * and then every row of its statement crosses between the sites, not just a digest. So hot keys go together.
+     * and then every row of its statement crosses between the sites, not just a digest. So hot keys go apart, a few at a time.
      */
     private static final int HOT_ENTRIES = 9;
+
+    private static final int HOT_KEYS_PER_STATEMENT = 8;
 
     /** For each shard, how often each hash was logged. */
     private final Map<ShardId, Map<Long, Integer>> shards = new LinkedHashMap<>();
@@ -46,7 +48,7 @@ final class PendingKeys {
         boolean hot = entries.values().iterator().next() >= HOT_ENTRIES;
         List<Long> hashes = entries.entrySet().stream()
                 .filter(it -> hot == (it.getValue() >= HOT_ENTRIES))
-                .limit(most)
+                .limit(hot ? Math.min(most, HOT_KEYS_PER_STATEMENT) : most)
                 .map(Map.Entry::getKey)
                 .toList();
         hashes.forEach(entries::remove);

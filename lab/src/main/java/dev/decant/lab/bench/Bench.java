@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
             MoveBench.class,
             BatchBench.class,
             IdleBench.class,
+            RepairBench.class,
             WearBench.class,
             RequestsBench.class,
             YcsbBench.class

@@ -10,6 +10,12 @@ final class Setup {
     @Option(names = "--dir", description = "Keep the cluster's logs and data here. Default: a folder that is deleted.")
     Path dir;
 
+    @Option(names = "--sites", description = "Default: ${DEFAULT-VALUE}.")
+    int sites = 4;
+
+    @Option(names = "--movers", description = "Movers in each site. Default: ${DEFAULT-VALUE}.")
+    int movers = 2;
+
     @Option(names = "--nodes", description = "Storage nodes in each site of each ring. Default: ${DEFAULT-VALUE}.")
     int nodes = 3;
 
@@ -36,7 +42,7 @@ final class Setup {
 
     Shape shape() {
         return new Shape()
-                .nodes(nodes)
+.sites(sites).movers(movers).nodes(nodes)
                 .servers(servers)
                 .sharedRing(!separateRings)
                 .cqlOnly(cqlOnly);

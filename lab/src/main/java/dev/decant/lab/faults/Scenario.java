@@ -1,5 +1,6 @@
 package dev.decant.lab.faults;
 
+import dev.decant.lab.faults.scenario.PlantedDifferences;
 import dev.decant.lab.faults.scenario.Backlogs;
 import dev.decant.lab.faults.scenario.BadDisks;
 import dev.decant.lab.faults.scenario.Crashes;
@@ -24,6 +25,7 @@ public enum Scenario {
     LONG_LAG(Layout.RINGS, Networks::longLag),
     STRANDED(Layout.RINGS, StrandedWrites::withHints),
     STRANDED_NO_HINTS(Layout.RINGS_WITHOUT_HINTS, StrandedWrites::withoutHints),
+    PLANTED(Layout.RINGS_WITHOUT_HINTS, PlantedDifferences::run),
     KILL_EACH_STEP(Layout.REPLICAS, Crashes::atEachStep),
     LOST_HINTS(Layout.REPLICAS, Crashes::lostHints),
     SITE_CRASH(Layout.REPLICAS, Crashes::wholeSite),

@@ -1,5 +1,6 @@
 package dev.decant.lab.load;
 
+import java.time.Instant;
 import dev.decant.lab.check.Checker;
 import dev.decant.lab.check.Rule;
 import dev.decant.lab.check.Verdict;
@@ -218,6 +219,18 @@ public final class Load implements AutoCloseable {
                 .check(recorder.history().with(claim))
                 .broken()
                 .containsKey(Rule.LOST_WRITE);
+    }
+
+    /** "Sites agree up to", as the first site shows it half a second from now. The epoch if it shows none. */
+    public Instant agreedUpTo(String placement) {
+        Persist.sleep(Duration.ofMillis(500));
+        var status = clients.get(0).site().call("GET", "/v1/status", "").join().json();
+        for (var each : status.path("placements")) {
+            if (each.path("name").asText().equals(placement) && each.hasNonNull("agreedUpTo")) {
+                return Instant.parse(each.path("agreedUpTo").asText());
+            }
+        }
+        return Instant.EPOCH;
     }
 
     /** Asks for a repair of these tables and waits for it. Later reads are held to its promise. */

@@ -57,7 +57,7 @@ public final class Backlogs {
             trial.expectServed("meanwhile", trial.lap(), 0.999);
 
             Duration patience = trial.limit(Trial.REPLICATION_SETTLES.multipliedBy(2));
-            boolean agreed = Persist.await(patience, () -> agreedUpTo(trial).isAfter(healed));
+            boolean agreed = Persist.await(patience, () -> trial.load().agreedUpTo("hot").isAfter(healed));
             trial.note((agreed ? "the sites were known to agree " : "no round had ended ") + since(healed));
             trial.expect(agreed, "the sites were not known to agree in time");
             trial.expectServed("meanwhile", trial.lap(), 0.999);
@@ -81,23 +81,6 @@ public final class Backlogs {
         trial.expect(lost > 0, "the coordinator had no hints to lose");
         // Its disk was changed, but its neighbours are enough to catch up from.
         trial.stage().revive(List.of(coordinator));
-    }
-
-    private static Instant agreedUpTo(Trial trial) {
-        Persist.sleep(Duration.ofMillis(500));
-        var status = trial.load()
-                .clients()
-                .get(0)
-                .site()
-                .call("GET", "/v1/status", "")
-                .join()
-                .json();
-        for (var placement : status.path("placements")) {
-            if (placement.path("name").asText().equals("hot") && placement.hasNonNull("agreedUpTo")) {
-                return Instant.parse(placement.path("agreedUpTo").asText());
-            }
-        }
-        return Instant.EPOCH;
     }
 
     /** A site returns to the catalog's hints of a long and busy cut: very many, tiny, and all for one partition. */
