@@ -70,7 +70,7 @@ public final class Auditor {
         world = deployment.world();
         deployment.listen((machine, event, subject, detail) -> world.check(() -> saw(event, subject, detail)));
         deployment.afterEachServerTask(this::inspect);
-        RepairClaims.watch(deployment);
+        RepairClaims.watch(this);
         world.store().onWrite(call -> world.check(() -> sent(call)));
         world.store().onPurge(storage -> {
             purged.add(storage);

@@ -104,7 +104,7 @@ public final class History {
         write.acknowledgedIn = life;
         acknowledgements.add(new Acknowledgement(start(write.start.site), life, write.key, version));
         identify(write, version);
-        raise(life, write.key, write.start.site, new Floor(++tick, version, "P2", "acknowledged"));
+        raise(life, write.key, write.start.site, new Floor(++tick, version, "P2", Register.ACKNOWLEDGED));
     }
 
     public void refused(Write write) {
@@ -157,10 +157,19 @@ public final class History {
 
     /** A repair is done: what any site had acknowledged when it began, every site must now return. */
     public void repaired(Start start) {
+        spread(register -> register.before(start.tick));
+    }
+
+    /** The sites are said to agree. That speaks for acknowledged writes, but not for a failed one that was read. */
+    public void agreed(Start start) {
+        spread(register -> register.acknowledgedBefore(start.tick));
+    }
+
+    private void spread(Function<Register, Floor> owed) {
         int life = deletedUpTo + 1; // a life that may have been deleted is owed nothing
         for (Key key : keys(life)) {
             for (int from = 0; from < sites.size(); from++) {
-                Version version = register(life, key, from).before(start.tick).version();
+                Version version = owed.apply(register(life, key, from)).version();
                 for (int to = 0; to < sites.size(); to++) {
                     raise(life, key, to, new Floor(++tick, version, "P1", "repaired from " + sites.get(from)));
                 }

@@ -6,6 +6,7 @@ import java.util.List;
 
 /** One key in one site: how its floor, the version below which no read may go, has risen. */
 final class Register {
+    static final String ACKNOWLEDGED = "acknowledged";
     static final Version NOTHING = new Version(Long.MIN_VALUE, 0);
 
     /** @param promise the one that a read below this floor would break */
@@ -26,6 +27,12 @@ final class Register {
             }
         }
         return NONE;
+    }
+
+    Floor acknowledgedBefore(long tick) {
+        return floors.stream()
+                .filter(floor -> floor.since < tick && floor.because.equals(ACKNOWLEDGED))
+                .reduce(NONE, (earlier, later) -> later);
     }
 
     boolean raise(Floor floor) {

@@ -1,5 +1,8 @@
 package dev.decant.sim.check;
 
+import java.util.ArrayDeque;
+import java.util.stream.IntStream;
+import java.util.Queue;
 import dev.decant.core.changes.RepairCursors;
 import dev.decant.core.port.ChangeLog.Mark;
 import dev.decant.core.port.Line;
@@ -22,7 +25,8 @@ import java.util.function.Predicate;
 
 /**
  * Holds the continuous repair to its word. Whenever a mover sends a cursor, or its site's part of "sites agree up to",
- * every write that it speaks for must be on a quorum of every site, in the storage that took it.
+ * every write that it speaks for must be on a quorum of every site, in the storage that took it. Once all
+ * parts have passed a time, every server must return what was acknowledged by then, wherever the table has moved since.
  */
 final class RepairClaims {
     private static final String CURSORS = RepairCursors.sheetOf("").name();
@@ -35,23 +39,31 @@ final class RepairClaims {
      */
     private record Stored(int site, Storage storage, Row row, Map<String, Mark> marks, long wallMicros) {}
 
+    /** Where every table's history stood when no clock had yet shown a later time. */
+    private record Moment(long wallMicros, Map<String, History.Start> starts) {}
+
     private record Node(int site, String placement, String name) {}
 
+    private final Auditor auditor;
     private final Deployment deployment;
     private final World world;
     private final Map<Node, Mark> furthest = new HashMap<>();
+    private final Map<String, Long> agreed = new HashMap<>();
+    private final Set<String> placements = new HashSet<>();
+    private final Queue<Moment> moments = new ArrayDeque<>();
     private final Set<Storage> live = new HashSet<>();
     private final Set<Storage> purged = new HashSet<>();
     private final List<Stored> unclaimed = new ArrayList<>();
 
-    private RepairClaims(Deployment deployment) {
-        this.deployment = deployment;
+    private RepairClaims(Auditor auditor) {
+ this.auditor = auditor;
+        this.deployment = auditor.deployment();
         this.world = deployment.world();
     }
 
-    static void watch(Deployment deployment) {
-        World world = deployment.world();
-        RepairClaims claims = new RepairClaims(deployment);
+    static void watch(Auditor auditor) {
+ RepairClaims claims = new RepairClaims(auditor);
+ World world = claims.world;
         world.store().onStored(claims::stored);
         world.store().onWrite(call -> world.check(() -> claims.sent(call)));
     }
@@ -64,6 +76,7 @@ final class RepairClaims {
             } else if (!live.contains(storage)) {
                 return;
             }
+            placements.add(storage.placement());
             int site = call.caller().site();
             for (Object written : call.payload()) {
                 Row row = (Row) written;
@@ -101,7 +114,28 @@ final class RepairClaims {
                                             it.storage.placement(),
                                             world.sites().get(it.site))),
                     "the sites agree on");
+            agreed.merge(line.key(), micros, Math::max);
+            raiseFloors();
         }
+    }
+
+    private void raiseFloors() {
+        long upTo = placements.stream()
+                .flatMap(placement -> world.sites().stream().map(site -> Agreement.keyOf(placement, site)))
+                .mapToLong(part -> agreed.getOrDefault(part, 0L))
+                .min()
+                .orElse(0);
+        Moment passed = null;
+        while (!moments.isEmpty() && moments.element().wallMicros < upTo) {
+            passed = moments.remove();
+        }
+        if (passed != null) {
+            passed.starts.forEach((table, start) -> auditor.history(table).agreed(start));
+            IntStream.range(0, world.sites().size()).forEach(auditor::inspectSite);
+        }
+        Map<String, History.Start> starts = new TreeMap<>();
+        auditor.tables().forEach(table -> starts.put(table, auditor.history(table).start(0)));
+        moments.add(new Moment(world.timeline().latestWallMicros(), starts));
     }
 
     private boolean isBehindCursors(Stored write) {
