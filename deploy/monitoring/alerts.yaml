@@ -61,7 +61,7 @@ groups:
         expr: max by (placement) (decant_agreement_age_seconds) > 7 * 86400
         labels: {severity: ticket}
         annotations:
-          summary: "No round of repair has covered all of {{ $labels.placement }} for a week."
+          summary: "The sites have not been known to agree on {{ $labels.placement }} for a week. `decant status` says why."
 
       - alert: DecantLeasesLapse
         expr: increase(decant_events_total{event="lease-lapsed"}[1h]) > 3
