@@ -229,7 +229,7 @@ public interface Limits extends ProtocolLimits {
         return Duration.ofHours(1);
     }
 
-    /** A repair that an operator asked for fails when one table has not succeeded for this long. */
+    /** A repair of whole tables gives up at a failure if no table has succeeded for this long. */
     default Duration repairPatience() {
         return Duration.ofHours(1);
     }

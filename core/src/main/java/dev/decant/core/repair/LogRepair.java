@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * Follows the change logs of some nodes of one placement. A round reads the logs to their ends, then reads the keys that
  * this site wrote at a quorum of every site, and only then stores the cursors. It costs what was written.
  */
-final class LogRepair implements ContinuousRepair.Task {
+final class LogRepair implements RepairScheduler.Task {
     /** About 20 MB. With more than this, a round ends early and the next follows at once. */
     private static final int MOST_PENDING_KEYS = 250_000;
 
@@ -133,18 +133,16 @@ final class LogRepair implements ContinuousRepair.Task {
         }
         context.counts().gapRepairs++;
         List<String> broken = awaiting(id).stream().map(LogReader::node).toList();
-        full.run(
+        full.ofNodes(
                         id,
                         placement,
                         Optional.of(broken),
                         () -> rounds.isStarted() && !awaiting(id).isEmpty())
-                .whenComplete((done, failure) -> {
+                .thenAccept(done -> {
                     fullRepairs.remove(id);
-                    if (failure == null) {
+                    if (done) {
                         awaiting(id).forEach(LogReader::closeGap);
                         rounds.hurry();
-                    } else {
-                        Routine.reportIfBug(ports, "", failure);
                     }
                 });
     }

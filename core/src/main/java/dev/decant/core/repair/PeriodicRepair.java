@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * Repairs all of one placement, slowly, again and again. That finds what no log shows, such as a lost file. On a ring
  * without change logs it is the only repair: there it hardly rests, hurries after a cut, and moves the agreement.
  */
-final class PeriodicRepair implements ContinuousRepair.Task {
+final class PeriodicRepair implements RepairScheduler.Task {
     private static final Sheet SHEET = Sheet.ofSite("periodic-repairs");
 
     /** The latest run, as stored. It has not ended while {@code endedMicros} is zero. */
@@ -98,17 +98,20 @@ final class PeriodicRepair implements ContinuousRepair.Task {
     private CompletableFuture<Void> repair(Run run) {
         context.counts().periodicRepairs++;
         return (run.isUrgent() ? urgent : slow)
-                .run(run.id(), placement, Optional.empty(), () -> polls.isStarted() && !yields(run))
-                .thenCompose(repaired -> hasLogs
-                        ? Async.done()
-                        : new Agreement(run.beganMicros(), Optional.empty())
-                                .publish(ports, context.settings(), placement))
-                .thenCompose(published -> store(new Run(
-                        run.stamp() + 1,
-                        run.id(),
-                        false,
-                        run.beganMicros(),
-                        ports.loop().wallMicros())));
+                .ofNodes(run.id(), placement, Optional.empty(), () -> polls.isStarted() && !yields(run))
+                .thenCompose(done -> done ? end(run) : Async.done());
+    }
+
+    private CompletableFuture<Void> end(Run run) {
+        Agreement agreement = new Agreement(run.beganMicros(), Optional.empty());
+        Run ended = new Run(
+                run.stamp() + 1,
+                run.id(),
+                false,
+                run.beganMicros(),
+                ports.loop().wallMicros());
+        return (hasLogs ? Async.done() : agreement.publish(ports, context.settings(), placement))
+                .thenCompose(published -> store(ended));
     }
 
     private CompletableFuture<Void> store(Run run) {

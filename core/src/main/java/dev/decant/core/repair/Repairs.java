@@ -47,23 +47,19 @@ public final class Repairs {
      * A repair that has not ended.
      *
      * @param tables sorted; absent for all
-     * @param from the tables before this name are done
      */
-    record Open(String id, long stamp, Optional<List<String>> tables, String from) {
+    record Open(String id, Optional<List<String>> tables) {
         Line toLine() {
             return new Line(
                     id,
-                    stamp,
+                    1,
                     Wire.out()
                             .optional(tables, (out, names) -> out.list(names, Wire.Out::text))
-                            .text(from)
                             .seal());
         }
 
         static Open of(Line line) {
-            return Wire.read(
-                    line.value(),
-                    in -> new Open(line.key(), line.stamp(), in.optional(it -> it.list(Wire.In::text)), in.text()));
+            return Wire.read(line.value(), in -> new Open(line.key(), in.optional(it -> it.list(Wire.In::text))));
         }
     }
 
@@ -84,9 +80,7 @@ public final class Repairs {
     public CompletableFuture<String> start(Optional<List<String>> tables) {
         Open open = new Open(
                 Rank.newId(ports.loop()),
-                1,
-                tables.map(names -> names.stream().distinct().sorted().toList()),
-                "");
+                tables.map(names -> names.stream().distinct().sorted().toList()));
         return Async.forEach(
                         open.tables().orElse(List.of()),
                         settings.limits().catalogCalls(),

@@ -17,7 +17,7 @@ import java.util.function.Supplier;
  * Settles the sheets that nothing else does, after each cut and now and then. The catalog's hints last only a quarter
  * of an hour, so a token that was revoked early in a long cut would otherwise stay good in the other sites.
  */
-final class SheetRepair implements ContinuousRepair.Task {
+final class SheetRepair implements RepairScheduler.Task {
     private static final Duration EVERY = Duration.ofMinutes(10);
     private static final int LINES_PER_PAGE = 256;
 

@@ -25,10 +25,8 @@ import dev.decant.core.move.Turns;
 import dev.decant.core.plan.RateCap;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Sheet;
-import dev.decant.core.repair.ContinuousRepair;
 import dev.decant.core.repair.RepairCounts;
-import dev.decant.core.repair.RequestedRepairs;
-import dev.decant.core.repair.TableRepair;
+import dev.decant.core.repair.RepairScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +37,7 @@ public final class MoverRole {
     private final Crew crew;
     private final Passes passes;
     private final Mover mover;
-    private final ContinuousRepair continuousRepair;
+    private final RepairScheduler repairs;
     private final List<Routine> routines = new ArrayList<>();
 
     public MoverRole(Ports ports, Settings settings) {
@@ -66,9 +64,7 @@ public final class MoverRole {
                 governor,
                 new Turns(ports.loop(), settings, crowd, books, announcer, steps, overseer));
 
-        Catalog forRepairs = new Catalog(ports, limits);
-        continuousRepair = new ContinuousRepair(ports, settings, forRepairs, crew, governor.repairPace());
-        TableRepair urgent = new TableRepair(new Passes(ports, settings, crew, governor.repairPace()), ports.witness());
+        repairs = new RepairScheduler(ports, settings, new Catalog(ports, limits), crew, governor.repairPace());
 
         routines.add(crew.routine());
         routines.addAll(settings.placements().routines());
@@ -80,8 +76,7 @@ public final class MoverRole {
         routines.add(purge.routine());
         routines.add(new Drivers(inWaves, settings, Books.open(inWaves, limits, run + "/batches"), crowd, crew::owns)
                 .routine());
-        routines.addAll(continuousRepair.routines());
-        routines.add(new RequestedRepairs(ports, limits, forRepairs, crew, urgent).routine());
+        routines.addAll(repairs.routines());
     }
 
     public void start() {
@@ -92,7 +87,7 @@ public final class MoverRole {
     public CompletableFuture<Void> stop() {
         routines.forEach(Routine::stop);
         mover.stop();
-        continuousRepair.stop();
+        repairs.stop();
         return crew.leave();
     }
 
@@ -101,12 +96,12 @@ public final class MoverRole {
     }
 
     public RepairCounts repairCounts() {
-        return continuousRepair.counts();
+        return repairs.counts();
     }
 
-    /** See {@link ContinuousRepair#keepSettled}. */
+    /** See {@link RepairScheduler#keepSettled}. */
     public void keepSettled(Supplier<List<Sheet>> sheets) {
-        continuousRepair.keepSettled(sheets);
+        repairs.keepSettled(sheets);
     }
 
     private long shareOf(RateCap cap) {

@@ -11,7 +11,8 @@ import java.net.http.HttpResponse;
 
 /** Reads the movers' metrics, on a cluster without TLS. */
 final class MoverCounters {
-    private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final LocalCluster cluster;
 
     MoverCounters(LocalCluster cluster) {
@@ -30,7 +31,11 @@ final class MoverCounters {
 
     private String scrape(Member mover) {
         URI url = URI.create("http://" + mover.address() + ":" + Service.Kind.MOVER.port(0) + "/metrics");
-        HttpRequest request = HttpRequest.newBuilder(url).header("Authorization", "Bearer " + cluster.token()).build();
-        return http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join().body();
+        HttpRequest request = HttpRequest.newBuilder(url)
+                .header("Authorization", "Bearer " + cluster.token())
+                .build();
+        return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .join()
+                .body();
     }
 }

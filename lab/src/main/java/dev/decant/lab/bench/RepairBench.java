@@ -1,25 +1,25 @@
 package dev.decant.lab.bench;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.decant.lab.load.Load;
-import java.nio.file.Path;
-import dev.decant.lab.load.Persist;
-import java.util.stream.Stream;
-import dev.decant.lab.load.Target;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.Member;
 import dev.decant.cluster.Member.Role;
 import dev.decant.core.Limits;
 import dev.decant.lab.history.Table;
+import dev.decant.lab.load.Load;
+import dev.decant.lab.load.Persist;
 import dev.decant.lab.load.Stats;
+import dev.decant.lab.load.Target;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,7 +49,9 @@ final class RepairBench implements Callable<Integer> {
     @Option(names = "--tables", description = "Idle tables that are added last. Default: ${DEFAULT-VALUE}.")
     private int tables = 70_000;
 
-    @Option(names = "--rounds", description = "Rounds at each point, of which the median counts. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--rounds",
+            description = "Rounds at each point, of which the median counts. Default: ${DEFAULT-VALUE}.")
     private int rounds = 3;
 
     /** A window's whole cost. In an unchanged one nothing had been written, so the difference is the keys' own. */
@@ -108,7 +110,10 @@ final class RepairBench implements Callable<Integer> {
         long keysBefore = counters.sum("decant_repair_keys_total");
         long passesBefore = counters.sum("decant_repair_full_passes_total");
         List<Cost> costs = Stream.generate(() -> round(bed, true)).limit(rounds).toList();
-        Cost changed = costs.stream().sorted(Comparator.comparingDouble(Cost::storageCpuSeconds)).toList().get(rounds / 2);
+        Cost changed = costs.stream()
+                .sorted(Comparator.comparingDouble(Cost::storageCpuSeconds))
+                .toList()
+                .get(rounds / 2);
         Point point = new Point(
                 idleMegabytes,
                 idleTables,

@@ -42,7 +42,9 @@ final class Setup {
 
     Shape shape() {
         return new Shape()
-.sites(sites).movers(movers).nodes(nodes)
+                .sites(sites)
+                .movers(movers)
+                .nodes(nodes)
                 .servers(servers)
                 .sharedRing(!separateRings)
                 .cqlOnly(cqlOnly);

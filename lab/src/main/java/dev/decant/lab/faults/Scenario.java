@@ -1,6 +1,5 @@
 package dev.decant.lab.faults;
 
-import dev.decant.lab.faults.scenario.PlantedDifferences;
 import dev.decant.lab.faults.scenario.Backlogs;
 import dev.decant.lab.faults.scenario.BadDisks;
 import dev.decant.lab.faults.scenario.Crashes;
@@ -9,6 +8,7 @@ import dev.decant.lab.faults.scenario.Disks;
 import dev.decant.lab.faults.scenario.GhostPromotion;
 import dev.decant.lab.faults.scenario.Networks;
 import dev.decant.lab.faults.scenario.Overload;
+import dev.decant.lab.faults.scenario.PlantedDifferences;
 import dev.decant.lab.faults.scenario.SilentNode;
 import dev.decant.lab.faults.scenario.Sleepers;
 import dev.decant.lab.faults.scenario.Soak;

@@ -1,6 +1,5 @@
 package dev.decant.lab.load;
 
-import java.time.Instant;
 import dev.decant.lab.check.Checker;
 import dev.decant.lab.check.Rule;
 import dev.decant.lab.check.Verdict;
@@ -14,6 +13,7 @@ import dev.decant.lab.history.Verb;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

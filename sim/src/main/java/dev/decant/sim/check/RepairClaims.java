@@ -1,8 +1,5 @@
 package dev.decant.sim.check;
 
-import java.util.ArrayDeque;
-import java.util.stream.IntStream;
-import java.util.Queue;
 import dev.decant.core.changes.RepairCursors;
 import dev.decant.core.port.ChangeLog.Mark;
 import dev.decant.core.port.Line;
@@ -13,15 +10,18 @@ import dev.decant.sim.Deployment;
 import dev.decant.sim.World;
 import dev.decant.sim.store.Call;
 import dev.decant.sim.store.NodeLogs;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Holds the continuous repair to its word. Whenever a mover sends a cursor, or its site's part of "sites agree up to",
@@ -56,14 +56,14 @@ final class RepairClaims {
     private final List<Stored> unclaimed = new ArrayList<>();
 
     private RepairClaims(Auditor auditor) {
- this.auditor = auditor;
+        this.auditor = auditor;
         this.deployment = auditor.deployment();
         this.world = deployment.world();
     }
 
     static void watch(Auditor auditor) {
- RepairClaims claims = new RepairClaims(auditor);
- World world = claims.world;
+        RepairClaims claims = new RepairClaims(auditor);
+        World world = claims.world;
         world.store().onStored(claims::stored);
         world.store().onWrite(call -> world.check(() -> claims.sent(call)));
     }
@@ -134,7 +134,8 @@ final class RepairClaims {
             IntStream.range(0, world.sites().size()).forEach(auditor::inspectSite);
         }
         Map<String, History.Start> starts = new TreeMap<>();
-        auditor.tables().forEach(table -> starts.put(table, auditor.history(table).start(0)));
+        auditor.tables()
+                .forEach(table -> starts.put(table, auditor.history(table).start(0)));
         moments.add(new Moment(world.timeline().latestWallMicros(), starts));
     }
 

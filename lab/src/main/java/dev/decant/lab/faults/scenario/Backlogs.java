@@ -57,7 +57,8 @@ public final class Backlogs {
             trial.expectServed("meanwhile", trial.lap(), 0.999);
 
             Duration patience = trial.limit(Trial.REPLICATION_SETTLES.multipliedBy(2));
-            boolean agreed = Persist.await(patience, () -> trial.load().agreedUpTo("hot").isAfter(healed));
+            boolean agreed =
+                    Persist.await(patience, () -> trial.load().agreedUpTo("hot").isAfter(healed));
             trial.note((agreed ? "the sites were known to agree " : "no round had ended ") + since(healed));
             trial.expect(agreed, "the sites were not known to agree in time");
             trial.expectServed("meanwhile", trial.lap(), 0.999);

@@ -1,23 +1,23 @@
 package dev.decant.lab.faults.scenario;
 
-import dev.decant.lab.faults.Cql;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.List;
-import dev.decant.lab.load.Load;
-import dev.decant.lab.faults.Logs;
-import dev.decant.lab.load.Reviews;
-import dev.decant.lab.faults.Trial;
 import dev.decant.cluster.Member;
 import dev.decant.cluster.Member.Role;
+import dev.decant.lab.faults.Cql;
 import dev.decant.lab.faults.Disk;
+import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.Trial;
 import dev.decant.lab.history.Table;
+import dev.decant.lab.load.Load;
+import dev.decant.lab.load.Reviews;
 import dev.decant.lab.load.Site;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 
 /**
- * Rows that only the first site has, on nodes that keep no hints. Before any mover can look, every storage node is
+ * Rows that only the first site has, on nodes that keep no hints. Before any mover can look, every node of the placements is
  * restarted in turn, and one loses its change log. The rows must be found all the same, and only the lost log may cost
  * a full repair.
  */
@@ -45,7 +45,9 @@ public final class PlantedDifferences {
             Instant resumed = Instant.now();
             movers.forEach(mover -> trial.cluster().resume(mover.name()));
             for (String placement : PLACEMENTS) {
-                trial.await("the sites to agree", () -> planted.agreedUpTo(placement).isAfter(resumed));
+                trial.await(
+                        "the sites to agree",
+                        () -> planted.agreedUpTo(placement).isAfter(resumed));
             }
             // With no second try, so that the figure is held to its word.
             planted.settle(Duration.ZERO);
@@ -63,7 +65,8 @@ public final class PlantedDifferences {
     private static void plant(Trial trial, Load planted) {
         trial.cluster().cut(trial.lastSite());
         for (String ring : PLACEMENTS) {
-            try (Cql cql = new Cql(trial.stage().nodes(trial.sites().get(0), ring).get(0))) {
+            try (Cql cql =
+                    new Cql(trial.stage().nodes(trial.sites().get(0), ring).get(0))) {
                 trial.await("ring " + ring + " to take a site for down", cql::seesOtherSitesDown);
             }
         }
@@ -73,7 +76,10 @@ public final class PlantedDifferences {
 
     /** The first site's nodes are killed, and the others are asked to stop. */
     private static void restartInTurn(Trial trial, Member forgetful) {
-        for (Member node : trial.cluster().processes(Role.STORAGE)) {
+        List<Member> nodes = trial.cluster().processes(Role.STORAGE).stream()
+                .filter(node -> PLACEMENTS.contains(node.ring()))
+                .toList();
+        for (Member node : nodes) {
             if (node.site().equals(forgetful.site())) {
                 trial.stage().kill(node);
             } else {
@@ -89,7 +95,10 @@ public final class PlantedDifferences {
 
     private static void expectMissing(Trial trial, Table table) {
         Site site = trial.load().clients().get(trial.sites().size() - 1).site();
-        String path = "/v1/tables/" + table.name() + "/docs/" + URLEncoder.encode(Reviews.key(0), StandardCharsets.UTF_8);
-        trial.await("a planted row to be missing from " + table.name(), () -> site.call("GET", path, "").join().status() == 404);
+        String path =
+                "/v1/tables/" + table.name() + "/docs/" + URLEncoder.encode(Reviews.key(0), StandardCharsets.UTF_8);
+        trial.await(
+                "a planted row to be missing from " + table.name(),
+                () -> site.call("GET", path, "").join().status() == 404);
     }
 }

@@ -15,8 +15,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Shares out among a site's movers the repairs that nobody asks for, and tells them when a cut has healed. */
-public final class ContinuousRepair {
+/** Runs this mover's share of its site's repairs, and tells them when a cut has healed. */
+public final class RepairScheduler {
     /** A repair that runs for as long as this mover owns it. */
     interface Task {
         Routine routine();
@@ -31,6 +31,7 @@ public final class ContinuousRepair {
     private final Pace urgentPace;
     private final FullRepair slow;
     private final FullRepair urgent;
+    private final RequestedRepairs requested;
     private final Routine sharing;
     private final Routine probing;
 
@@ -40,7 +41,7 @@ public final class ContinuousRepair {
     private boolean isCut;
 
     /** @param urgentPace gives way to clients */
-    public ContinuousRepair(Ports ports, Settings settings, Catalog catalog, Crew crew, Pace urgentPace) {
+    public RepairScheduler(Ports ports, Settings settings, Catalog catalog, Crew crew, Pace urgentPace) {
         Limits limits = settings.limits();
         this.context = new RepairContext(ports, settings, catalog, crew, new RepairCounts());
         this.ports = ports;
@@ -48,12 +49,13 @@ public final class ContinuousRepair {
         this.urgentPace = urgentPace;
         this.slow = new FullRepair(context, new Pace(ports.loop(), 1, limits::routineRepairBytesPerSecond));
         this.urgent = new FullRepair(context, urgentPace);
+        this.requested = new RequestedRepairs(context, urgent);
         this.sharing = new Routine(ports, limits::lately, this::share);
         this.probing = new Routine(ports, limits::lately, this::probe);
     }
 
     public List<Routine> routines() {
-        return List.of(sharing, probing);
+        return List.of(sharing, probing, requested.routine());
     }
 
     /** For after its routines have been stopped. */
