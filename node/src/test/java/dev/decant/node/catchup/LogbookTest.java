@@ -3,11 +3,21 @@ package dev.decant.node.catchup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LogbookTest {
+    @Test
+    void anEntryIsAStoredFormat(@TempDir Path data) throws IOException {
+        new Logbook(data.resolve("mileage")).raise(7, 0x100);
+        assertThat(Files.readAllBytes(data.resolve("mileage")))
+                .hasSize(4096)
+                .asHexString()
+                .startsWith("0000000000000007" + "0000000000000100" + "00");
+    }
+
     @Test
     void theGreatestMileageOfEachNodeOutlivesARestart(@TempDir Path data) throws IOException {
         Logbook book = new Logbook(data.resolve("mileage"));

@@ -3,6 +3,7 @@ package dev.decant.node.catchup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -28,6 +29,18 @@ class PulseTest {
     void writeSomething() throws IOException {
         commitLog = Files.writeString(
                 Files.createDirectory(data.resolve("commitlog")).resolve("1.log"), "first");
+    }
+
+    @Test
+    void aBeatIsAStoredFormat() throws Exception {
+        long nanos = System.nanoTime();
+        long millis = System.currentTimeMillis();
+        runAndDie();
+        ByteBuffer beat = ByteBuffer.wrap(Files.readAllBytes(data.resolve("pulse")));
+
+        assertThat(beat.array()).hasSize(32).asHexString().startsWith("0000000000000000" + "0000000000000001");
+        assertThat(beat.getLong(16)).isBetween(nanos, System.nanoTime());
+        assertThat(beat.getLong(24)).isBetween(millis, System.currentTimeMillis());
     }
 
     @Test

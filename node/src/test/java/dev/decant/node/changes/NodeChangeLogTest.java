@@ -44,6 +44,20 @@ class NodeChangeLogTest {
     }
 
     @Test
+    void aSegmentIsAStoredFormat() {
+        ChangeSegment segment = new ChangeSegment(dir, 1, 2, 3, 4, 4);
+        ByteBuffer entry = ByteBuffer.allocate(ChangeSegment.ENTRY_BYTES);
+        segment.encode(4, 5, LoggedChange.of("ab".repeat(16), 6, new Span(7, 8), Source.FILE), entry);
+
+        assertThat(segment.file())
+                .hasFileName("v1-0000000000000001-0000000000000002-0000000000000003-0000000000000004.changes");
+        assertThat(entry.array())
+                .asHexString()
+                .isEqualTo("AB".repeat(16) + "00000005" + "00000006" + "0000000000000007" + "0000000000000008" + "03"
+                        + "8D394ACE");
+    }
+
+    @Test
     void aKillKeepsAllThatLiesBeforeAMark() throws IOException {
         append(0, 5_000);
         Mark mark = log.mark();

@@ -45,6 +45,18 @@ class DiskCheckTest {
     }
 
     @Test
+    void theChecksumsOfAnSSTableAreAStoredFormat(@TempDir Path folder) throws IOException {
+        byte[] stored =
+                HexFormat.of().parseHex("01" + "000946696c7465722e6462" + "00000002" + "0000000700000008" + "c386699c");
+        ComponentChecksums checksums = ComponentChecksums.load(Files.write(folder.resolve("old"), stored))
+                .orElseThrow();
+        checksums.save(folder.resolve("new"));
+
+        assertThat(checksums.of("Filter.db")).containsExactly(7, 8);
+        assertThat(folder.resolve("new")).hasBinaryContent(stored);
+    }
+
+    @Test
     void onADamagedDiskTheDataIsReadTooAndHalfWrittenFilesGo() throws IOException {
         SSTableFiles good = sstable("hot", 1);
         flipFirstByte(sstable("hot", 2).file("Data.db"));
