@@ -14,7 +14,7 @@ final class Unsupported {
 
     private static final List<String> WRITE_CONDITIONS =
             List.of("If-Match", "If-Unmodified-Since", "If-None-Match", "If-Modified-Since", "If-Range");
-    private static final Pattern NO_FIELDS = Pattern.compile("\\s*+(?:\\{\\s*+}\\s*+)?");
+    private static final Pattern NO_FIELDS = Pattern.compile("\\s*+(?:\\{\\s*+}|null)?\\s*+");
 
     private Unsupported() {}
 
