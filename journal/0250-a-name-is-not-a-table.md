@@ -23,5 +23,8 @@ We then went through every command that can arrive late.
 
 A repeated delete gets `404`, not `202`: it may ask for another `retain`, which a `202` would silently ignore. The Java client takes a `404` after an unanswered try as done.
 
+**In the simulator,** operators export every retained table of a name in the seconds after a deletion, and each page is held to what that table had acknowledged. Seeds 1 to 500 read
+5,850 such pages, with no failure. With the check for expiry taken out of the export, seed 13 returned an empty page of a purged table, and was caught.
+
 **Of no class.** Jackson keeps field names in a shared hash table, and throws once a chain grows long. 4,096 names spelled from `Ab` and `BA` broke the client. Every parser that meets
 a client's names now does without that table; the cost was not measured. `import --key` had a parser of its own, with Jackson's default limits too, and now uses the client's.

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -33,14 +34,16 @@ class BackupIT {
     private static final int LARGE_DOCUMENTS = 400;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-    private Path folder;
+    private static Path folder;
+
+    private static Path backup;
 
     /** What the old cluster acknowledged before the backup began, by table and key. */
-    private final Map<String, Map<String, Document>> acknowledged = new TreeMap<>();
+    private static final Map<String, Map<String, Document>> ACKNOWLEDGED = new TreeMap<>();
 
-    @Test
-    void aBackupIsRestoredIntoANewCluster(LocalCluster fresh) throws Exception {
-        Path backup = folder.resolve("backup");
+    @BeforeAll
+    static void backUpAClusterAndEndIt() throws Exception {
+        backup = folder.resolve("backup");
         Shape shape = new Shape()
                 .frugal(true)
                 .sites(1)
@@ -50,23 +53,27 @@ class BackupIT {
                 .movers(1);
         try (LocalCluster old = LocalCluster.up(folder.resolve("old"), shape)) {
             fill(old);
-            backUpAcrossACrashAndAMove(old, backup);
+            backUpAcrossACrashAndAMove(old);
         }
+    }
+
+    @Test
+    void aBackupIsRestoredIntoANewCluster(LocalCluster fresh) throws Exception {
 
         Run.of("restore", backup.toString(), "--check").exits(OK);
-        refusesEveryDamagedFile(fresh, backup);
+        refusesEveryDamagedFile(fresh);
         killAfterAPart(fresh, backup.resolve("restores"), 4, "restore", backup);
         Run resumed = decant(fresh, "restore", backup, "--json").exits(OK);
 
         assertThat(resumed.json().at("/copied/documents").asInt()).isBetween(1, LARGE_DOCUMENTS - 1);
-        acknowledged.forEach((table, documents) -> assertHolds(fresh, table, documents));
+        ACKNOWLEDGED.forEach((table, documents) -> assertHolds(fresh, table, documents));
         assertThat(fresh.client("us-east").tables().list("saved:"))
                 .extracting(it -> it.name() + " " + it.primary().shape())
                 .containsExactly("saved:large hot/4", "saved:none hot/1", "saved:odd cold/2");
 
         decant(fresh, "restore", backup, "--table", "saved:odd", "--as", "beside")
                 .exits(OK);
-        assertHolds(fresh, "beside", acknowledged.get("saved:odd"));
+        assertHolds(fresh, "beside", ACKNOWLEDGED.get("saved:odd"));
         decant(fresh, "table", "create", "taken", "--placement", "cold", "--shards", 2)
                 .exits(OK);
         decant(fresh, "restore", backup, "--table", "saved:odd", "--as", "taken")
@@ -76,12 +83,12 @@ class BackupIT {
         }
     }
 
-    private void fill(LocalCluster cluster) {
+    private static void fill(LocalCluster cluster) {
         for (String table : List.of("large hot 4", "none hot 1", "odd cold 2", "withdrawn hot 1")) {
             String[] words = table.split(" ");
             decant(cluster, "table", "create", "saved:" + words[0], "--placement", words[1], "--shards", words[2])
                     .exits(OK);
-            acknowledged.put("saved:" + words[0], new TreeMap<>());
+            ACKNOWLEDGED.put("saved:" + words[0], new TreeMap<>());
         }
         decant(cluster, "table", "create", "unsaved", "--placement", "hot").exits(OK);
         DecantClient client = cluster.client("us-east");
@@ -98,15 +105,15 @@ class BackupIT {
         client.documents("saved:odd").delete("deleted").execute();
     }
 
-    private void put(DecantClient client, String table, String key, String json) {
-        acknowledged
+    private static void put(DecantClient client, String table, String key, String json) {
+        ACKNOWLEDGED
                 .get(table)
                 .put(
                         key,
                         new Document(key, client.documents(table).put(key, json).execute(), json));
     }
 
-    private void backUpAcrossACrashAndAMove(LocalCluster cluster, Path backup) throws Exception {
+    private static void backUpAcrossACrashAndAMove(LocalCluster cluster) throws Exception {
         killAfterAPart(cluster, backup.resolve("manifest"), 2, "backup", backup, "--prefix", "saved:");
         assertThat(decant(cluster, "restore", backup).exits(REFUSED).err()).contains("unfinished");
         decant(cluster, "backup", backup).exits(REFUSED);
@@ -117,7 +124,7 @@ class BackupIT {
         decant(cluster, "table", "delete", "saved:withdrawn", "--yes").exits(OK);
         decant(cluster, "table", "create", "saved:withdrawn", "--placement", "hot")
                 .exits(OK);
-        acknowledged.remove("saved:withdrawn");
+        ACKNOWLEDGED.remove("saved:withdrawn");
         decant(cluster, "move", "start", "saved:large", "--shards", 2, "--retain", "0s")
                 .exits(OK);
 
@@ -133,7 +140,7 @@ class BackupIT {
                 .contains("finished");
     }
 
-    private static void refusesEveryDamagedFile(LocalCluster cluster, Path backup) throws IOException {
+    private static void refusesEveryDamagedFile(LocalCluster cluster) throws IOException {
         try (Stream<Path> files = Files.list(backup)) {
             for (Path file :
                     files.filter(it -> !it.toString().endsWith(".partial")).toList()) {
@@ -153,7 +160,7 @@ class BackupIT {
     }
 
     /** As a process of its own, paced so that it has most of its work ahead when its log has so many lines. */
-    private void killAfterAPart(LocalCluster cluster, Path log, int lines, Object... command) throws Exception {
+    private static void killAfterAPart(LocalCluster cluster, Path log, int lines, Object... command) throws Exception {
         Stream<String> java = Stream.of(
                 ProcessHandle.current().info().command().orElseThrow(),
                 "-cp",
