@@ -137,7 +137,10 @@ final class Preload {
     private void deliver() {
         List<BulkClient> sites = cluster.sites().stream()
                 .map(cluster::storage)
-                .map(site -> new BulkClient(Runnable::run, name -> Testbed.bulkRing(site, name), () -> {}))
+                .map(site -> new BulkClient(
+                        Runnable::run,
+                        name -> Testbed.bulkRing(name.equals(staging.fullName(STAGING)) ? staging : site, name),
+                        () -> {}))
                 .toList();
         List<Delivery> deliveries = new ArrayList<>();
         primaries.forEach((table, primary) -> {

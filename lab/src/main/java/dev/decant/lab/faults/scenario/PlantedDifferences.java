@@ -59,7 +59,7 @@ public final class PlantedDifferences {
         trial.expect(
                 gaps.stream().allMatch(gap -> gap.contains(" on " + forgetful.address() + ":")),
                 "a restart cost a full repair: " + gaps);
-        trial.operators().rest(false);
+        trial.resume();
     }
 
     private static void plant(Trial trial, Load planted) {
