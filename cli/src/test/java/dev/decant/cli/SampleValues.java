@@ -11,6 +11,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.lang.reflect.WildcardType;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -29,6 +30,7 @@ final class SampleValues {
     /** The plain types, and those that refuse arbitrary fields. */
     private static final Map<Class<?>, Function<String, Object>> GIVEN = Map.ofEntries(
             Map.entry(String.class, name -> name),
+            Map.entry(byte[].class, name -> name.getBytes(StandardCharsets.UTF_8)),
             Map.entry(int.class, SampleValues::numberOf),
             Map.entry(Integer.class, SampleValues::numberOf),
             Map.entry(long.class, name -> (long) numberOf(name)),
