@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -79,13 +81,14 @@ final class SampleValues {
 
     private static Object holding(ParameterizedType type, String name) {
         Object element = of(type.getActualTypeArguments()[0], name);
-        if (type.getRawType() == Map.class) {
-            return Map.of(element, of(type.getActualTypeArguments()[1], name));
-        }
-        if (type.getRawType() == Optional.class) {
+        Class<?> kind = (Class<?>) type.getRawType();
+        if (kind == Optional.class) {
             return Optional.of(element);
         }
-        return type.getRawType() == Set.class ? Set.of(element) : List.of(element);
+        if (Map.class.isAssignableFrom(kind)) {
+            return new TreeMap<>(Map.of(element, of(type.getActualTypeArguments()[1], name)));
+        }
+        return Set.class.isAssignableFrom(kind) ? new TreeSet<>(Set.of(element)) : List.of(element);
     }
 
     private static Object record(Class<?> type) {
@@ -100,7 +103,7 @@ final class SampleValues {
             return constructor.newInstance(fields.stream()
                     .map(field -> of(field.getGenericType(), field.getName()))
                     .toArray());
-        } catch (ReflectiveOperationException e) {
+        } catch (ReflectiveOperationException | IllegalArgumentException e) {
             throw new IllegalArgumentException("add a sample of " + type, e);
         }
     }
