@@ -6,6 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.HashSet;
+import java.util.Set;
+import dev.decant.core.port.ChangeLog.Mark;
+import dev.decant.bulk.BulkNode.Stamp;
+import dev.decant.bulk.BulkNode.ChangePage;
 import dev.decant.bulk.BulkNode;
 import dev.decant.bulk.BulkNode.Load;
 import dev.decant.bulk.BulkNode.Shelf;
@@ -333,6 +341,90 @@ class BulkOnNodesIT {
                         rows.stream().limit(100).map(row -> Row.deletion(row.key(), new Version(1, 0))),
                         rows.stream().skip(100))
                 .toList();
+    }
+
+    /** The contract itself, on each replica. For a longer run: {@code -Drounds=400}. */
+    @Test
+    @Timeout(1800)
+    void whatAReplicaNewlyShowsIsInItsLogAmidWritesLoadsFlushesAndKills() throws Exception {
+        Storage storage = storage("hot", 1);
+        Storage origin = storage("hot", 1);
+        Shelf shelf = shelf(storage);
+        Address replica = layout(shelf).at(0).holders().replicas().get(0);
+        Member member = store.nodes(0).stream()
+                .filter(node -> node.address().equals(replica.host()))
+                .findAny()
+                .orElseThrow();
+        AtomicLong clock = new AtomicLong();
+        Supplier<List<Row>> next = () -> {
+            long micros = clock.incrementAndGet();
+            return List.of(Samples.row("key-" + micros % 5_000, micros, 1));
+        };
+        Runnable write = () -> store.callUntilAnswered(0, ports -> ports.rows().write(storage, next.get()));
+        // One new row in each file, so that its span hides no missing write.
+        Runnable load = () -> {
+            List<Row> row = next.get();
+            long hash = row.get(0).key().hash();
+            store.callUntilAnswered(0, ports -> ports.rows().write(origin, row));
+            store.callUntilAnswered(
+                    0, ports -> ports.bulk().load(origin, storage, new Span(hash, hash + 1), ALL_AT_ONCE));
+        };
+        Runnable flush = () -> {
+            until(() -> {
+                node(replica).quiesce(shelf.keyspace());
+                return true;
+            });
+            LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
+        };
+        AtomicBoolean stop = new AtomicBoolean();
+        List<CompletableFuture<Void>> traffic = Stream.of(write, write, write, write, load, flush)
+                .map(step -> CompletableFuture.runAsync(
+                        () -> {
+                            while (!stop.get()) {
+                                step.run();
+                            }
+                        },
+                        task -> new Thread(task).start()))
+                .toList();
+        int checked = 0;
+        try {
+            for (int round = 1; round <= Integer.getInteger("rounds", 40); round++) {
+                Mark mark = node(replica).mark(shelf.keyspace());
+                Set<Stamp> before = shown(replica, shelf);
+                LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+                if (round % 20 == 0) {
+                    store.cluster.kill(member.name());
+                    store.cluster.start(member.name());
+                    store.cluster.awaitReady(member.name());
+                }
+                Set<Stamp> fresh = shown(replica, shelf);
+                fresh.removeAll(before);
+                List<Span> logged = logged(replica, shelf, mark);
+                assertThat(fresh)
+                        .allMatch(stamp -> logged.stream().anyMatch(span -> span.contains(stamp.key().hash())));
+                checked += fresh.size();
+            }
+        } finally {
+            stop.set(true);
+            traffic.forEach(CompletableFuture::join);
+        }
+        assertThat(checked).isPositive();
+        assertThat(logged(replica, shelf, Mark.BEGINNING)).isNotEmpty();
+    }
+
+    private static Set<Stamp> shown(Address replica, Shelf shelf) {
+        return new HashSet<>(node(replica).stamps(shelf, List.of(Span.ALL)).get(0));
+    }
+
+    private static List<Span> logged(Address replica, Shelf shelf, Mark from) {
+        List<Span> spans = new ArrayList<>();
+        for (ChangePage page = new ChangePage(List.of(), from, 1); page.unread() > 0; ) {
+            List<ChangePage> known = node(replica).changes(shelf.keyspace(), shelf.storage().id(), page.next(), 5_000);
+            assertThat(known).as("the mark is known").isNotEmpty();
+            page = known.get(0);
+            page.changes().forEach(change -> spans.add(change.span()));
+        }
+        return spans;
     }
 
     /** With a deletion marker among them, in key order. */
