@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(600)
 abstract class ChangeLogCases extends ChangeLogContract {
     private static final int DOCUMENT_BYTES = 10_000;
+    private static final String FAR_FUTURE = "CommitLog-8-9";
 
     private final RealStore store;
     private final LocalCluster cluster;
@@ -94,9 +95,10 @@ abstract class ChangeLogCases extends ChangeLogContract {
     void aCommitLogWhosePositionsGoBackLosesNoChange() throws IOException {
         Path commitLog = Path.of(a.dataDir(), "commitlog");
         cluster.terminate(a.name());
-        Files.createFile(commitLog.resolve("CommitLog-8-" + 2 * System.currentTimeMillis() + ".log"));
+        Files.createFile(commitLog.resolve(FAR_FUTURE + "0000000000000.log"));
         store.reboot(a);
         start(a);
+        assertThat(commitLog).isDirectoryContaining("glob:**/" + FAR_FUTURE + "000000000000[1-9].log");
         write(0, storage, Samples.rows(rows.size(), 1));
         Map<String, Mark> marks = marks(0);
 
