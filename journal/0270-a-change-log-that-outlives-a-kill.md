@@ -44,3 +44,6 @@ Each of these, when removed, fails a test: the write barrier, the wait for a fil
 
 **Left.** There is no index by storage. A rollback a day later reads a day of the node's log, 19 GB at 5,000 writes a second (calculated), once for each table. A filter of storages for each segment would cure that for quiet tables.
 A kill between a compaction's end and its notice lists the output as changed. A real loss of power was not tried, and is not relied on.
+
+**A test that was wrong.** It took marks after a write, and demanded that at most one log name the rows after them. It failed once on a busy machine. The contract lets a repeat be logged, and a slow write is sent to a second
+coordinator, which is the likely cause. It now demands what the contract does: that a quorum's logs name the rows *before* the marks.

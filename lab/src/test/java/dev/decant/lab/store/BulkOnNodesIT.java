@@ -6,17 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.util.function.Supplier;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.HashSet;
-import java.util.Set;
-import dev.decant.core.port.ChangeLog.Mark;
-import dev.decant.bulk.BulkNode.Stamp;
-import dev.decant.bulk.BulkNode.ChangePage;
 import dev.decant.bulk.BulkNode;
+import dev.decant.bulk.BulkNode.ChangePage;
 import dev.decant.bulk.BulkNode.Load;
 import dev.decant.bulk.BulkNode.Shelf;
+import dev.decant.bulk.BulkNode.Stamp;
 import dev.decant.bulk.Holders;
 import dev.decant.bulk.Layout;
 import dev.decant.bulk.wire.Access;
@@ -29,6 +23,7 @@ import dev.decant.core.Limits;
 import dev.decant.core.plan.Gauge;
 import dev.decant.core.port.Bulk;
 import dev.decant.core.port.Bulk.Stretch;
+import dev.decant.core.port.ChangeLog.Mark;
 import dev.decant.core.port.Unavailable;
 import dev.decant.core.row.CorruptRow;
 import dev.decant.core.row.Key;
@@ -41,13 +36,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -401,7 +401,8 @@ class BulkOnNodesIT {
                 fresh.removeAll(before);
                 List<Span> logged = logged(replica, shelf, mark);
                 assertThat(fresh)
-                        .allMatch(stamp -> logged.stream().anyMatch(span -> span.contains(stamp.key().hash())));
+                        .allMatch(stamp -> logged.stream()
+                                .anyMatch(span -> span.contains(stamp.key().hash())));
                 checked += fresh.size();
             }
         } finally {
@@ -419,7 +420,8 @@ class BulkOnNodesIT {
     private static List<Span> logged(Address replica, Shelf shelf, Mark from) {
         List<Span> spans = new ArrayList<>();
         for (ChangePage page = new ChangePage(List.of(), from, 1); page.unread() > 0; ) {
-            List<ChangePage> known = node(replica).changes(shelf.keyspace(), shelf.storage().id(), page.next(), 5_000);
+            List<ChangePage> known =
+                    node(replica).changes(shelf.keyspace(), shelf.storage().id(), page.next(), 5_000);
             assertThat(known).as("the mark is known").isNotEmpty();
             page = known.get(0);
             page.changes().forEach(change -> spans.add(change.span()));

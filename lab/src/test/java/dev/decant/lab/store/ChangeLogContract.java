@@ -72,13 +72,19 @@ abstract class ChangeLogContract {
                 .doesNotContain(elsewhere.id());
     }
 
+    /** It may lie after them too, since a write that was slow is sent to a second coordinator. */
     @Test
     void whatAQuorumHadAcknowledgedLiesBeforeItsMarks() {
+        Map<String, Mark> earlier = marks(0);
         write(0, storage, rows);
 
         Map<String, Mark> marks = marks(0);
 
-        assertThat(logsWith(0, marks, rows)).allMatch(count -> count <= 1);
+        List<List<Change>> logs = marks.keySet().stream()
+                .map(node -> between(node, earlier.get(node), marks.get(node)))
+                .toList();
+        assertThat(rows)
+                .allMatch(row -> logs.stream().filter(log -> covers(log, row)).count() >= 2);
     }
 
     @Test
@@ -159,6 +165,22 @@ abstract class ChangeLogContract {
             next = page.get().next();
             assertThat(next.position()).isGreaterThan(mark.position());
         }
+    }
+
+    /** One change at a time, so as to take none that lies beyond the second mark. */
+    private List<Change> between(String node, Mark from, Mark to) {
+        List<Change> changes = new ArrayList<>();
+        for (Mark next = from; next.position() < to.position(); ) {
+            Mark mark = next;
+            Excerpt page = subject.call(
+                            0, ports -> ports.changeLog().read("hot", node, Optional.of(storage.id()), mark, 1))
+                    .orElseThrow();
+            next = page.next();
+            if (next.position() <= to.position()) {
+                changes.addAll(page.changes());
+            }
+        }
+        return changes;
     }
 
     private List<Change> changes(int site, Map<String, Mark> marks, Optional<String> only) {
