@@ -1,16 +1,21 @@
 package dev.decant.lab.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.datastax.oss.driver.api.core.servererrors.ReadFailureException;
 import dev.decant.core.flow.Async;
 import dev.decant.core.row.Key;
+import dev.decant.core.row.Page;
 import dev.decant.core.row.Row;
+import dev.decant.core.row.ShardId;
 import dev.decant.core.row.Span;
 import dev.decant.core.row.Storage;
 import dev.decant.core.row.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** A long run of the smallest rows and then the largest, so that whatever was learnt from the first misleads. */
@@ -36,17 +41,14 @@ abstract class LargeRowCases {
         store.whileCut(() -> {
             write(0, storage, rows);
             write(1, storage, markers);
-            assertThat(Samples.all(
-                            Span.ALL,
-                            span -> store.call(0, ports -> ports.rows().scan(storage, span, 1000))))
-                    .isEqualTo(rows);
+            assertThat(scan(0, storage)).isEqualTo(rows);
         });
 
         List<Row> merged = new ArrayList<>(rows.subList(0, SMALL));
         merged.addAll(markers);
         merged.addAll(rows.subList(merged.size(), rows.size()));
         assertThat(settle(storage)).isEqualTo(merged);
-        assertThat(Samples.scan(store, 1, storage)).isEqualTo(merged);
+        assertThat(scan(1, storage)).isEqualTo(merged);
     }
 
     @Test
@@ -55,13 +57,29 @@ abstract class LargeRowCases {
         List<Row> rows = skewedRows();
         write(0, storage, rows);
 
-        assertThat(Samples.scan(store, 0, storage)).isEqualTo(rows);
+        assertThat(scan(0, storage)).isEqualTo(rows);
         assertThat(settle(storage)).isEqualTo(rows);
         for (List<Row> wanted : List.of(rows.subList(0, SMALL), rows.subList(SMALL, SMALL + LARGE / 2))) {
             List<Optional<Row>> found =
                     store.call(1, ports -> Async.map(wanted, row -> ports.rows().read(storage, row.key())));
             assertThat(found).map(Optional::orElseThrow).isEqualTo(wanted);
         }
+    }
+
+    @Test
+    void theNodeItselfRefusesAStatementThatIsTooLarge() {
+        Storage storage = Samples.storage("hot", 1);
+        List<Row> large = skewedRows().subList(SMALL, SMALL + 10);
+        List<Long> hashes = large.stream().map(row -> row.key().hash()).toList();
+        ShardId shard = ShardId.of(storage, hashes.get(0));
+        write(0, storage, large);
+
+        assertThatThrownBy(() -> store.call(0, ports -> ports.rows().lookUp(shard, hashes)))
+                .hasRootCauseInstanceOf(ReadFailureException.class);
+        assertThatThrownBy(() -> store.call(1, ports -> ports.rows().settle(shard, hashes)))
+                .hasRootCauseInstanceOf(ReadFailureException.class);
+        assertThat(store.<List<Row>>call(0, ports -> ports.rows().lookUp(shard, hashes.subList(0, 3))))
+                .isEqualTo(large.subList(0, 3));
     }
 
     private List<Row> skewedRows() {
@@ -78,9 +96,20 @@ abstract class LargeRowCases {
         }
     }
 
+    private List<Row> scan(int site, Storage storage) {
+        return pages(span -> store.call(site, ports -> ports.rows().scan(storage, span, 1000)));
+    }
+
     private List<Row> settle(Storage storage) {
-        return Samples.all(
-                Span.ALL,
-                span -> store.callUntilAnswered(1, ports -> ports.rows().settle(storage, span, 1000)));
+        return pages(span -> store.callUntilAnswered(1, ports -> ports.rows().settle(storage, span, 1000)));
+    }
+
+    /** A page takes in no statement after its first MiB, and a statement brings at most four. */
+    private static List<Row> pages(Function<Span, Page> next) {
+        return Samples.all(Span.ALL, span -> {
+            Page page = next.apply(span);
+            assertThat(page.bytes()).isLessThanOrEqualTo(5 << 20);
+            return page;
+        });
     }
 }
