@@ -20,6 +20,7 @@ public final class BadDisks {
     private final SplittableRandom random;
 
     private final Map<DiskFault.Kind, Integer> counts = new TreeMap<>();
+    private int drawn;
 
     private BadDisks(Trial trial) {
         this.trial = trial;
@@ -81,9 +82,13 @@ public final class BadDisks {
         return faults;
     }
 
+    /** One of each kind comes first, so that a short run has the gravest, and a long one leaves none out. */
     private DiskFault prepare(List<Member> nodes, int index) {
+        DiskFault.Kind[] kinds = DiskFault.Kind.values();
+        DiskFault.Kind kind = kinds[drawn < kinds.length ? drawn : random.nextInt(kinds.length)];
+        drawn++;
         return DiskFault.prepare(
-                trial, random.split(), nodes.get(index % nodes.size()), nodes.get((index + 1) % nodes.size()));
+                trial, random.split(), kind, nodes.get(index % nodes.size()), nodes.get((index + 1) % nodes.size()));
     }
 
     private void play(List<DiskFault> faults) {

@@ -49,18 +49,18 @@ final class DiskFault {
     private Path copy;
     private Path damaged;
 
-    private DiskFault(Trial trial, RandomGenerator random, Member node) {
+    private DiskFault(Trial trial, RandomGenerator random, Kind kind, Member node) {
         this.trial = trial;
         this.cluster = trial.cluster();
         this.random = random;
         this.node = node;
         this.disk = new Disk(node);
-        this.kind = Kind.values()[random.nextInt(Kind.values().length)];
+        this.kind = kind;
     }
 
     /** Does what must come before, and is no fault yet. */
-    static DiskFault prepare(Trial trial, RandomGenerator random, Member node, Member neighbour) {
-        DiskFault fault = new DiskFault(trial, random, node);
+    static DiskFault prepare(Trial trial, RandomGenerator random, Kind kind, Member node, Member neighbour) {
+        DiskFault fault = new DiskFault(trial, random, kind, node);
         if (fault.kind == Kind.FULL && !Disk.canMount(Path.of(node.dataDir() + ".trial"))) {
             fault.kind = Kind.DATA;
         }
