@@ -31,11 +31,13 @@ import picocli.CommandLine.Option;
 @Command(name = "repair", description = "Measure what a round of repair costs, as idle data and idle tables are added.")
 final class RepairBench implements Callable<Integer> {
     private static final int CHANGED_TABLES = 20;
+    private static final int WARM_UP_ROUNDS = 2;
     private static final int MEGABYTES_PER_LOAD = 1_000;
     private static final Duration PATIENCE = Duration.ofMinutes(10);
 
     /** Long enough for a round to begin and end, and the same for all, since an idle cluster costs something too. */
-    private static final Duration WINDOW = Limits.STANDARD.repairRound().plusSeconds(10);
+    private static final Duration WINDOW =
+            Limits.STANDARD.repairRound().multipliedBy(3).dividedBy(2).plusSeconds(5);
 
     @Mixin
     private Setup setup;
@@ -72,7 +74,8 @@ final class RepairBench implements Callable<Integer> {
         try (Testbed bed = new Testbed(setup, changing, report)) {
             bed.load().createTables();
             report.progress("warming up");
-            round(bed, true);
+            // A cold JIT would make the first point the dearest, and so flatter the ratios.
+            IntStream.range(0, WARM_UP_ROUNDS).forEach(n -> round(bed, true));
             int loaded = 0;
             for (int wanted : megabytes) {
                 while (loaded < wanted) {
