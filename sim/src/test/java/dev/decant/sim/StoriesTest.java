@@ -9,6 +9,7 @@ import dev.decant.sim.story.Story;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -41,25 +42,28 @@ class StoriesTest {
 
     /** A different answer is not enough: a check of a promise has to fail. */
     @TestFactory
-    Stream<DynamicTest> withoutAnyOneRuleSomeStoryBreaksAPromise() {
+    Stream<DynamicTest> withoutAnyOneRuleEachStoryOfItBreaksAPromise() {
         return Rules.names().stream()
                 .map(rule -> dynamicTest(rule, () -> {
                     Simulator weakened = Rules.without(rule);
-                    String story = storyThatCatches(rule);
-                    assertThat(LongStream.rangeClosed(1, SEEDS).mapToObj(seed -> weakened.tell(story, seed, null)))
-                            .as("without %s", rule)
-                            .anyMatch(
-                                    told -> told.contains(Story.BROKEN) && !told.contains(Story.BROKEN + "invariant"));
+                    List<String> stories = storiesThatCatch(rule);
+                    assertThat(stories).as("stories with the line: # catches %s", rule).isNotEmpty();
+                    for (String story : stories) {
+                        assertThat(LongStream.rangeClosed(1, SEEDS).mapToObj(seed -> weakened.tell(story, seed, null)))
+                                .as("without %s", rule)
+                                .anyMatch(told -> told.contains(Story.BROKEN) && !told.contains(Story.BROKEN + "invariant"));
+                    }
                 }));
     }
 
-    private static String storyThatCatches(String rule) throws IOException {
+    private static List<String> storiesThatCatch(String rule) throws IOException {
+        List<String> found = new ArrayList<>();
         for (Path file : stories()) {
             if (Files.readAllLines(file).contains("# catches " + rule)) {
-                return Files.readString(file);
+                found.add(Files.readString(file));
             }
         }
-        throw new AssertionError("no story in " + STORIES + " has the line: # catches " + rule);
+        return found;
     }
 
     private static List<Path> stories() throws IOException {

@@ -108,8 +108,7 @@ public final class GhostPromotion {
         trial.stage().kill(node);
         Path catalog = tableFolder(node, CATALOG);
         for (Path file : files(node, SCRATCH)) {
-            // A file's name holds its generation, which must not be one that the catalog has.
-            copy(file, catalog.resolve(file.getFileName().toString().replaceFirst("-", "-90000")));
+            copy(file, catalog.resolve(file.getFileName()));
         }
         trial.note("two promotions lie on " + node.name() + " alone");
     }
