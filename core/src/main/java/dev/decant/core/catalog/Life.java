@@ -113,12 +113,21 @@ public record Life(List<Standing> orders) {
                 .toList();
     }
 
-    /** The latest order that operators see. */
-    public Standing latestMove() {
-        return orders.stream()
+    /**
+     * The latest order that operators see. Under an expiry that is the finished one which it follows: a rival replacement
+     * may surface between the two, and will never be driven.
+     */
+    public Standing latestMove(List<String> sites) {
+        if (top().order().kind() != Order.Kind.EXPIRY) {
+            return top();
+        }
+        List<Standing> moves = orders.stream()
                 .filter(it -> it.order().kind() != Order.Kind.EXPIRY)
+                .toList();
+        return moves.stream()
+                .filter(it -> it.rank().firstAttempt().equals(top().rank().firstAttempt()) && it.isPurgedIn(sites))
                 .findFirst()
-                .orElse(top());
+                .orElse(moves.isEmpty() ? top() : moves.get(0));
     }
 
     public Optional<Standing> find(Rank rank) {

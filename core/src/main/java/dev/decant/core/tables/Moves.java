@@ -67,7 +67,7 @@ public final class Moves {
                     Storage back = Statuses.from(facts, move).orElseThrow();
                     Life life = facts.current().orElseThrow(() -> Refusal.noTable(table));
                     if (life.top().order().targets(back)) {
-                        return statuses.ofMove(facts, life.latestMove());
+                        return statuses.ofMove(facts, life.latestMove(sites));
                     }
                     if (!Statuses.isUndoable(facts, move, back)) {
                         throw conflict("old-copy-expired", "the old copy has expired; start a new move instead");

@@ -40,9 +40,10 @@ final class Statuses {
 
     CompletableFuture<TableStatus> ofTable(Facts facts) {
         Life life = facts.current().orElseThrow(() -> Refusal.noTable(facts.table()));
+        Standing shown = life.latestMove(sites);
         CompletableFuture<Optional<MoveStatus>> move =
-                from(facts, life.latestMove()).isPresent()
-                        ? ofMove(facts, life.latestMove()).thenApply(Optional::of)
+                from(facts, shown).isPresent()
+                        ? ofMove(facts, shown).thenApply(Optional::of)
                         : CompletableFuture.completedFuture(Optional.empty());
         return move.thenApply(latest -> new TableStatus(
                 TableRef.of(facts.table(), life.number()), life.primary(), life.storages(sites), latest));

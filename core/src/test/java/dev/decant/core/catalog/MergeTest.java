@@ -56,6 +56,21 @@ class MergeTest {
     }
 
     @Test
+    void aReplacementThatSurfacesUnderAnExpiryIsNotTheLatestMove() {
+        Order finished = followUp(first, Order.Kind.REPLACEMENT, 1);
+        Facts facts = facts(
+                exists,
+                reached(finished, PURGED),
+                confirmed(finished, PURGED, "a"),
+                confirmed(finished, PURGED, "b"),
+                reached(followUp(first, Order.Kind.REPLACEMENT, 2), CREATED));
+        Life life = facts.with(reached(followUp(finished, Order.Kind.EXPIRY, 0), EXPIRED))
+                .current()
+                .orElseThrow();
+        assertThat(life.latestMove(SITES).order()).isEqualTo(finished);
+    }
+
+    @Test
     void aDeletionOutranksEveryOrderOfItsLifeAndNoneOfTheNext() {
         Facts deleted = facts(exists, reached(deletion(1), PROMOTED), reached(move(999, 1), PROMOTED));
         assertThat(deleted.current()).isEmpty();

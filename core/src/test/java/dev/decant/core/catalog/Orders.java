@@ -35,6 +35,10 @@ public final class Orders {
         return order(rank(1, number, id), Order.Kind.CANCEL, earlier.target(), AT_ONCE);
     }
 
+    public static Order followUp(Order earlier, Order.Kind kind, int tieBreak) {
+        return order(earlier.rank().justAbove(tieBreak), kind, earlier.target(), AT_ONCE);
+    }
+
     public static Order deletion(int life) {
         return order(rank(life, Rank.FINAL, 0), Order.Kind.DELETION, Optional.empty(), AT_ONCE);
     }
