@@ -47,11 +47,14 @@ class StoriesTest {
                 .map(rule -> dynamicTest(rule, () -> {
                     Simulator weakened = Rules.without(rule);
                     List<String> stories = storiesThatCatch(rule);
-                    assertThat(stories).as("stories with the line: # catches %s", rule).isNotEmpty();
+                    assertThat(stories)
+                            .as("stories with the line: # catches %s", rule)
+                            .isNotEmpty();
                     for (String story : stories) {
                         assertThat(LongStream.rangeClosed(1, SEEDS).mapToObj(seed -> weakened.tell(story, seed, null)))
                                 .as("without %s", rule)
-                                .anyMatch(told -> told.contains(Story.BROKEN) && !told.contains(Story.BROKEN + "invariant"));
+                                .anyMatch(told ->
+                                        told.contains(Story.BROKEN) && !told.contains(Story.BROKEN + "invariant"));
                     }
                 }));
     }

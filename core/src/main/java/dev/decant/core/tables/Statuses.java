@@ -41,10 +41,9 @@ final class Statuses {
     CompletableFuture<TableStatus> ofTable(Facts facts) {
         Life life = facts.current().orElseThrow(() -> Refusal.noTable(facts.table()));
         Standing shown = life.latestMove(sites);
-        CompletableFuture<Optional<MoveStatus>> move =
-                from(facts, shown).isPresent()
-                        ? ofMove(facts, shown).thenApply(Optional::of)
-                        : CompletableFuture.completedFuture(Optional.empty());
+        CompletableFuture<Optional<MoveStatus>> move = from(facts, shown).isPresent()
+                ? ofMove(facts, shown).thenApply(Optional::of)
+                : CompletableFuture.completedFuture(Optional.empty());
         return move.thenApply(latest -> new TableStatus(
                 TableRef.of(facts.table(), life.number()), life.primary(), life.storages(sites), latest));
     }

@@ -12,6 +12,8 @@ import dev.decant.lab.load.Persist;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -83,6 +85,15 @@ public final class StrandedWrites {
         }
         trial.cluster().lag("hot", Duration.ZERO);
         long ended = System.nanoTime();
+        // On a thread of its own, so that no wait or audit below gives the writes more time.
+        CompletableFuture<Void> due = new CompletableFuture<Void>()
+                .completeOnTimeout(null, trial.limit(READABLE_WITHIN).toNanos(), TimeUnit.NANOSECONDS);
+        CompletableFuture<Long> read = due.thenApplyAsync(
+                now -> {
+                    moves.forEach(WatchedMove::auditBatch);
+                    return System.nanoTime();
+                },
+                task -> new Thread(task).start());
         if (pauseAServer) {
             // It is woken before the audits, which would wait for it.
             trial.await(
@@ -91,10 +102,9 @@ public final class StrandedWrites {
             trial.cluster().resume(server.name());
             trial.expect(!logs.events("handshake-outwaited").isEmpty(), "no handshake had to outwait a lease");
         }
-        boolean consistent = watch(moves, trial.limit(READABLE_WITHIN).minusNanos(System.nanoTime() - ended));
-        moves.forEach(WatchedMove::auditBatch);
-        trial.note("read everywhere %.1f s after the lag, with the moves %s"
-                .formatted((System.nanoTime() - ended) / 1e9, consistent ? "consistent" : "still under way"));
+        watch(moves, trial.limit(READABLE_WITHIN).minusNanos(System.nanoTime() - ended));
+        due.complete(null);
+        trial.note("read everywhere %.1f s after the lag".formatted((read.join() - ended) / 1e9));
         moves.forEach(move -> trial.await("a move to be consistent", move::auditIfConsistent));
         moves.forEach(WatchedMove::awaitEnd);
     }

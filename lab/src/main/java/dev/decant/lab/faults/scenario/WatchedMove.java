@@ -53,12 +53,7 @@ final class WatchedMove implements AutoCloseable {
 
     /** To the keys that traffic touches least, so that no later write or read brings them along by chance. */
     void writeIn(String site) {
-        List<Op> puts = IntStream.range(table.docs() - KEYS, table.docs())
-                .mapToObj(key -> new Op(Verb.PUT, 0, key))
-                .toList();
-        trial.await(
-                "a batch to be acknowledged",
-                () -> clientIn(site).send(puts).join().isEmpty());
+        sendBatch(site, Verb.PUT);
         written = load.recorder().now();
         promisedUpTo = written;
     }
@@ -79,7 +74,8 @@ final class WatchedMove implements AutoCloseable {
         if (!now.reached("mirroring")) {
             promisedUpTo = asked;
         } else if (now.reached("consistent") && !audited) {
-            audit(promisedUpTo);
+            readBatch(promisedUpTo);
+            load.audit();
             audited = true;
         }
         return audited;
@@ -87,12 +83,21 @@ final class WatchedMove implements AutoCloseable {
 
     /** Wherever the move is, every site must now show the batch. */
     void auditBatch() {
-        audit(written);
+        readBatch(written);
     }
 
-    private void audit(long acknowledgedBy) {
+    /** By key, since a scan of the table would come to these keys only many seconds later. */
+    private void readBatch(long acknowledgedBy) {
         load.recorder().add(new Settled(acknowledgedBy, load.recorder().now()));
-        load.audit();
+        trial.sites().forEach(site -> sendBatch(site, Verb.GET));
+    }
+
+    private void sendBatch(String site, Verb verb) {
+        List<Op> ops = IntStream.range(table.docs() - KEYS, table.docs())
+                .mapToObj(key -> new Op(verb, 0, key))
+                .toList();
+        trial.await(
+                "a batch to be answered", () -> clientIn(site).send(ops).join().isEmpty());
     }
 
     void promote() {
