@@ -25,6 +25,16 @@ A server refuses at once only the 3,073rd.
 4,096 connections to each of the long form's eight servers are more than the 20,000 files that a process may open on the machine at hand. So the first server gets 4,096 and the others keep 2,048.
 The long form now also fails if it sees no `429`. Its rates, times, seed and other limits are as they were.
 
+One server and one node on a busy machine, offered 25,000 requests a second for 12 s, one run each:
+
+| connections | requests | `429` | failed in the generator |
+| --- | --- | --- | --- |
+| 2,048 | 294,651 | 0 | 162,267 |
+| 4,096 | 344,068 | 9,792 | 225,564 |
+
+So refusals can now be seen, though most of the excess still waits in the generator. With the node paused for 3 s instead, both saw them (1,695 and 1,598), probably since slow storage shrinks the room
+below 2,048; that would explain why earlier runs differed. The short form's 5 s built too small a backlog to meet one. The long form has not been run with this change.
+
 ## Mixed sizes in the fault scenarios
 
 A table of mixed sizes among the scenario's own would have thinned their traffic and shifted their random numbers. So it has its own clients (10 requests a second), operator and record.
