@@ -47,3 +47,6 @@ A kill between a compaction's end and its notice lists the output as changed. A 
 
 **A test that was wrong.** It took marks after a write, and demanded that at most one log name the rows after them. It failed once on a busy machine. The contract lets a repeat be logged, and a slow write is sent to a second
 coordinator, which is the likely cause. It now demands what the contract does: that a quorum's logs name the rows *before* the marks.
+
+**A stop that took a minute.** These tests showed it: in one run three cases took 73 to 87 s, against 15 to 28. In another run's log, Cassandra's stop had timed out waiting for a moment with no open question to a peer, and the node asks its
+witnesses four times a second. It now asks nothing once it is stopping. In the next run none of five stops timed out, and the tests now check that.

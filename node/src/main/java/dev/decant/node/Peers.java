@@ -18,6 +18,7 @@ import org.apache.cassandra.net.RequestCallbackWithFailure;
 import org.apache.cassandra.net.Verb;
 import org.apache.cassandra.schema.Schema;
 import org.apache.cassandra.schema.SchemaConstants;
+import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.utils.ByteBufferUtil;
 import org.apache.cassandra.utils.FBUtilities;
 
@@ -51,6 +52,10 @@ public final class Peers {
 
     /** Empty if no answer comes in time. */
     public static CompletableFuture<Optional<Message<?>>> ask(InetAddressAndPort peer, Message<?> question) {
+        // Cassandra's stop waits, for up to a minute, for a moment at which no question is open.
+        if (StorageService.instance.isShutdown()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
         CompletableFuture<Optional<Message<?>>> result = new CompletableFuture<>();
         MessagingService.instance().sendWithCallback(question, peer, new RequestCallbackWithFailure<Object>() {
             @Override

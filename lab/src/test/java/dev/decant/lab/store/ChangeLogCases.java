@@ -76,7 +76,7 @@ abstract class ChangeLogCases extends ChangeLogContract {
     void aCleanStopKeepsTheLogAcrossARebootAndTheCatchUpIsInIt() throws IOException {
         Map<String, Mark> marks = marks(0);
         Storage origin = Samples.storage("hot", 1);
-        cluster.terminate(a.name());
+        stop(a);
         store.callUntilAnswered(0, ports -> ports.rows().write(origin, rows));
         // A load leaves no hints, and its writer forgets it when killed: only a stream can bring these rows.
         load(origin, storage);
@@ -94,7 +94,7 @@ abstract class ChangeLogCases extends ChangeLogContract {
     @Test
     void aCommitLogWhosePositionsGoBackLosesNoChange() throws IOException {
         Path commitLog = Path.of(a.dataDir(), "commitlog");
-        cluster.terminate(a.name());
+        stop(a);
         Files.createFile(commitLog.resolve(FAR_FUTURE + "0000000000000.log"));
         store.reboot(a);
         start(a);
@@ -102,7 +102,7 @@ abstract class ChangeLogCases extends ChangeLogContract {
         write(0, storage, Samples.rows(rows.size(), 1));
         Map<String, Mark> marks = marks(0);
 
-        cluster.terminate(a.name());
+        stop(a);
         Disk.list(commitLog).forEach(Disk::delete);
         store.reboot(a);
         start(a);
@@ -116,7 +116,7 @@ abstract class ChangeLogCases extends ChangeLogContract {
 
     @Test
     void aLossOfPowerOrAnOldDiskMakesAMarkUnknown() throws IOException {
-        cluster.terminate(a.name());
+        stop(a);
         Path old = new Disk(a).snapshot();
         start(a);
         Map<String, Mark> marks = marks(0);
@@ -141,7 +141,7 @@ abstract class ChangeLogCases extends ChangeLogContract {
     void aLogThatOverflowsForgetsItsOldestMarks() throws IOException {
         Path settings = cluster.dir().resolve("conf").resolve(c.name()).resolve("node.properties");
         Files.writeString(settings, "\nchange.log.mib=1\n", APPEND);
-        cluster.terminate(c.name());
+        stop(c);
         start(c);
         Map<String, Mark> old = marks(0);
 
@@ -193,6 +193,13 @@ abstract class ChangeLogCases extends ChangeLogContract {
                 .filter(name -> name.startsWith(node.address() + ":"))
                 .findAny()
                 .orElseThrow();
+    }
+
+    /** Whoever stops a node may not wait that out, and a kill before a reboot costs the log. */
+    private void stop(Member node) throws IOException {
+        cluster.terminate(node.name());
+        assertThat(Files.readAllLines(cluster.log(node.name())))
+                .noneMatch(line -> line.contains("timed out shutting down"));
     }
 
     private void start(Member... nodes) {
