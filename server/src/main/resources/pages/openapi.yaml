@@ -557,7 +557,7 @@ paths:
     post:
       tags: [Access]
       summary: Issue a token
-      description: It works in this site at once, and in the others when they have heard of it.
+      description: It works at once in every site within reach. `409 token-exists` if a valid token has the name.
       x-role: operator
       requestBody:
         required: true
@@ -570,6 +570,7 @@ paths:
                 name: {type: string}
                 role: {$ref: "#/components/schemas/Role"}
                 prefix: {type: string, description: Only tables whose names begin with this.}
+                expiresIn: {type: string, pattern: "^[0-9.]+(ms|s|m|h|d)$", description: "At most 366d. Left out, it never expires."}
       responses:
         "201": {$ref: "#/components/responses/Token"}
         default: {$ref: "#/components/responses/Problem"}
@@ -624,6 +625,7 @@ paths:
     get:
       tags: [Watching]
       summary: Show sites, placements and the last seconds' traffic
+      description: A token with a prefix gets only the names of sites and placements, and the age of each site's news.
       x-role: reader
       responses:
         "200":
@@ -739,7 +741,7 @@ components:
           items: {type: object, properties: {step: {$ref: "#/components/schemas/State"}, site: {type: string}, at: {type: string, format: date-time}}}
     Token:
       type: object
-      required: [id, name, role, prefix, createdAt, createdBy, revoked]
+      required: [id, name, role, prefix, createdAt, createdBy, expiresAt, revoked]
       properties:
         id: {type: string}
         name: {type: string}
@@ -747,8 +749,9 @@ components:
         prefix: {type: string}
         createdAt: {type: string, format: date-time}
         createdBy: {type: string}
+        expiresAt: {type: [string, "null"], format: date-time}
         revoked: {type: boolean}
-        everywhere: {type: boolean, description: "In the answer to a revocation: whether every site has it. A site that is cut off accepts the token until it hears."}
+        everywhere: {type: boolean, description: "In the answer to an issue or a revocation: whether every site has heard of it."}
         token: {type: string, description: "The secret. It is shown once, when it is issued."}
     Traffic:
       type: object
@@ -761,7 +764,7 @@ components:
       properties:
         server: {type: string}
         site: {type: string}
-        traffic: {$ref: "#/components/schemas/Traffic"}
+        traffic: {oneOf: [{$ref: "#/components/schemas/Traffic"}, {type: "null"}]}
         placements:
           type: array
           items:
@@ -769,8 +772,8 @@ components:
             required: [name, usedBytes, freeBytes, agreedUpTo, agreementWaitingFor]
             properties:
               name: {type: string}
-              usedBytes: {type: integer, description: Over all sites.}
-              freeBytes: {type: integer}
+              usedBytes: {type: [integer, "null"], description: Over all sites.}
+              freeBytes: {type: [integer, "null"]}
               agreedUpTo: {type: [string, "null"], description: Every site has every write acknowledged before this time.}
               agreementWaitingFor: {type: [string, "null"], description: "What holds that time back, such as a node that does not answer."}
         sites:
@@ -878,6 +881,7 @@ components:
         - {const: no-destination, title: "409", description: No placement can take the tables.}
         - {const: placement-exists, title: "409", description: The name stands for another ring or profile.}
         - {const: placement-not-empty, title: "409", description: It still holds tables or retained copies.}
+        - {const: token-exists, title: "409", description: A valid token has that name.}
         - {const: too-many-tokens, title: "409", description: "There are 4,096 already."}
         - {const: document-too-large, title: "413", description: It is over 1 MiB.}
         - {const: batch-too-large, title: "413", description: "It is over 1,000 ops or 16 MiB."}

@@ -46,11 +46,11 @@ async function refresh() {
   if (thisRefresh !== latestRefresh) return;
   if (status.reason?.status === 401) {
     signOut();
-    return show(signInPage("That token is unknown, or has been revoked."));
+    return show(signInPage("That token is unknown, expired or revoked."));
   }
   // A server that is slow to answer is asked less often: watching must not add to its trouble.
   timer = setTimeout(refresh, Math.min(SLOWEST_MILLIS, REFRESH_MILLIS + 3 * (performance.now() - began)));
-  if (status.value) recordTraffic(status.value.traffic);
+  if (status.value?.traffic) recordTraffic(status.value.traffic);
 
   const failure = data.reason ?? status.reason;
   if (!failure) shown = { pathname: route.pathname, route, status: status.value, data: data.value, at: Date.now() };

@@ -103,6 +103,22 @@ class ConsoleIT {
     }
 
     @Test
+    void aTokenWithAPrefixSeesItsTablesAndNoFigures() {
+        client.tables().create("shop-1", "hot", 1).execute();
+        String token = client.tokens()
+                .create("shopkeeper", "reader", "shop-", null)
+                .execute()
+                .token();
+        browser.click("Sign out");
+        browser.type("input[name=token]", token + "\n");
+
+        browser.sees("only for some tables");
+        browser.click("Tables");
+        browser.click("shop-1");
+        browser.sees("hot/1");
+    }
+
+    @Test
     void saysWhenASitesNewsIsOld() throws IOException {
         browser.stopsSeeing("No news from");
         cluster.cut("us-west");

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -59,8 +60,8 @@ class SecureClusterIT {
     @AfterAll
     static void noSecretReachedALog() throws IOException {
         cluster.close();
-        String storageSecret =
-                Files.readString(dir.resolve("secrets/storage-secret")).strip();
+        String storageSecret = Files.readString(dir.resolve("secrets/generation-0/storage-secret"))
+                .strip();
         for (Member member : cluster.processes()) {
             assertThat(cluster.log(member.name()))
                     .content()
@@ -76,6 +77,54 @@ class SecureClusterIT {
         decant("move start t --placement cold --shards 8 --wait");
 
         assertThat(decant("doc get t key --site us-west").out()).contains("{\"stars\":5}");
+    }
+
+    @Test
+    void aTableStaysWhereItWasMadeThoughItsPlacementWasAddedOnTwoRingsAtOnce() {
+        List<Integer> exits = Stream.of("hot --site us-east", "cold --site us-west")
+                .map(ring -> CompletableFuture.supplyAsync(
+                        () -> attempt("placement add luke --ring " + ring).exit(), task -> new Thread(task).start()))
+                .toList()
+                .stream()
+                .map(CompletableFuture::join)
+                .toList();
+        assertThat(exits).contains(Exit.OK.code());
+        decant("table create raced --placement luke --shards 2");
+        decant("doc put raced key {\"stars\":4}");
+        decant("repair start raced --wait");
+
+        restart(cluster.processes().stream()
+                .filter(it -> it.role() != Member.Role.STORAGE)
+                .toList());
+
+        cluster.sites()
+                .forEach(site -> assertThat(
+                                decant("doc get raced key --site " + site).out())
+                        .contains("{\"stars\":4}"));
+    }
+
+    /** The whole rotation, under traffic, is the scenario {@code new-credentials}. */
+    @Test
+    void afterTheFirstStepOfARotationANodeTakesBothSecrets() throws IOException {
+        cluster.rotateCredentials();
+        Member cold = cluster.process("us-east-cold-1");
+        restart(List.of(cold));
+
+        for (String generation : List.of("generation-0", "generation-1")) {
+            String secret =
+                    Files.readString(dir.resolve("secrets").resolve(generation).resolve("storage-secret"));
+            cql(cold)
+                    .withSslContext(trusting)
+                    .withAuthCredentials("decant", secret.strip())
+                    .build()
+                    .close();
+        }
+    }
+
+    private static void restart(List<Member> members) {
+        members.forEach(member -> cluster.kill(member.name()));
+        members.forEach(member -> cluster.start(member.name()));
+        members.forEach(member -> cluster.awaitReady(member.name()));
     }
 
     @Test
@@ -109,26 +158,31 @@ class SecureClusterIT {
     @Test
     void cqlNeedsBothTlsAndThePassword() {
         String password = cluster.storage("us-east").rings().get("hot").password();
-        assertThatThrownBy(() -> cql().withAuthCredentials("decant", password).build())
+        assertThatThrownBy(
+                        () -> cql(node).withAuthCredentials("decant", password).build())
                 .isInstanceOf(AllNodesFailedException.class);
-        assertThatThrownBy(() -> cql().withSslContext(trusting).build())
+        assertThatThrownBy(() -> cql(node).withSslContext(trusting).build())
                 .hasMessageContaining("requires authentication");
-        assertThatThrownBy(() -> cql().withSslContext(trusting)
+        assertThatThrownBy(() -> cql(node)
+                        .withSslContext(trusting)
                         .withAuthCredentials("cassandra", "cassandra")
                         .build())
                 .hasMessageContaining("not this ring's secret");
     }
 
-    private static CqlSessionBuilder cql() {
+    private static CqlSessionBuilder cql(Member node) {
         return CqlSession.builder()
                 .addContactPoint(new InetSocketAddress(node.address(), Ring.CQL_PORT))
                 .withLocalDatacenter(node.site());
     }
 
     private static Run decant(String words) {
+        return attempt(words).exits(Exit.OK);
+    }
+
+    private static Run attempt(String words) {
         return Run.of(Stream.concat(Stream.of(words.split(" ")), Stream.of("--dir", dir.toString()))
-                        .toArray(String[]::new))
-                .exits(Exit.OK);
+                .toArray(String[]::new));
     }
 
     private static SSLSocket connect(String address, int port) throws IOException {

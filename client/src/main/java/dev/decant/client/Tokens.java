@@ -1,5 +1,6 @@
 package dev.decant.client;
 
+import java.time.Duration;
 import java.util.List;
 
 /** Who may call, and the record of what operators did. */
@@ -11,8 +12,9 @@ public final class Tokens {
      *
      * @param role {@code reader}, {@code writer} or {@code operator}
      * @param prefix it reaches only tables whose names start so
+     * @param expiresAt null for never
      * @param token the secret, in the answer to {@link #create} and never again
-     * @param everywhere in the answer to {@link #revoke}: whether every site has heard
+     * @param everywhere in the answers to {@link #create} and {@link #revoke}: whether every site has heard
      */
     public record Token(
             String id,
@@ -21,6 +23,7 @@ public final class Tokens {
             String prefix,
             String createdAt,
             String createdBy,
+            String expiresAt,
             boolean revoked,
             String token,
             Boolean everywhere) {}
@@ -40,9 +43,11 @@ public final class Tokens {
         this.transport = transport;
     }
 
-    public Call<Token> create(String name, String role, String prefix) {
-        record Rights(String name, String role, String prefix) {}
-        return transport.call(Request.post("tokens").body(new Rights(name, role, prefix)), Token.class);
+    /** The prefix may be null for all tables, and the lifetime for ever. */
+    public Call<Token> create(String name, String role, String prefix, Duration lifetime) {
+        record Rights(String name, String role, String prefix, String expiresIn) {}
+        return transport.call(
+                Request.post("tokens").body(new Rights(name, role, prefix, Request.spell(lifetime))), Token.class);
     }
 
     public Call<List<Token>> list() {

@@ -1,6 +1,7 @@
 package dev.decant.cluster;
 
 import dev.decant.cassandra.StoreConfig;
+import dev.decant.cluster.layout.CredentialRotation;
 import dev.decant.cluster.layout.Credentials;
 import dev.decant.cluster.layout.Launch;
 import dev.decant.cluster.layout.NodeFiles;
@@ -28,7 +29,7 @@ final class Blueprint {
     private final Shape shape;
     private final Sizing sizing;
     private final Topology topology;
-    private final Credentials credentials;
+    private Credentials credentials;
 
     Blueprint(Folder folder, Shape shape) throws IOException {
         this.folder = folder;
@@ -39,6 +40,19 @@ final class Blueprint {
     }
 
     void write() throws IOException {
+        writeProcesses();
+        ClusterFile.of(topology, credentials, folder::data)
+                .withDelay(shape.delay())
+                .write(folder.clusterFile());
+    }
+
+    void rotateCredentials() throws IOException {
+        CredentialRotation.advance(folder.secrets());
+        credentials = Credentials.keptIn(folder.secrets(), shape.secure());
+        writeProcesses();
+    }
+
+    private void writeProcesses() throws IOException {
         List<Path> jars = Jars.frozen(Jars.ofDecant(), folder.jars());
         writeNodes();
         writeLink(jars);
@@ -48,9 +62,6 @@ final class Blueprint {
                     .render(sizing.of(service), launch, "dev.decant.cluster.rig.RiggedService")
                     .writeTo(launch.folder());
         }
-        ClusterFile.of(topology, credentials, folder::data)
-                .withDelay(shape.delay())
-                .write(folder.clusterFile());
     }
 
     /** How this process, which makes the schema, reaches the rings. */

@@ -28,6 +28,9 @@ public final class LocalCluster implements AutoCloseable {
     private final Switchboard switchboard;
     private final Thread downOnExit = new Thread(this::down);
 
+    /** Null in a process that has only attached. */
+    private Blueprint blueprint;
+
     private LocalCluster(Folder folder) {
         this.folder = folder;
         this.startup = new Startup(folder);
@@ -47,6 +50,7 @@ public final class LocalCluster implements AutoCloseable {
         Folder folder = new Folder(dir);
         Blueprint blueprint = writeFiles(folder, shape);
         LocalCluster cluster = new LocalCluster(folder);
+        cluster.blueprint = blueprint;
         Runtime.getRuntime().addShutdownHook(cluster.downOnExit);
         try {
             cluster.startup.found(blueprint.storage(), progress);
@@ -163,6 +167,15 @@ public final class LocalCluster implements AutoCloseable {
             return Json.MAPPER.treeToValue(Json.MAPPER.readTree(config.toFile()).get("storage"), StoreConfig.class);
         } catch (IOException e) {
             throw new ClusterException("cannot read " + config, e);
+        }
+    }
+
+    /** Takes one step of a rotation, which each process follows at its next start. Only for a cluster that this process brought up. */
+    public void rotateCredentials() {
+        try {
+            blueprint.rotateCredentials();
+        } catch (IOException e) {
+            throw new ClusterException("cannot write the cluster's files", e);
         }
     }
 

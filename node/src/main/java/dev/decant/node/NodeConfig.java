@@ -16,7 +16,7 @@ import java.util.Properties;
  * @param neighbours the internode addresses of the ring's other nodes in this site
  * @param distant those of its nodes in all other sites
  * @param bulkPort where the node takes bulk calls from its own site
- * @param secret what callers of the bulk port must show
+ * @param secrets callers of the bulk port must show one of them, and this node shows the first
  * @param changeLogBytes the most that the change log may take
  * @param founding whether this is the ring's very first start, the only one at which an empty disk lacks nothing
  */
@@ -28,7 +28,7 @@ public record NodeConfig(
         List<String> neighbours,
         List<String> distant,
         int bulkPort,
-        String secret,
+        List<String> secrets,
         long changeLogBytes,
         boolean founding) {
     private static final long DEFAULT_CHANGE_LOG_PERCENT = 2;
@@ -48,7 +48,7 @@ public record NodeConfig(
                 list(file.getProperty("neighbours")),
                 list(file.getProperty("distant")),
                 Integer.parseInt(file.getProperty("bulk.port")),
-                file.getProperty("secret"),
+                list(file.getProperty("secret")),
                 changeLogBytes(file.getProperty("change.log.mib"), dataDir),
                 founding);
     }

@@ -74,7 +74,7 @@ public final class NodeMain {
         if (config.founding()) {
             daemon.awaitAlive(distant, FOR_EVER);
         }
-        BulkService.start(config.bulkPort(), config.secret(), daemon.changes());
+        BulkService.start(config.bulkPort(), config.secrets(), daemon.changes());
         daemon.openToClients();
     }
 

@@ -5,8 +5,10 @@ import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.cassandra.auth.AuthenticatedUser;
 import org.apache.cassandra.auth.IAuthenticator;
 import org.apache.cassandra.auth.IResource;
@@ -17,11 +19,13 @@ import org.apache.cassandra.exceptions.AuthenticationException;
  * a table, so it starts with a default one, and cannot admit anyone while that table's replicas are cut off or empty.
  */
 public final class SecretAuthenticator implements IAuthenticator {
-    private final byte[] sha256;
+    private final List<byte[]> digests;
 
-    /** Takes a digest, because Cassandra logs its configuration. */
+    /** Takes digests, because Cassandra logs its configuration. There are two while the secret is being changed. */
     public SecretAuthenticator(Map<String, String> parameters) {
-        sha256 = HexFormat.of().parseHex(parameters.get("sha256"));
+        digests = Stream.of(parameters.get("sha256").split(",", -1))
+                .map(HexFormat.of()::parseHex)
+                .toList();
     }
 
     @Override
@@ -38,7 +42,7 @@ public final class SecretAuthenticator implements IAuthenticator {
     private AuthenticatedUser admit(String password) {
         byte[] given =
                 Hashing.sha256().hashString(password, StandardCharsets.UTF_8).asBytes();
-        if (!MessageDigest.isEqual(given, sha256)) {
+        if (digests.stream().noneMatch(digest -> MessageDigest.isEqual(given, digest))) {
             throw new AuthenticationException("the password is not this ring's secret");
         }
         return AuthenticatedUser.ANONYMOUS_USER;

@@ -17,12 +17,15 @@ export const overview = {
     return getIfAllowed("/v1/batches");
   },
 
-  render: (batches, status) => [
-    h("div.stack", batches?.batches.filter((batch) => !hasEnded(batch)).map(batchCard)),
-    trafficPlots(status),
-    siteCards(status),
-    placementCard(status),
-  ],
+  render(batches, status) {
+    if (!status.traffic) return h("p.notice", "This token is only for some tables. See Tables and Moves.");
+    return [
+      h("div.stack", batches?.batches.filter((batch) => !hasEnded(batch)).map(batchCard)),
+      trafficPlots(status),
+      siteCards(status),
+      placementCard(status),
+    ];
+  },
 };
 
 /** Counting each placement's tables reads the whole catalog, so it is asked for seldom, and never waited for. */

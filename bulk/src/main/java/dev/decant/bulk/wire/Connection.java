@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.zip.CRC32C;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -56,7 +57,7 @@ final class Connection implements AutoCloseable {
     private final DataOutputStream out;
     private final Parcel message = new Parcel();
 
-    Connection(Socket socket, End end, String secret) throws IOException {
+    Connection(Socket socket, End end, List<String> secrets) throws IOException {
         this.socket = socket;
         socket.setTcpNoDelay(true);
         in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
@@ -66,10 +67,10 @@ final class Connection implements AutoCloseable {
         RANDOM.nextBytes(mine);
         byte[] theirs = swap(mine);
         if (end == End.CALLER) {
-            check(swap(proof(secret, end, theirs, mine)), proof(secret, End.CALLEE, mine, theirs));
+            identify(swap(proof(secrets.get(0), end, theirs, mine)), secrets.subList(0, 1), End.CALLEE, mine, theirs);
         } else {
             // The caller goes first, so that an outsider gets nothing to guess the secret from.
-            check(in.readNBytes(NONCE_BYTES), proof(secret, End.CALLER, mine, theirs));
+            String secret = identify(in.readNBytes(NONCE_BYTES), secrets, End.CALLER, mine, theirs);
             out.write(proof(secret, end, theirs, mine));
             out.flush();
         }
@@ -81,10 +82,13 @@ final class Connection implements AutoCloseable {
         return in.readNBytes(bytes.length);
     }
 
-    private static void check(byte[] given, byte[] expected) throws IOException {
-        if (!MessageDigest.isEqual(given, expected)) {
-            throw new IOException("the two ends differ in their bulk secret, TLS or version");
-        }
+    /** The secret that the other end has proved. */
+    private static String identify(byte[] given, List<String> secrets, End prover, byte[] challenge, byte[] salt)
+            throws IOException {
+        return secrets.stream()
+                .filter(secret -> MessageDigest.isEqual(given, proof(secret, prover, challenge, salt)))
+                .findFirst()
+                .orElseThrow(() -> new IOException("the two ends differ in their bulk secret, TLS or version"));
     }
 
     private static byte[] proof(String secret, End prover, byte[] challenge, byte[] salt) {

@@ -110,7 +110,7 @@ public final class Dialer implements AutoCloseable {
         try {
             socket.connect(new InetSocketAddress(address.host(), address.port()), SILENCE_MILLIS);
             socket.setSoTimeout(SILENCE_MILLIS);
-            return new Connection(secured(socket, address), Connection.End.CALLER, access.secret());
+            return new Connection(secured(socket, address), Connection.End.CALLER, access.secrets());
         } catch (IOException e) {
             Connection.close(socket);
             throw e;

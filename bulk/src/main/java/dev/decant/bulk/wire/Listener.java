@@ -13,6 +13,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,7 +32,7 @@ public final class Listener implements AutoCloseable {
 
     private final Object target;
     private final Map<String, Method> methods;
-    private final String secret;
+    private final List<String> secrets;
     private final ServerSocket server;
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService pulse =
@@ -40,7 +41,7 @@ public final class Listener implements AutoCloseable {
     public <T> Listener(InetSocketAddress address, Access access, Class<T> service, T target) throws IOException {
         this.target = target;
         this.methods = Arrays.stream(service.getMethods()).collect(Collectors.toMap(Method::getName, method -> method));
-        this.secret = access.secret();
+        this.secrets = access.secrets();
         server = access.tls().isPresent()
                 ? access.tls().get().getServerSocketFactory().createServerSocket()
                 : new ServerSocket();
@@ -91,7 +92,7 @@ public final class Listener implements AutoCloseable {
 
         void serve() {
             try {
-                connection = new Connection(socket, Connection.End.CALLEE, secret);
+                connection = new Connection(socket, Connection.End.CALLEE, secrets);
                 setWorking(false);
                 while (true) {
                     Method method = methods.get((String) Codec.read(String.class, connection.receiveValues()));

@@ -58,6 +58,13 @@ public class WireTest {
     }
 
     @Test
+    void aListenerTakesItsSecondSecretToo() {
+        Echo echo = dial(new Access("the following secret", Optional.empty()), listener.port());
+
+        assertThat(echo.twice(SPANS, "", new Parcel())).hasSize(2);
+    }
+
+    @Test
     void theWrongSecretGetsNothingDone() {
         Echo echo = dial(new Access("another long secret", Optional.empty()), listener.port());
 
@@ -80,20 +87,24 @@ public class WireTest {
 
     private Listener listen() throws IOException {
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        return new Listener(address, ACCESS, Echo.class, (spans, how, into) -> {
-            calls.incrementAndGet();
-            switch (how) {
-                case "refuse" -> throw new Unavailable("no room");
-                case "corrupt" -> throw new BadChecksum(new Storage("0".repeat(32), "hot", 1), Key.of("clé"));
-                case "slowly" ->
-                    new CompletableFuture<>()
-                            .completeOnTimeout(null, 2500, TimeUnit.MILLISECONDS)
-                            .join();
-                default -> {}
-            }
-            into.room(LARGE.length).put(LARGE);
-            return List.of(spans, spans);
-        });
+        return new Listener(
+                address,
+                new Access(List.of("the right secret", "the following secret"), Optional.empty()),
+                Echo.class,
+                (spans, how, into) -> {
+                    calls.incrementAndGet();
+                    switch (how) {
+                        case "refuse" -> throw new Unavailable("no room");
+                        case "corrupt" -> throw new BadChecksum(new Storage("0".repeat(32), "hot", 1), Key.of("clé"));
+                        case "slowly" ->
+                            new CompletableFuture<>()
+                                    .completeOnTimeout(null, 2500, TimeUnit.MILLISECONDS)
+                                    .join();
+                        default -> {}
+                    }
+                    into.room(LARGE.length).put(LARGE);
+                    return List.of(spans, spans);
+                });
     }
 
     private static Echo dial(Access access, int port) {

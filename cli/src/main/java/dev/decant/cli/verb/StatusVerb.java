@@ -1,6 +1,7 @@
 package dev.decant.cli.verb;
 
 import dev.decant.cli.terminal.Columns;
+import dev.decant.cli.terminal.Exit;
 import dev.decant.cli.terminal.Units;
 import dev.decant.client.Batch;
 import dev.decant.client.DecantException.Refused;
@@ -26,9 +27,12 @@ public final class StatusVerb implements Runnable {
 
     @Override
     public void run() {
+        Status seen = session.client().status().execute();
+        if (seen.traffic() == null) {
+            throw Exit.REFUSED.because("the status concerns all tables: use a token without a prefix");
+        }
         session.show(
-                session.client().status().execute(),
-                status -> String.join("\n\n", heading(status), sites(status), placements(status)) + batches());
+                seen, status -> String.join("\n\n", heading(status), sites(status), placements(status)) + batches());
     }
 
     private static String heading(Status status) {

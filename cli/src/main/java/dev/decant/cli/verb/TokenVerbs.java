@@ -1,8 +1,12 @@
 package dev.decant.cli.verb;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.decant.cli.terminal.Columns;
 import dev.decant.cli.terminal.Exit;
 import dev.decant.client.Tokens.Token;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,9 +16,11 @@ import picocli.CommandLine.Parameters;
 @Command(name = "token", description = "Create, list and revoke tokens.", footer = """
 
                 Examples:
-                  decant token create storefront --role reader --prefix reviews: > token
+                  decant token create storefront --role reader --prefix reviews: --expires-in 90d > token
                   decant token revoke storefront""")
 public final class TokenVerbs {
+    private static final String VALID = "valid";
+
     @Command(description = "Create a token, and print it. It cannot be shown again.")
     void create(
             @Parameters(paramLabel = "NAME", description = "Who it is for; the audit record shows this.") String name,
@@ -26,10 +32,12 @@ public final class TokenVerbs {
                     String role,
             @Option(names = "--prefix", paramLabel = "PREFIX", description = "Only tables whose names start so.")
                     String prefix,
+            @Option(names = "--expires-in", paramLabel = "DURATION", description = "At most 366d (default: never).")
+                    Duration lifetime,
             @Mixin Change change) {
         var tokens = change.client().tokens();
         if (change.proceedsTo("create the " + role + " token " + name + " for " + reach(prefix))) {
-            Token token = tokens.create(name, role, prefix).execute();
+            Token token = tokens.create(name, role, prefix, lifetime).execute();
             change.terminal().note("Created token " + token.id() + ". Keep it now: only its hash is stored.");
             change.show(token, Token::token);
         }
@@ -46,7 +54,8 @@ public final class TokenVerbs {
             @Mixin Change.Destructive change) {
         var tokens = change.client().tokens();
         List<Token> named = tokens.list().execute().stream()
-                .filter(token -> token.id().equals(which) || (token.name().equals(which) && !token.revoked()))
+                .filter(token -> token.id().equals(which)
+                        || (token.name().equals(which) && state(token).equals(VALID)))
                 .toList();
         if (named.size() != 1) {
             throw Exit.REFUSED.because(
@@ -66,7 +75,7 @@ public final class TokenVerbs {
     }
 
     private static Columns summary(List<Token> tokens) {
-        var columns = Columns.headed("ID", "NAME", "ROLE", "REACH", "CREATED", "BY", "STATE");
+        var columns = Columns.headed("ID", "NAME", "ROLE", "REACH", "CREATED", "BY", "EXPIRES", "STATE");
         for (Token t : tokens) {
             columns.row(
                     t.id(),
@@ -75,9 +84,16 @@ public final class TokenVerbs {
                     reach(t.prefix()),
                     t.createdAt(),
                     t.createdBy(),
-                    t.revoked() ? "revoked" : "valid");
+                    requireNonNullElse(t.expiresAt(), "never"),
+                    state(t));
         }
         return columns;
+    }
+
+    private static String state(Token token) {
+        boolean isExpired =
+                token.expiresAt() != null && Instant.parse(token.expiresAt()).isBefore(Instant.now());
+        return token.revoked() ? "revoked" : isExpired ? "expired" : VALID;
     }
 
     private static String reach(String prefix) {

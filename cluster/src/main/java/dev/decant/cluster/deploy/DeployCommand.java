@@ -1,6 +1,7 @@
 package dev.decant.cluster.deploy;
 
 import dev.decant.cluster.ClusterException;
+import dev.decant.cluster.layout.CredentialRotation;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.Topology;
 import java.io.IOException;
@@ -50,6 +51,28 @@ public final class DeployCommand {
             result.printf("  %s is the first operator's token%n", out.resolve("secrets/token"));
         } catch (IOException e) {
             throw new ClusterException("cannot write " + out, e);
+        }
+    }
+
+    @Command(
+            description =
+                    "Take one of the three steps that replace the storage secret and the certificate authority, and render again.")
+    void rotate(
+            @Parameters(paramLabel = "TOPOLOGY", description = "The topology file.") Path source,
+            @Option(names = "--out", required = true, paramLabel = "DIR", description = "As it was rendered.")
+                    Path out) {
+        // First as it is, so that a mistake in the topology takes no step.
+        render(source, out);
+        try {
+            CredentialRotation rotation = CredentialRotation.advance(out.resolve("secrets"));
+            new Rendering(TopologyFile.read(source), out).write();
+            spec.commandLine()
+                    .getOut()
+                    .printf(
+                            "Rendered %s.%nCopy the files and restart every process, one at a time, before the next step.%n",
+                            rotation);
+        } catch (IOException e) {
+            throw new ClusterException("cannot write " + out + "; mend that, and run `deploy render`", e);
         }
     }
 

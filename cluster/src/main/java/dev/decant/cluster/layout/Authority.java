@@ -15,6 +15,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -36,38 +37,58 @@ import org.bouncycastle.util.IPAddress;
 
 /** A deployment's own certificate authority. It gives each process a key, and a certificate that names its address. */
 public final class Authority {
-    /** The authority's certificate: all that a client needs. */
+    /** The certificates of the accepted generations: all that a client needs. */
     static final String TRUSTED = "ca.pem";
     /** A process's key, then its certificate. */
     static final String IDENTITY = "identity.pem";
 
-    private static final X500Name NAME = new X500Name("CN=Decant authority");
+    private static final String KEY = "ca.key";
+    private static final String CERTIFICATE = "ca.crt";
     private static final Duration OWN_LIFE = Duration.ofDays(3650);
     private static final Duration ISSUED_LIFE = Duration.ofDays(825);
     private static final Duration SLOW_CLOCKS = Duration.ofDays(1);
 
+    private final X500Name name;
     private final PrivateKey key;
     private final Path certificateFile;
 
-    private Authority(PrivateKey key, Path certificateFile) {
+    private Authority(X500Name name, PrivateKey key, Path certificateFile) {
+        this.name = name;
         this.key = key;
         this.certificateFile = certificateFile;
     }
 
-    static Authority keptIn(Path folder) throws IOException {
-        Path keyFile = folder.resolve("ca.key");
-        if (!Files.exists(keyFile)) {
-            KeyPair pair = newKeyPair();
-            X509v3CertificateBuilder own = draft(NAME, pair, OWN_LIFE)
-                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-            Files.writeString(folder.resolve(TRUSTED), signed(own, pair.getPrivate()));
-            Files.writeString(keyFile, pem(new JcaPKCS8Generator(pair.getPrivate(), null)));
+    /** @param generations the folders of all that are trusted. The first one signs */
+    static Authority keptIn(Path folder, List<Path> generations) throws IOException {
+        StringBuilder trusted = new StringBuilder();
+        for (Path generation : generations) {
+            if (!Files.exists(generation.resolve(KEY))) {
+                create(generation);
+            }
+            trusted.append(Files.readString(generation.resolve(CERTIFICATE)));
         }
-        try (Reader reader = Files.newBufferedReader(keyFile)) {
+        Path signer = generations.get(0);
+        try (Reader reader = Files.newBufferedReader(signer.resolve(KEY))) {
             PrivateKeyInfo key = (PrivateKeyInfo) new PEMParser(reader).readObject();
-            return new Authority(new JcaPEMKeyConverter().getPrivateKey(key), folder.resolve(TRUSTED));
+            return new Authority(
+                    nameOf(signer),
+                    new JcaPEMKeyConverter().getPrivateKey(key),
+                    Files.writeString(folder.resolve(TRUSTED), trusted));
         }
+    }
+
+    private static void create(Path generation) throws IOException {
+        KeyPair pair = newKeyPair();
+        X509v3CertificateBuilder own = draft(nameOf(generation), nameOf(generation), pair, OWN_LIFE)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+        Files.writeString(generation.resolve(CERTIFICATE), signed(own, pair.getPrivate()));
+        Files.writeString(generation.resolve(KEY), pem(new JcaPKCS8Generator(pair.getPrivate(), null)));
+    }
+
+    /** Each has its own, as some clients try only the first authority of a name. */
+    private static X500Name nameOf(Path generation) {
+        return new X500Name("CN=Decant authority " + generation.getFileName());
     }
 
     public Path certificateFile() {
@@ -83,10 +104,11 @@ public final class Authority {
         certify(files, service.name(), service.address(), KeyPurposeId.id_kp_serverAuth);
     }
 
-    private void certify(ProcessFiles files, String name, String address, KeyPurposeId... purposes) throws IOException {
+    private void certify(ProcessFiles files, String process, String address, KeyPurposeId... purposes)
+            throws IOException {
         KeyPair pair = newKeyPair();
         int form = IPAddress.isValid(address) ? GeneralName.iPAddress : GeneralName.dNSName;
-        X509v3CertificateBuilder draft = draft(new X500Name("CN=" + name), pair, ISSUED_LIFE)
+        X509v3CertificateBuilder draft = draft(name, new X500Name("CN=" + process), pair, ISSUED_LIFE)
                 .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(new GeneralName(form, address)))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
         files.add(TRUSTED, Files.readString(certificateFile))
@@ -103,10 +125,10 @@ public final class Authority {
         }
     }
 
-    private static X509v3CertificateBuilder draft(X500Name subject, KeyPair pair, Duration life) {
+    private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, KeyPair pair, Duration life) {
         Instant now = Instant.now();
         return new JcaX509v3CertificateBuilder(
-                NAME,
+                issuer,
                 new BigInteger(127, new SecureRandom()),
                 Date.from(now.minus(SLOW_CLOCKS)),
                 Date.from(now.plus(life)),

@@ -7,25 +7,38 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 
 /**
  * A deployment's secrets. They are made once and kept in a folder, so that rendering again changes none of them.
  *
  * @param token the first operator's
- * @param storageSecret what servers and movers show to storage nodes
+ * @param storageSecrets storage nodes accept each, and every process shows the first: see {@link CredentialRotation}
  * @param authority present where everything is to use TLS
  */
-public record Credentials(String token, String storageSecret, Optional<Authority> authority) {
+public record Credentials(String token, List<String> storageSecrets, Optional<Authority> authority) {
     private static final int SECRET_BYTES = 24;
 
     public static Credentials keptIn(Path folder, boolean secure) throws IOException {
         ProcessFiles.createPrivate(folder);
+        List<Path> generations = new ArrayList<>();
+        List<String> secrets = new ArrayList<>();
+        for (int number : CredentialRotation.keptIn(folder).generations()) {
+            Path generation = Files.createDirectories(folder.resolve("generation-" + number));
+            generations.add(generation);
+            secrets.add(secretIn(generation.resolve("storage-secret")));
+        }
         return new Credentials(
                 secretIn(folder.resolve("token")),
-                secretIn(folder.resolve("storage-secret")),
-                secure ? Optional.of(Authority.keptIn(folder)) : Optional.empty());
+                secrets,
+                secure ? Optional.of(Authority.keptIn(folder, generations)) : Optional.empty());
+    }
+
+    public String storageSecret() {
+        return storageSecrets.get(0);
     }
 
     public boolean secure() {

@@ -58,7 +58,7 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
                 .with("data", data)
                 .with("run", run)
                 .with("bulkPort", Ring.BULK_PORT)
-                .with("secret", credentials.storageSecret())
+                .with("secret", String.join(",", credentials.storageSecrets()))
                 .text();
     }
 
@@ -86,7 +86,11 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
 
     private String secureYaml(Path folder) {
         return new Template("cassandra-secure.yaml")
-                .with("secretSha256", Credentials.sha256(credentials.storageSecret()))
+                .with(
+                        "secretSha256",
+                        credentials.storageSecrets().stream()
+                                .map(Credentials::sha256)
+                                .collect(Collectors.joining(",")))
                 .with("identity", folder.resolve(Authority.IDENTITY))
                 .with("trusted", folder.resolve(Authority.TRUSTED))
                 .text();

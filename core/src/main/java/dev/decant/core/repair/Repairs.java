@@ -1,5 +1,6 @@
 package dev.decant.core.repair;
 
+import java.util.Arrays;
 import dev.decant.core.Refusal;
 import dev.decant.core.Settings;
 import dev.decant.core.catalog.Catalog;
@@ -58,6 +59,15 @@ public final class Repairs {
                             .seal());
         }
 
+        /** What the names of all its tables begin with. */
+        String commonPrefix() {
+            List<String> names = tables.filter(it -> !it.isEmpty()).orElse(List.of(""));
+            String first = names.get(0);
+            int differ = Arrays.mismatch(
+                    first.toCharArray(), names.get(names.size() - 1).toCharArray());
+            return differ < 0 ? first : first.substring(0, differ);
+        }
+
         static Open of(Line line) {
             return Wire.read(line.value(), in -> new Open(line.key(), in.optional(it -> it.list(Wire.In::text))));
         }
@@ -86,12 +96,13 @@ public final class Repairs {
                         settings.limits().catalogCalls(),
                         table -> catalog.load(table)
                                 .thenApply(facts -> facts.current().orElseThrow(() -> Refusal.noTable(table))))
-                .thenCompose(known -> ports.ledger().write(STATES, List.of(lineOf(open.id(), State.RUNNING))))
+                .thenCompose(known -> ports.ledger().write(STATES, List.of(lineOf(open, State.RUNNING))))
                 .thenCompose(written -> ports.ledger().write(OPEN, List.of(open.toLine())))
                 .thenApply(written -> open.id());
     }
 
-    public CompletableFuture<State> status(String id) {
+    /** A repair counts as unknown unless the names of all its tables begin with the prefix. */
+    public CompletableFuture<State> status(String id, String prefix) {
         if (!Rank.isId(id)) {
             return CompletableFuture.failedFuture(unknown(id));
         }
@@ -100,7 +111,8 @@ public final class Repairs {
                         here.filter(line -> stateOf(line) != State.RUNNING).isPresent()
                                 ? CompletableFuture.completedFuture(here)
                                 : askWhereItRuns(id, here))
-                .thenApply(line -> stateOf(line.orElseThrow(() -> unknown(id))));
+                .thenApply(line -> stateOf(
+                        line.filter(it -> prefixOf(it).startsWith(prefix)).orElseThrow(() -> unknown(id))));
     }
 
     /** Other sites are asked only about a repair that is not open here: during a cut, asking them takes seconds. */
@@ -117,12 +129,22 @@ public final class Repairs {
         return Agreement.load(ports, settings);
     }
 
-    static Line lineOf(String id, State state) {
-        return new Line(id, state.code(), Wire.out().seal());
+    static Line lineOf(Open repair, State state) {
+        return new Line(
+                repair.id(),
+                state.code(),
+                Wire.out().text(repair.commonPrefix()).seal());
     }
 
     private static State stateOf(Line line) {
-        return Wire.read(line.value(), in -> Coded.of(State.class, line.stamp()));
+        return Wire.read(line.value(), in -> {
+            in.text();
+            return Coded.of(State.class, line.stamp());
+        });
+    }
+
+    private static String prefixOf(Line line) {
+        return Wire.read(line.value(), Wire.In::text);
     }
 
     private static Refusal unknown(String id) {

@@ -56,7 +56,7 @@ final class RequestedRepairs {
 
     private CompletableFuture<Void> end(Open open, State state) {
         return ports.ledger()
-                .write(Repairs.STATES, List.of(Repairs.lineOf(open.id(), state)))
+                .write(Repairs.STATES, List.of(Repairs.lineOf(open, state)))
                 .thenCompose(written -> ports.ledger().erase(Repairs.OPEN, open.id(), open.id(), Integer.MAX_VALUE));
     }
 }

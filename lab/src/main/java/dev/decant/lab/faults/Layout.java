@@ -12,7 +12,9 @@ public enum Layout {
     /** The same, on nodes that keep no hints. */
     RINGS_WITHOUT_HINTS,
     /** One ring of six nodes in each of two sites, so that no node holds every row. */
-    WIDE;
+    WIDE,
+/** Like {@link #REPLICAS}, with TLS and passwords on every connection. */
+SECURE;
 
     Shape shape(Form form) {
         Shape shape = new Shape()
@@ -25,7 +27,7 @@ public enum Layout {
             shape.lease(Duration.ofSeconds(4));
         }
         return switch (this) {
-            case REPLICAS -> shape.nodes(3).sharedRing(true);
+            case REPLICAS, SECURE -> shape.nodes(3).sharedRing(true).secure(this == SECURE);
             case RINGS, RINGS_WITHOUT_HINTS -> shape.nodes(1).catalogRing(true).hints(this == RINGS);
             case WIDE -> shape.sites(2).nodes(6).sharedRing(true);
         };

@@ -3,6 +3,7 @@ package dev.decant.lab.faults;
 import dev.decant.lab.faults.scenario.Backlogs;
 import dev.decant.lab.faults.scenario.BadDisks;
 import dev.decant.lab.faults.scenario.Crashes;
+import dev.decant.lab.faults.scenario.CredentialChange;
 import dev.decant.lab.faults.scenario.Destinations;
 import dev.decant.lab.faults.scenario.Disks;
 import dev.decant.lab.faults.scenario.GhostPromotion;
@@ -46,6 +47,7 @@ public enum Scenario {
     RUSH(Layout.REPLICAS, Backlogs::rush),
     FLAPPING(Layout.RINGS, Networks::flapping),
     CLOCKS(Layout.RINGS, Networks::clocks),
+    NEW_CREDENTIALS(Layout.SECURE, CredentialChange::run),
     OVERLOAD(Layout.REPLICAS, Overload::run),
     SOAK(Layout.REPLICAS, Soak::run),
     SOAK_RINGS(Layout.RINGS, Soak::run);
@@ -58,11 +60,11 @@ public enum Scenario {
         this.script = script;
     }
 
-    /** The soaks, the long lag and the wide ones are only larger runs of other scenarios, so the short form leaves them out. */
+    /** The soaks, the long lag and the wide ones are only larger runs of other scenarios, so the short form leaves them out. So it does new credentials, which restart a cluster of their own three times. */
     public static List<Scenario> all(Form form) {
         return List.of(values()).stream()
                 .filter(each -> form == Form.LONG
-                        || (each != LONG_LAG && each != SOAK && each != SOAK_RINGS && each.layout != Layout.WIDE))
+                        || (each != NEW_CREDENTIALS && each != LONG_LAG && each != SOAK && each != SOAK_RINGS && each.layout != Layout.WIDE))
                 .toList();
     }
 

@@ -24,6 +24,10 @@ public final class Stage implements AutoCloseable {
         this.shape = shape;
         this.cluster = LocalCluster.up(dir, shape);
         Runtime.getRuntime().addShutdownHook(closeOnExit);
+        if (cluster.file().tls().isPresent()) {
+            // Clients read their authorities once, so the next one must be on file before they start.
+            cluster.rotateCredentials();
+        }
     }
 
     public LocalCluster cluster() {

@@ -15,11 +15,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** docs/security.md. */
 abstract class AccessCases {
     private static final List<String> ROLES = List.of("reader", "writer", "operator");
+
+    private static final AtomicInteger NAMES = new AtomicInteger();
 
     private final Sites sites;
     private final Api api;
@@ -98,6 +101,42 @@ abstract class AccessCases {
         assertThat(as("reader", "mine-").batch(ops))
                 .extracting(it -> it.get("status").asInt())
                 .containsExactly(200, 403, 403);
+    }
+
+    @Test
+    void aPrefixHidesMetricsAddressesAndOtherTablesRepairs() {
+        sites.create("own-1", 1);
+        sites.create("owned-by-others", 1);
+        Api own = as("reader", "own-");
+
+        own.get("/metrics").expect(403, "forbidden");
+        await(() -> api.get("/v1/status").text(), it -> it.contains("127."));
+        assertThat(own.get("/v1/status").expect(200).toString())
+                .contains("hot", "\"traffic\":null")
+                .doesNotContain("127.");
+        own.get(repairOf("'own-1'")).expect(200);
+        own.get(repairOf("'owned-by-others'")).expect(404, "repair-not-found");
+        own.get(repairOf("'own-1','owned-by-others'")).expect(404, "repair-not-found");
+    }
+
+    private String repairOf(String tables) {
+        return "/v1/repairs/"
+                + api.post("/v1/repairs", "{'tables':[" + tables + "]}")
+                        .expect(202)
+                        .get("id")
+                        .asText();
+    }
+
+    @Test
+    void aTokenKeepsItsNameInEverySiteUntilItExpires() {
+        api.post("/v1/tokens", "{'name':'lasting','role':'reader','expiresIn':'90d'}")
+                .expect(201);
+        sites.last().post("/v1/tokens", "{'name':'lasting','role':'writer'}").expect(409, "token-exists");
+
+        String wanted = "{'name':'brief','role':'reader','expiresIn':'1s'}";
+        String secret = api.post("/v1/tokens", wanted).expect(201).get("token").asText();
+        await(() -> sites.last().as(secret).get("/v1/status").status(), it -> it == 401);
+        api.post("/v1/tokens", wanted).expect(201);
     }
 
     @Test
@@ -187,7 +226,8 @@ abstract class AccessCases {
     }
 
     private Api as(String role, String prefix) {
-        String wanted = "{'name':'test-%s','role':'%1$s','prefix':'%2$s'}".formatted(role, prefix);
+        String wanted = "{'name':'test-%s-%3$d','role':'%1$s','prefix':'%2$s'}"
+                .formatted(role, prefix, NAMES.incrementAndGet());
         return api.as(api.post("/v1/tokens", wanted).expect(201).get("token").asText());
     }
 }

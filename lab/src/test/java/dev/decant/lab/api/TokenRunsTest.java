@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -98,7 +99,11 @@ class TokenRunsTest {
         void act(int number) {
             Server server = servers[number];
             if (held.isEmpty() || dice.chance(0.05)) {
-                issue(server);
+                String name = "token-" + names++;
+                issue(server, name);
+                if (dice.chance(0.3)) {
+                    issue(dice.oneOf(servers), name);
+                }
             } else if (dice.chance(0.04)) {
                 revoke(server, recent());
             } else if (dice.chance(0.03)) {
@@ -128,11 +133,17 @@ class TokenRunsTest {
             return dice.pick(held.subList(Math.max(0, held.size() - 6), held.size()));
         }
 
-        void issue(Server server) {
-            String name = "token-" + names++;
-            ask(server, tokens -> tokens.issue(name, Role.READER, "", ISSUER))
-                    .thenAccept(
-                            issued -> held.add(new Held(issued, server.machine().site())));
+        void issue(Server server, String name) {
+            ask(server, tokens -> tokens.issue(new Tokens.Request(name, Role.READER, "", Optional.empty()), ISSUER))
+                    .thenAccept(issued -> world.check(() -> {
+                        assertThat(held)
+                                .as("seed %d: two tokens named %s", seed, name)
+                                .noneMatch(other -> other.issued.token().name().equals(name)
+                                        && !other.mayBeRevoked
+                                        && (other.home == server.machine().site()
+                                                || (other.issued.everywhere() && issued.everywhere())));
+                        held.add(new Held(issued, server.machine().site()));
+                    }));
         }
 
         void revoke(Server server, Held token) {

@@ -1,6 +1,7 @@
 package dev.decant.lab.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.core.port.Line;
 import dev.decant.core.port.Ports;
@@ -14,6 +15,7 @@ import dev.decant.sim.store.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +23,9 @@ import org.junit.jupiter.api.Test;
 class TokensTest {
     private static final Sheet SHEET = Sheet.everywhere("tokens");
 
+    private static final Grant ALICE = new Grant("alice", Role.OPERATOR, "");
+
+    private int names;
     private final World world = new World(1, List.of("a"), Map.of("hot", false));
     private final Ports ports = boot("one");
     private final Tokens one =
@@ -35,13 +40,41 @@ class TokensTest {
     }
 
     private Tokens.Issued issue() {
-        return world.await(one.issue("shop", Role.READER, "reviews:", new Grant("alice", Role.OPERATOR, "")));
+        return world.await(one.issue(request("shop-" + names++, Optional.empty()), ALICE));
+    }
+
+    private static Tokens.Request request(String name, Optional<Duration> lifetime) {
+        return new Tokens.Request(name, Role.READER, "reviews:", lifetime);
     }
 
     @Test
     void aNewTokenWorksAtOnceOnEveryServerOfTheSite() {
         assertThat(world.await(two.check(issued.secret()))).isPresent();
         assertThat(world.await(two.check(issue().secret()))).map(Grant::prefix).contains("reviews:");
+    }
+
+    @Test
+    void aTokenThatHasExpiredIsRefusedThenFreesItsNameAndAtLastItsLine() {
+        Tokens.Request brief = request("brief", Optional.of(Duration.ofSeconds(5)));
+        String secret = world.await(one.issue(brief, ALICE)).secret();
+        assertThat(world.await(two.check(secret))).isPresent();
+        assertThatThrownBy(() -> world.await(two.issue(brief, ALICE))).hasMessageContaining("a token named brief");
+
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(world.await(two.check(secret))).isEmpty();
+        world.await(two.issue(brief, ALICE));
+
+        world.runFor(Duration.ofDays(31));
+        assertThat(world.await(two.list())).containsExactly(issued.token());
+    }
+
+    @Test
+    void aTokenWithAPrefixIsShownNoAddress() {
+        String failure = "ring hot: /10.1.0.7:9042: no connection; storage node db-3.example:7100 did not answer [eu]";
+
+        assertThat(new Grant("shop", Role.READER, "reviews:").show(failure))
+                .isEqualTo("ring hot: [address] no connection; storage node [address] did not answer [eu]");
+        assertThat(ALICE.show(failure)).isEqualTo(failure);
     }
 
     @Test

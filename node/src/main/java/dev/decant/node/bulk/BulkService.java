@@ -62,11 +62,11 @@ public final class BulkService implements BulkNode {
      * Listens where the node listens for CQL, and with the same TLS. Only once the node has caught up: until then it
      * may lack rows that it acknowledged, and a comparison would take that for proof that the source has none.
      */
-    public static void start(int port, String secret, ChangeRecorder changes) throws IOException {
+    public static void start(int port, List<String> secrets, ChangeRecorder changes) throws IOException {
         EncryptionOptions encryption = DatabaseDescriptor.getNativeProtocolEncryptionOptions();
         Optional<SSLContext> tls =
                 encryption.getEnabled() ? Optional.of(SSLFactory.createSSLContext(encryption, true)) : Optional.empty();
-        Access access = new Access(secret, tls);
+        Access access = new Access(secrets, tls);
         InetSocketAddress address = new InetSocketAddress(DatabaseDescriptor.getRpcAddress(), port);
         PatientCompaction.useForAll();
         LogSegments.tend();

@@ -1,12 +1,24 @@
 package dev.decant.server.access;
 
+import java.util.regex.Pattern;
+
 /** What a token allows: a role, on the tables whose names begin with the prefix. */
 public record Grant(String actor, Role role, String prefix) {
+    /** A word with an IPv4 address or a port in it. */
+    private static final Pattern ADDRESS = Pattern.compile("(?<!\\S)\\S*(\\d+(\\.\\d+){3}|:\\d{4,5}\\b)\\S*");
+
     public boolean covers(String table) {
         return table.startsWith(prefix);
     }
 
     public boolean coversAllTables() {
         return prefix.isEmpty();
+    }
+
+    /** The text of a storage failure. A token with a prefix is not told where the nodes are. */
+    public String show(String failure) {
+        return coversAllTables() || failure == null
+                ? failure
+                : ADDRESS.matcher(failure).replaceAll("[address]");
     }
 }

@@ -3,9 +3,20 @@ package dev.decant.server.access;
 import java.time.Instant;
 import java.util.Objects;
 
-/** All that is known of a token but its secret. */
+/**
+ * All that is known of a token but its secret.
+ *
+ * @param expiresAt null for never
+ */
 public record Token(
-        String id, String name, Role role, String prefix, Instant createdAt, String createdBy, boolean revoked) {
+        String id,
+        String name,
+        Role role,
+        String prefix,
+        Instant createdAt,
+        String createdBy,
+        Instant expiresAt,
+        boolean revoked) {
     public Token {
         Objects.requireNonNull(id);
         Objects.requireNonNull(name);
@@ -13,11 +24,15 @@ public record Token(
         Objects.requireNonNull(prefix);
     }
 
+    boolean isValidAt(Instant now) {
+        return !revoked && (expiresAt == null || now.isBefore(expiresAt));
+    }
+
     Grant grant() {
         return new Grant(name + " (" + id + ")", role, prefix);
     }
 
     Token revoke() {
-        return new Token(id, name, role, prefix, createdAt, createdBy, true);
+        return new Token(id, name, role, prefix, createdAt, createdBy, expiresAt, true);
     }
 }

@@ -3,7 +3,7 @@ package dev.decant.server.access;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.decant.core.flow.Async;
+import dev.decant.core.Refusal;
 import dev.decant.core.port.Ledger;
 import dev.decant.core.port.Line;
 import dev.decant.core.port.Loop;
@@ -31,7 +31,7 @@ import java.util.regex.Pattern;
  */
 public final class Tokens {
     /** Revoked ones count too. All are read at once, so that no stranger can make a server read more often. */
-    public static final int MOST = 4096;
+    private static final int MOST = 4096;
 
     public static final Sheet SHEET = Sheet.everywhere("tokens");
 
@@ -43,10 +43,17 @@ public final class Tokens {
     private static final Duration BETWEEN_READS = Duration.ofMillis(50);
     private static final Duration READ_AGAIN_AFTER = Duration.ofSeconds(1);
     private static final Duration TRUSTED_FOR = Duration.ofSeconds(10);
+    private static final Duration LISTED_AFTER_EXPIRY = Duration.ofDays(30);
     private static final Optional<Grant> BOOTSTRAP = Optional.of(new Grant("bootstrap", Role.OPERATOR, ""));
 
-    /** The secret is shown once, and stored nowhere. */
-    public record Issued(Token token, String secret) {}
+    /** @param lifetime empty for ever */
+    public record Request(String name, Role role, String prefix, Optional<Duration> lifetime) {}
+
+    /**
+     * @param secret is shown once, and stored nowhere
+     * @param everywhere whether every site has the token, and so none has another of its name
+     */
+    public record Issued(Token token, String secret, boolean everywhere) {}
 
     /** @param everywhere whether every site has the revocation. If not, those that are cut off accept the token still */
     public record Revoked(Token token, boolean everywhere) {}
@@ -105,20 +112,59 @@ public final class Tokens {
         return readSoon().thenApply(read -> List.copyOf(byDigest.values()));
     }
 
-    public CompletableFuture<Issued> issue(String name, Role role, String prefix, Grant issuer) {
+    /** It writes and then reads, so of two that race for a name at least one sees the other, and revokes itself. */
+    public CompletableFuture<Issued> issue(Request request, Grant issuer) {
         byte[] bits = new byte[32];
         random.nextBytes(bits);
         String secret = MARK + Base64.getUrlEncoder().withoutPadding().encodeToString(bits);
         String digest = digestOf(secret);
-        Instant now = Instant.ofEpochMilli(loop.wallMicros() / 1000);
-        Token token = new Token(digest.substring(0, ID_DIGITS), name, role, prefix, now, issuer.actor(), false);
-        return store(digest, ISSUED, token).thenApply(stored -> new Issued(token, secret));
+        Instant now = now();
+        Token token = new Token(
+                digest.substring(0, ID_DIGITS),
+                request.name(),
+                request.role(),
+                request.prefix(),
+                now,
+                issuer.actor(),
+                request.lifetime().map(now::plus).orElse(null),
+                false);
+        return readSoon()
+                .thenRun(() -> requireRoomFor(token))
+                .thenCompose(free -> store(digest, ISSUED, token))
+                .thenCompose(stored -> settleAll())
+                .thenCompose(everywhere -> isNameTaken(token)
+                        ? revoke(digest, token.revoke())
+                                .thenCompose(revoked -> CompletableFuture.failedFuture(nameTaken(token)))
+                        : completedFuture(new Issued(token, secret, everywhere)));
+    }
+
+    private void requireRoomFor(Token token) {
+        if (byDigest.size() >= MOST) {
+            throw new Refusal(
+                    Refusal.Kind.CONFLICT, "too-many-tokens", "there are " + byDigest.size() + " already: share one");
+        }
+        if (isNameTaken(token)) {
+            throw nameTaken(token);
+        }
+    }
+
+    private boolean isNameTaken(Token token) {
+        return byDigest.values().stream()
+                .anyMatch(other ->
+                        other.name().equals(token.name()) && !other.id().equals(token.id()) && other.isValidAt(now()));
+    }
+
+    private static Refusal nameTaken(Token token) {
+        return new Refusal(
+                Refusal.Kind.CONFLICT,
+                "token-exists",
+                "there is a token named " + token.name() + ": revoke it, or choose another name");
     }
 
     /** Nothing if no site within reach knows the token. */
     public CompletableFuture<Optional<Revoked>> revoke(String id) {
         return readSoon()
-                .thenCompose(read -> digestWithId(id).isPresent() ? Async.done() : askEverySite())
+                .thenCompose(read -> digestWithId(id).isPresent() ? completedFuture(false) : settleAll())
                 .thenCompose(asked -> digestWithId(id)
                         .map(digest ->
                                 revoke(digest, byDigest.get(digest).revoke()).thenApply(Optional::of))
@@ -139,19 +185,30 @@ public final class Tokens {
                 .findFirst();
     }
 
-    /** Those within reach. A site that is cut off must still be able to manage its tokens. */
-    private CompletableFuture<Void> askEverySite() {
-        return Async.bestEffort(ledger.settle(SHEET, "", 2 * MOST)).thenCompose(settled -> readSoon());
+    /** Reads afresh, and says whether every site took part. One that is cut off must still be able to manage its tokens. */
+    private CompletableFuture<Boolean> settleAll() {
+        return ledger.settle(SHEET, "", 2 * MOST)
+                .handle((lines, failure) -> failure == null)
+                .thenCompose(everywhere -> readSoon().thenApply(read -> everywhere));
     }
 
+    /** An expired token makes room in the end. Its revocation is written later, and so is kept at least as long as its issue. */
     private CompletableFuture<Void> store(String digest, long stamp, Token token) {
-        return ledger.write(SHEET, List.of(new Line(digest, stamp, encode(token))));
+        Sheet sheet = token.expiresAt() == null
+                ? SHEET
+                : SHEET.keptFor(
+                        Duration.between(token.createdAt(), token.expiresAt()).plus(LISTED_AFTER_EXPIRY));
+        return ledger.write(sheet, List.of(new Line(digest, stamp, encode(token))));
     }
 
     private Optional<Grant> grantOf(String digest) {
         return Optional.ofNullable(byDigest.get(digest))
-                .filter(token -> !token.revoked())
+                .filter(token -> token.isValidAt(now()))
                 .map(Token::grant);
+    }
+
+    private Instant now() {
+        return Instant.ofEpochMilli(loop.wallMicros() / 1000);
     }
 
     /** Joins only a read that has not begun: one under way may be too old to show a token issued just now. */

@@ -22,7 +22,7 @@ public record HealthRoutes(BooleanSupplier ready, PrometheusMeterRegistry meters
     public void addTo(Routes routes) {
         routes.getWithoutToken("/healthz", call -> completedFuture(Reply.json(200, Map.of("status", "alive"))));
         routes.getWithoutToken("/readyz", call -> completedFuture(readiness()));
-        routes.get("/metrics", Role.READER, call -> completedFuture(scrape())).checkingPrefixItself();
+        routes.get("/metrics", Role.READER, call -> completedFuture(scrape()));
     }
 
     private Reply readiness() {

@@ -5,6 +5,7 @@ import dev.decant.core.catalog.Order;
 import dev.decant.core.catalog.Step;
 import dev.decant.core.row.Storage;
 import dev.decant.core.tables.MoveStatus;
+import dev.decant.server.access.Grant;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -36,7 +37,7 @@ record MoveJson(
         }
     }
 
-    static MoveJson of(MoveStatus move) {
+    static MoveJson of(MoveStatus move, Grant reader) {
         Order.Terms terms = move.order().terms();
         Order.Origin origin = move.order().origin();
         return new MoveJson(
@@ -46,7 +47,7 @@ record MoveJson(
                 move.to(),
                 move.state(),
                 move.paused(),
-                move.waitingFor().orElse(null),
+                move.waitingFor().map(reader::show).orElse(null),
                 move.progress(),
                 move.order().kind(),
                 move.step(),

@@ -54,7 +54,7 @@ public record MoveRoutes(Moves moves) implements RouteGroup {
     }
 
     private static Route.Handler answer(int status, Function<Call, CompletableFuture<MoveStatus>> action) {
-        return call -> action.apply(call).thenApply(move -> Reply.json(status, MoveJson.of(move)));
+        return call -> action.apply(call).thenApply(move -> Reply.json(status, MoveJson.of(move, call.grant())));
     }
 
     private CompletableFuture<MoveStatus> start(Call call) {
@@ -81,6 +81,9 @@ public record MoveRoutes(Moves moves) implements RouteGroup {
         if (state.isPresent() && !STATES.contains(state.get())) {
             throw Problem.invalid("invalid-state", "state must be one of " + String.join(", ", STATES));
         }
-        return LISTING.page(call, (prefix, from, limit) -> moves.list(state, prefix, from, limit), MoveJson::of);
+        return LISTING.page(
+                call,
+                (prefix, from, limit) -> moves.list(state, prefix, from, limit),
+                move -> MoveJson.of(move, call.grant()));
     }
 }

@@ -40,6 +40,6 @@ public record RepairRoutes(Repairs repairs) implements RouteGroup {
 
     private CompletableFuture<Reply> status(Call call) {
         String id = call.path("id");
-        return repairs.status(id).thenApply(state -> Reply.json(200, new Repair(id, state)));
+        return repairs.status(id, call.grant().prefix()).thenApply(state -> Reply.json(200, new Repair(id, state)));
     }
 }

@@ -26,11 +26,25 @@ public record StatusRoutes(Loop loop, Settings settings, SiteReports reports, Re
 
     record Site(String name, Double newsAgeSeconds, List<Process> processes, List<Disk> disks) {}
 
-    record Placement(String name, long usedBytes, long freeBytes, Instant agreedUpTo, String agreementWaitingFor) {}
+    record Placement(String name, Long usedBytes, Long freeBytes, Instant agreedUpTo, String agreementWaitingFor) {}
 
     record Traffic(double requestsPerSecond, double readP99Millis, double writeP99Millis, double moveMbPerSecond) {}
 
-    record Status(String server, String site, List<Site> sites, List<Placement> placements, Traffic traffic) {}
+    record Status(String server, String site, List<Site> sites, List<Placement> placements, Traffic traffic) {
+        /** For a token with a prefix: what it takes to order and follow a move, and no figure or address. */
+        Status outline() {
+            return new Status(
+                    server,
+                    site,
+                    sites.stream()
+                            .map(it -> new Site(it.name(), it.newsAgeSeconds(), List.of(), List.of()))
+                            .toList(),
+                    placements.stream()
+                            .map(it -> new Placement(it.name(), null, null, null, null))
+                            .toList(),
+                    null);
+        }
+    }
 
     @Override
     public void addTo(Routes routes) {
@@ -45,7 +59,7 @@ public record StatusRoutes(Loop loop, Settings settings, SiteReports reports, Re
                                 .map(name -> site(name, heard.get(name), here))
                                 .toList())
                 .thenCombine(repairs.agreement(), this::summarize)
-                .thenApply(status -> Reply.json(200, status));
+                .thenApply(status -> Reply.json(200, call.grant().coversAllTables() ? status : status.outline()));
     }
 
     private Site site(String name, Report report, List<Process> here) {

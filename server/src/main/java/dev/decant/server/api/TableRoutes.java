@@ -5,6 +5,7 @@ import dev.decant.core.catalog.Order;
 import dev.decant.core.row.Storage;
 import dev.decant.core.tables.TableStatus;
 import dev.decant.core.tables.Tables;
+import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.Call;
 import dev.decant.server.http.Reply;
@@ -29,8 +30,8 @@ public record TableRoutes(Tables tables) implements RouteGroup {
     }
 
     record TableJson(String name, String id, Storage primary, List<Storage> storages, MoveJson move) {
-        static TableJson of(TableStatus table) {
-            MoveJson move = table.move().map(MoveJson::of).orElse(null);
+        static TableJson of(TableStatus table, Grant reader) {
+            MoveJson move = table.move().map(it -> MoveJson.of(it, reader)).orElse(null);
             return new TableJson(
                     table.table().name(), table.table().id(), table.primary().orElse(null), table.storages(), move);
         }
@@ -62,11 +63,11 @@ public record TableRoutes(Tables tables) implements RouteGroup {
     }
 
     private CompletableFuture<Reply> list(Call call) {
-        return LISTING.page(call, tables::list, TableJson::of);
+        return LISTING.page(call, tables::list, table -> TableJson.of(table, call.grant()));
     }
 
     private CompletableFuture<Reply> describe(Call call) {
-        return tables.describe(call.table()).thenApply(table -> Reply.json(200, TableJson.of(table)));
+        return tables.describe(call.table()).thenApply(table -> Reply.json(200, TableJson.of(table, call.grant())));
     }
 
     private CompletableFuture<Reply> listDeleted(Call call) {
@@ -83,7 +84,8 @@ public record TableRoutes(Tables tables) implements RouteGroup {
                         shape.shards(),
                         call.idempotencyKey(),
                         call.grant().actor())
-                .thenApply(created -> Reply.json(created.isNew() ? 202 : 200, TableJson.of(created.table())));
+                .thenApply(created ->
+                        Reply.json(created.isNew() ? 202 : 200, TableJson.of(created.table(), call.grant())));
     }
 
     private CompletableFuture<Reply> delete(Call call) {

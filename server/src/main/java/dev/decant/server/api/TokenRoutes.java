@@ -10,14 +10,19 @@ import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Only an operator without a prefix gets here, so nobody can hand out more than they have. */
 public record TokenRoutes(Tokens tokens) implements RouteGroup {
-    record Wanted(String name, Role role, String prefix) {
+    /** The catalog keeps such a token under a time to live, which Cassandra limits. */
+    private static final Duration LONGEST_LIFE = Duration.ofDays(366);
+
+    record Wanted(String name, Role role, String prefix, Duration expiresIn) {
         Wanted {
             prefix = Objects.requireNonNullElse(prefix, "");
             if (name == null || !name.matches("[\\w .:@-]{1,64}")) {
@@ -26,10 +31,13 @@ public record TokenRoutes(Tokens tokens) implements RouteGroup {
             if (role == null) {
                 throw new IllegalArgumentException("give a \"role\": reader, writer or operator");
             }
+            if (expiresIn != null && (expiresIn.isZero() || expiresIn.compareTo(LONGEST_LIFE) > 0)) {
+                throw new IllegalArgumentException("\"expiresIn\" must be from 1ms to 366d; leave it out for never");
+            }
         }
     }
 
-    record WithSecret(@JsonUnwrapped Token details, String token) {}
+    record WithSecret(@JsonUnwrapped Token details, String token, boolean everywhere) {}
 
     record Revocation(@JsonUnwrapped Token details, boolean everywhere) {}
 
@@ -43,15 +51,12 @@ public record TokenRoutes(Tokens tokens) implements RouteGroup {
     private CompletableFuture<Reply> issue(Call call) {
         Wanted wanted = call.body(Wanted.class);
         String prefix = wanted.prefix().isEmpty() ? "" : call.table(wanted.prefix());
-        return tokens.list()
-                .thenCompose(all -> {
-                    if (all.size() >= Tokens.MOST) {
-                        throw new Problem(409, "too-many-tokens", "there are " + all.size() + " already: share one");
-                    }
-                    return tokens.issue(wanted.name(), wanted.role(), prefix, call.grant());
-                })
-                .thenApply(issued -> Reply.json(201, new WithSecret(issued.token(), issued.secret()))
-                        .with(HttpHeaderNames.CACHE_CONTROL, "no-store"));
+        Tokens.Request request =
+                new Tokens.Request(wanted.name(), wanted.role(), prefix, Optional.ofNullable(wanted.expiresIn()));
+        return tokens.issue(request, call.grant())
+                .thenApply(
+                        issued -> Reply.json(201, new WithSecret(issued.token(), issued.secret(), issued.everywhere()))
+                                .with(HttpHeaderNames.CACHE_CONTROL, "no-store"));
     }
 
     private CompletableFuture<Reply> list(Call call) {

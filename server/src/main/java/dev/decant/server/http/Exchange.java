@@ -186,6 +186,9 @@ final class Exchange {
                     .addKeyValue("detail", problem.getMessage())
                     .setCause(problem.getCause())
                     .log("request-failed");
+            return grant == null
+                    ? problem
+                    : new Problem(problem.status(), problem.code(), grant.show(problem.getMessage()));
         }
         return problem;
     }

@@ -31,8 +31,8 @@ public record Gate(Loop loop, String site, String server, Tokens tokens, AuditLo
             throw new Problem(401, "token-missing", "send the header Authorization: Bearer TOKEN");
         }
         return tokens.check(header.substring(BEARER.length()).strip())
-                .thenApply(grant -> grant.orElseThrow(() ->
-                        new Problem(401, "token-invalid", "that token is unknown or revoked: ask for a new one")));
+                .thenApply(grant -> grant.orElseThrow(() -> new Problem(
+                        401, "token-invalid", "that token is unknown, expired or revoked: ask for a new one")));
     }
 
     /** Returns the path's table, if it has one, or null. */

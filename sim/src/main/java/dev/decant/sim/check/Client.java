@@ -136,7 +136,7 @@ public final class Client {
         return Async.repeatWhile(
                 () -> !isDone[0],
                 () -> Async.sleep(server.machine(), REPAIR_POLL)
-                        .thenCompose(rested -> server.ask(role -> role.repairs().status(id)))
+                        .thenCompose(rested -> server.ask(role -> role.repairs().status(id, "")))
                         .handle((state, failure) -> isDone[0] = state == Repairs.State.DONE));
     }
 

@@ -1,0 +1,60 @@
+package dev.decant.lab.faults.scenario;
+
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
+import dev.decant.cassandra.RingConfig;
+import dev.decant.cassandra.Sessions;
+import dev.decant.cassandra.Wiring;
+import dev.decant.cluster.LocalCluster;
+import dev.decant.cluster.Member;
+import dev.decant.cluster.Member.Role;
+import dev.decant.lab.faults.Trial;
+import java.util.List;
+
+/** The storage secret and the certificate authority are replaced under traffic and moves, as docs/security.md says. */
+public final class CredentialChange {
+    private CredentialChange() {}
+
+    /** The stage has rendered the first of the three steps. */
+    public static void run(Trial trial) {
+        LocalCluster cluster = trial.cluster();
+        String site = trial.sites().get(0);
+        RingConfig before = cluster.storage(site).rings().get("hot");
+        for (int step = 1; step <= 3; step++) {
+            if (step > 1) {
+                cluster.rotateCredentials();
+            }
+            int promoted = trial.operators().promoted();
+            for (Role role : List.of(Role.STORAGE, Role.SERVER, Role.MOVER)) {
+                restartInTurn(trial, role);
+            }
+            trial.expectServed("through step " + step, trial.lap(), 0.999);
+            trial.await("moves to go on", () -> trial.operators().promoted() > promoted);
+            trial.expect(
+                    admits(site, before) == (step < 3),
+                    "after step " + step + " the old secret " + (step < 3 ? "is refused" : "still works"));
+        }
+    }
+
+    /** One process of each site at a time. */
+    private static void restartInTurn(Trial trial, Role role) {
+        LocalCluster cluster = trial.cluster();
+        for (int turn = 0; turn < cluster.processes(role, trial.lastSite()).size(); turn++) {
+            int index = turn;
+            List<Member> members = trial.sites().stream()
+                    .map(site -> cluster.processes(role, site).get(index))
+                    .toList();
+            members.parallelStream().forEach(member -> cluster.terminate(member.name()));
+            trial.stage().revive(members);
+            trial.pass(3, 5);
+        }
+    }
+
+    private static boolean admits(String site, RingConfig ring) {
+        try {
+            Sessions.builder(site, ring, Wiring.OWN).build().close();
+            return true;
+        } catch (AllNodesFailedException refused) {
+            return false;
+        }
+    }
+}
