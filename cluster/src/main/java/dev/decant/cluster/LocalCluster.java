@@ -174,6 +174,7 @@ public final class LocalCluster implements AutoCloseable {
     public void rotateCredentials() {
         try {
             blueprint.rotateCredentials();
+            startup.readAuthorities();
         } catch (IOException e) {
             throw new ClusterException("cannot write the cluster's files", e);
         }

@@ -20,12 +20,17 @@ final class Startup {
     private static final long POLL_MILLIS = 50;
 
     private final Folder folder;
-    private final Probe probe;
+    private volatile Probe probe;
     private boolean abandoned;
 
     Startup(Folder folder) {
         this.folder = folder;
-        this.probe = new Probe(ClusterFile.read(folder.clusterFile()).tls());
+        readAuthorities();
+    }
+
+    /** Again after they have changed, or a process with a new certificate would never seem ready. */
+    void readAuthorities() {
+        probe = new Probe(ClusterFile.read(folder.clusterFile()).tls());
     }
 
     /** The very first start. */
