@@ -1,6 +1,5 @@
 package dev.decant.core.repair;
 
-import java.util.Arrays;
 import dev.decant.core.Refusal;
 import dev.decant.core.Settings;
 import dev.decant.core.catalog.Catalog;
@@ -13,6 +12,7 @@ import dev.decant.core.port.Line;
 import dev.decant.core.port.Ports;
 import dev.decant.core.port.Sheet;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -13,8 +13,8 @@ public enum Layout {
     RINGS_WITHOUT_HINTS,
     /** One ring of six nodes in each of two sites, so that no node holds every row. */
     WIDE,
-/** Like {@link #REPLICAS}, with TLS and passwords on every connection. */
-SECURE;
+    /** Like {@link #REPLICAS}, with TLS and passwords on every connection. */
+    SECURE;
 
     Shape shape(Form form) {
         Shape shape = new Shape()

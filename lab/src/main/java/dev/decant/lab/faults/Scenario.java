@@ -64,7 +64,11 @@ public enum Scenario {
     public static List<Scenario> all(Form form) {
         return List.of(values()).stream()
                 .filter(each -> form == Form.LONG
-                        || (each != NEW_CREDENTIALS && each != LONG_LAG && each != SOAK && each != SOAK_RINGS && each.layout != Layout.WIDE))
+                        || (each != NEW_CREDENTIALS
+                                && each != LONG_LAG
+                                && each != SOAK
+                                && each != SOAK_RINGS
+                                && each.layout != Layout.WIDE))
                 .toList();
     }
 
