@@ -43,6 +43,7 @@ From the failed read to "Caught up" took 8 and 9 s in two cases with a few hundr
 - That a node without `system_schema` is like an empty one. Its commit log brought the schema back *on disk*, after an empty one had been loaded, and the schema's version is taken from the disk. The node agreed with its peers,
   had no keyspace to pull, and **logged "Caught up" after 0.2 s**. We saw it in the log; the test's assertion did not. The commit log now goes with the schema, and the schema is reloaded before any catch-up.
 - That a hints file's header is checksummed in the order of its bytes. The first check threw away every good file, and no test failed, since nothing rests on hints. A test now holds a header that Cassandra wrote.
+- That the same command line is always safe to run again. A node in its first life has `--founding` on it: it would have waited for every other node before taking clients, and believed a disk that was wiped beneath it. Found by reading; the flag is now left out.
 
 ## Left
 

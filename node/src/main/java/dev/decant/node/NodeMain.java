@@ -10,6 +10,7 @@ import dev.decant.node.integrity.DiskCheck;
 import dev.decant.node.integrity.DiskErrorHandler;
 import dev.decant.node.integrity.DiskOwner;
 import dev.decant.node.integrity.Quarantine;
+import dev.decant.os.Restart;
 import dev.decant.os.TimeSlices;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ import org.apache.cassandra.utils.JVMStabilityInspector;
 
 /** One storage node: {@code NodeMain CONFIG_FOLDER [--founding]}. Its CQL port opens last, so open means ready. */
 public final class NodeMain {
+    private static final String FOUNDING = "--founding";
     private static final Duration A_FEW_GOSSIP_ROUNDS = Duration.ofSeconds(3);
     private static final Duration FOR_EVER = Duration.ofMillis(Long.MAX_VALUE);
 
@@ -29,7 +31,7 @@ public final class NodeMain {
 
     public static void main(String[] args) {
         try {
-            start(NodeConfig.read(Path.of(args[0]), List.of(args).contains("--founding")));
+            start(NodeConfig.read(Path.of(args[0]), List.of(args).contains(FOUNDING)));
         } catch (Throwable failure) {
             // Cassandra's threads would keep a half-started node alive, and its shutdown hook can hang on one.
             failure.printStackTrace();
@@ -49,7 +51,10 @@ public final class NodeMain {
         owner.claim();
         Compatibility.mark(config.dataDir());
         Preparation.prepare(config, disk);
-        DiskErrorHandler errors = new DiskErrorHandler(pulse, new Quarantine(config.dataDir()), config.hasPeers());
+        // A later run that thought it was founding would believe an empty disk.
+        Restart restart = new Restart(FOUNDING);
+        DiskErrorHandler errors =
+                new DiskErrorHandler(pulse, new Quarantine(config.dataDir()), restart, config.hasPeers());
         Daemon daemon;
         try {
             daemon = Daemon.joinRing(config, errors, openChangeLog(config, isFounding, disk));

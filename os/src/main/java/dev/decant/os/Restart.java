@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Ends this JVM as {@code kill -9} would, and starts its command line again in the same process, so that it needs no
@@ -24,8 +25,15 @@ public final class Restart {
 
     private final CompletableFuture<Void> asked = new CompletableFuture<>();
 
-    /** Call it on an ordinary thread: the next run inherits its priority. */
-    public Restart() {
+    private final String firstRunOnly;
+
+    /**
+     * Call it on an ordinary thread: the next run inherits its priority.
+     *
+     * @param firstRunOnly an argument that the next run must not be given
+     */
+    public Restart(String firstRunOnly) {
+        this.firstRunOnly = firstRunOnly;
         Thread thread = new Thread(this::await, "restart");
         thread.setDaemon(true);
         thread.start();
@@ -50,9 +58,12 @@ public final class Restart {
         }
     }
 
-    private static void execute() throws IOException {
+    private void execute() throws IOException {
         String program = Files.readSymbolicLink(Path.of("/proc/self/exe")).toString();
-        String[] arguments = Files.readString(Path.of("/proc/self/cmdline")).split("\0", 0);
+        String[] arguments = Stream.of(
+                        Files.readString(Path.of("/proc/self/cmdline")).split("\0", 0))
+                .filter(argument -> !argument.equals(firstRunOnly))
+                .toArray(String[]::new);
         Function syscall = NativeLibrary.getProcess().getFunction("syscall");
         Function execv = NativeLibrary.getProcess().getFunction("execv");
         // Once without effect, since no class can be loaded on this thread after its files are closed.

@@ -28,10 +28,11 @@ public final class DiskErrorHandler implements FSErrorHandler {
     private final Pulse pulse;
     private final Quarantine quarantine;
     private final boolean hasPeers;
-    private final Restart restart = new Restart();
+    private final Restart restart;
 
     /** @param hasPeers whether the ring has any other node, from which to get what a damaged file held */
-    public DiskErrorHandler(Pulse pulse, Quarantine quarantine, boolean hasPeers) {
+    public DiskErrorHandler(Pulse pulse, Quarantine quarantine, Restart restart, boolean hasPeers) {
+        this.restart = restart;
         this.pulse = pulse;
         this.quarantine = quarantine;
         this.hasPeers = hasPeers;

@@ -121,8 +121,8 @@ final class DiskFault {
             damaged = files.get(random.nextInt(files.size()));
             long offset = random.nextLong(Math.max(1, bytesInUse(damaged)));
             if (Disk.flip(damaged, offset, random.nextInt(1, 256))) {
-                // A running node reads no other kind of file back, but for hints.
-                if (!(isOfATable() || kind == Kind.HINTS) || random.nextBoolean()) {
+                // The commit log is read only at a start, so its damage would otherwise show in a later round.
+                if (kind == Kind.COMMIT_LOG || random.nextBoolean()) {
                     trial.stage().kill(node);
                 }
                 return "byte %d of %s%s"
