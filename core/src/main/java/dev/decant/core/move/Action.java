@@ -19,8 +19,8 @@ public sealed interface Action {
     /** Write a step that no site has to confirm. */
     record Reach(Step step) implements Work {}
 
-    /** Write that, by this site's clock, the order's old copy has been kept for long enough. */
-    record EndRetention(Rank rank) implements Work {}
+    /** Write that, by this site's clock, these orders' old copies have been kept for long enough. */
+    record EndRetention(List<Rank> ranks) implements Work {}
 
     /** Order the expiry of the spared copies whose time is over. */
     record ExpireSpared() implements Work {}

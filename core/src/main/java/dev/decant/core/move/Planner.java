@@ -4,12 +4,12 @@ import dev.decant.core.Safeguard;
 import dev.decant.core.catalog.Fact;
 import dev.decant.core.catalog.Life;
 import dev.decant.core.catalog.Order;
+import dev.decant.core.catalog.Rank;
 import dev.decant.core.catalog.Standing;
 import dev.decant.core.catalog.Step;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * The state machine of a move: from the facts and the time, what this site does next about a life's top order. Movers
@@ -98,7 +98,7 @@ public record Planner(String site, List<String> sites) {
      * so. A wrong clock can then only make it longer.
      */
     private Action retain(List<Standing> orders, long latestStart, long wallMicros) {
-        Optional<Action.AwaitRetention> soonest = orders.stream()
+        List<Action.AwaitRetention> running = orders.stream()
                 .filter(it -> it.retainedBy(sites).contains(site))
                 .map(it -> {
                     Duration length = it.order().terms().retain();
@@ -107,13 +107,17 @@ public record Planner(String site, List<String> sites) {
                             .orElse(latestStart);
                     return new Action.AwaitRetention(it.rank(), length, start + length.toMillis() * 1000);
                 })
-                .min(Comparator.comparingLong(Action.AwaitRetention::untilMicros));
-        if (soonest.isEmpty()) {
+                .sorted(Comparator.comparingLong(Action.AwaitRetention::untilMicros))
+                .toList();
+        if (running.isEmpty()) {
             return new Action.AwaitClocks(orders.get(0).retainedBy(sites));
         }
-        return wallMicros < soonest.get().untilMicros()
-                ? soonest.get()
-                : new Action.EndRetention(soonest.get().rank());
+        // All at once, or the home would start an expiry for the first, and the rest would wait for it to end.
+        List<Rank> over = running.stream()
+                .filter(it -> it.untilMicros() <= wallMicros)
+                .map(Action.AwaitRetention::rank)
+                .toList();
+        return over.isEmpty() ? running.get(0) : new Action.EndRetention(over);
     }
 
     private Action close(Standing top, long finishedForMicros) {

@@ -222,8 +222,9 @@ public final class Steps {
         return recorder.place(turn.table(), new Fact.Reached(replacement, Step.CREATED));
     }
 
-    public CompletableFuture<Void> endRetention(Turn turn, Rank rank) {
-        return recorder.record(turn.table(), new Fact.Elapsed(rank, settings.site()));
+    public CompletableFuture<Void> endRetention(Turn turn, List<Rank> ranks) {
+        return Async.map(ranks, rank -> recorder.record(turn.table(), new Fact.Elapsed(rank, settings.site())))
+                .thenAccept(recorded -> {});
     }
 
     /**

@@ -67,18 +67,11 @@ public final class Turns {
     private CompletableFuture<Optional<Duration>> act(Job job, Facts facts, List<Turn> turns, BooleanSupplier owned) {
         Action action = turns.isEmpty() ? new Action.Finished() : turns.get(0).action();
         job.setBusy(urgency(action) <= 1);
-        if (action instanceof Action.Confirm) {
-            return confirmAll(job, turns, owned);
+        if (!(action instanceof Action.Confirm)) {
+            announcer.notice(facts, action instanceof Action.Finished || action instanceof Action.Close);
         }
-        announcer.notice(facts, action instanceof Action.Finished || action instanceof Action.Close);
-        if (action instanceof Action.Reach reach) {
-            return work(job, turns.get(0), owned, steps.reach(turns.get(0), reach.step()));
-        }
-        if (action instanceof Action.EndRetention ended) {
-            return work(job, turns.get(0), owned, steps.endRetention(turns.get(0), ended.rank()));
-        }
-        if (action instanceof Action.ExpireSpared) {
-            return work(job, turns.get(0), owned, steps.expireSpared(turns.get(0)));
+        if (addsFacts(action)) {
+            return workOnAll(job, turns, owned);
         }
         return action instanceof Action.Close
                 ? close(job, turns)
@@ -86,15 +79,29 @@ public final class Turns {
     }
 
     /** Side by side: a name that was deleted and used again many times during a cut has as many lives to purge. */
-    private CompletableFuture<Optional<Duration>> confirmAll(Job job, List<Turn> turns, BooleanSupplier owned) {
+    private CompletableFuture<Optional<Duration>> workOnAll(Job job, List<Turn> turns, BooleanSupplier owned) {
         job.setMayClose(true);
-        List<Turn> due = turns.stream()
-                .filter(turn -> turn.action() instanceof Action.Confirm)
-                .toList();
-        return Async.map(due, turn -> overseer.watch(job, turn, owned, steps.confirm(turn, turn.step())))
+        List<Turn> due = turns.stream().filter(turn -> addsFacts(turn.action())).toList();
+        return Async.map(due, turn -> overseer.watch(job, turn, owned, perform(turn)))
                 .thenApply(well -> well.contains(true)
                         ? AT_ONCE
                         : Optional.of(job.backOff(due.get(0).point())));
+    }
+
+    private static boolean addsFacts(Action action) {
+        return action instanceof Action.Work && !(action instanceof Action.Admit || action instanceof Action.Close);
+    }
+
+    private CompletableFuture<Void> perform(Turn turn) {
+        if (turn.action() instanceof Action.Reach reach) {
+            return steps.reach(turn, reach.step());
+        }
+        if (turn.action() instanceof Action.EndRetention ended) {
+            return steps.endRetention(turn, ended.ranks());
+        }
+        return turn.action() instanceof Action.ExpireSpared
+                ? steps.expireSpared(turn)
+                : steps.confirm(turn, turn.step());
     }
 
     /** While a move has no room, the name's deleted lives go on: their purge may be what makes room. */
@@ -138,7 +145,7 @@ public final class Turns {
     private Action next(Job job, Life life) {
         Action action = planner.next(life, loop.wallMicros());
         return action instanceof Action.AwaitRetention retention && leftOf(job, life, retention) <= 0
-                ? new Action.EndRetention(retention.rank())
+                ? new Action.EndRetention(List.of(retention.rank()))
                 : action;
     }
 

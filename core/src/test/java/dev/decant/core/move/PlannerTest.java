@@ -58,7 +58,7 @@ class PlannerTest {
         Facts promoted = at(move(2, 1, Order.Terms.retaining(retain)), PROMOTED, "a", "b");
         assertThat(next("a", promoted)).isEqualTo(new Action.AwaitRetention(move.rank(), retain, 6_000_000));
         assertThat(new Planner("a", SITES).next(promoted.lives().get(0), 6_000_000))
-                .isEqualTo(new Action.EndRetention(move.rank()));
+                .isEqualTo(new Action.EndRetention(List.of(move.rank())));
 
         Facts overInA = promoted.with(new Fact.Elapsed(move.rank(), "a"));
         assertThat(next("a", overInA)).isEqualTo(new Action.AwaitClocks(List.of("b")));

@@ -1,0 +1,81 @@
+package dev.decant.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.core.Event;
+import dev.decant.core.Limits;
+import dev.decant.core.catalog.Order;
+import dev.decant.core.catalog.TableRef;
+import dev.decant.core.role.ServerRole;
+import dev.decant.core.tables.MoveRequest;
+import dev.decant.sim.store.Weather;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** Retentions that end together are worked off together, and not one after another. */
+class ExpiryTest {
+    private static final int COPIES = 8;
+    private static final Duration RETAIN = Duration.ofMinutes(10);
+    private static final Duration STALL = Duration.ofMillis(600);
+    private static final Weather SLOW = new Weather(1, STALL, 0, STALL, 0, STALL, 0, 0, 0, 0, 16 << 20);
+    private static final TableRef TABLE = TableRef.named("t");
+
+    private final World world = new World(1, List.of("east", "west"), Map.of("hot", true, "cold", true));
+    private final Deployment deployment =
+            new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), new Limits() {}));
+
+    @Test
+    void oneExpiryTakesEverySparedCopyWhoseTimeIsOver() {
+        create();
+        for (int copy = 1; copy <= COPIES; copy++) {
+            MoveRequest request = new MoveRequest(
+                    Optional.empty(), Optional.of(1 << copy), Order.Terms.retaining(RETAIN), Optional.empty());
+            ask(server -> server.moves().start(TABLE, request, "test"));
+        }
+
+        assertThat(afterTheRetentions(Event.KEPT_COPY_EXPIRED)).hasSize(1);
+    }
+
+    @Test
+    void theDeletedTablesOfOneNameExpireSideBySide() {
+        for (int copy = 0; copy < COPIES; copy++) {
+            create();
+            ask(server -> server.tables().delete(TABLE, RETAIN, "test"));
+        }
+
+        List<String> steps = afterTheRetentions(Event.STEP_CONFIRMED);
+        assertThat(steps).filteredOn("purged"::equals).hasSize(2 * COPIES);
+        assertThat(steps.lastIndexOf("expired")).isLessThan(steps.indexOf("purged"));
+    }
+
+    private void create() {
+        ask(server -> server.tables().create("t", "hot", 1, Optional.empty(), "test"));
+    }
+
+    private void ask(Function<ServerRole, CompletableFuture<?>> call) {
+        world.await(deployment.servers().get(0).ask(server -> call.apply(server).thenApply(done -> true)));
+        world.runFor(Duration.ofSeconds(15));
+    }
+
+    /** The details of such events, once the movers have been away for the whole retention and the store is slow. */
+    private List<String> afterTheRetentions(Event wanted) {
+        deployment.movers().forEach(mover -> mover.machine().crash());
+        world.runFor(RETAIN);
+        List<String> details = new ArrayList<>();
+        deployment.listen((machine, event, subject, detail) -> {
+            if (event == wanted) {
+                details.add(detail);
+            }
+        });
+        world.store().setWeather(SLOW);
+        deployment.movers().forEach(Member::restart);
+        world.runFor(Duration.ofMinutes(4));
+        return details;
+    }
+}
