@@ -30,7 +30,7 @@ nodes that keep none. The link also delivers what it holds in the end, so the sc
 
 ## Results
 
-Short forms, on two sites, one run each, on a machine that was busy with other work. The long forms have not been run.
+Short forms, on two sites, one run each, on a machine that was busy with other work. The long forms, on four sites, were not run for this entry.
 
 | code | `stranded` |
 | --- | --- |
@@ -39,6 +39,9 @@ Short forms, on two sites, one run each, on a machine that was busy with other w
 | the new states, with the comparison at `copied` taken out | the early case passes, and the late one fails: exactly the 200 writes of each table |
 
 So the case that was first reported, a lag before the move, would not have caught the missing comparison: the wait in `created` covers it.
+
+On a later commit, all six cases that the long forms have passed on the short form's cluster: readable everywhere 0.8 to 6.1 s after the lag.
+`long-lag` on that cluster failed none of 139,837 requests, and every move had ended 15 s after the 10-minute lag.
 
 ## What went wrong
 
