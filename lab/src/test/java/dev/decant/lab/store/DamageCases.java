@@ -81,6 +81,9 @@ abstract class DamageCases extends SiteCases {
         new Disk(b).files(ROWS + ".*Data.db").forEach(DamageCases::flipInTheMiddle);
         emptyAndStart(a);
         await(() -> cluster.isReady(a.name()) || !cluster.isRunning(b.name()));
+        assertThat(cluster.isRunning(b.name()))
+                .as("the damaged node still runs")
+                .isTrue();
         awaitReady(b, a);
         assertEveryRowIsOn(a, b);
     }
