@@ -50,6 +50,15 @@ class PulseTest {
     }
 
     @Test
+    void lostHintsLeaveADiskIntact() throws Exception {
+        Path hints = Files.createFile(Files.createDirectory(data.resolve("hints")).resolve("1.hints"));
+        runAndDie();
+        Thread.sleep(2 * Pulse.SLACK_MILLIS);
+        Files.delete(hints);
+        assertThat(judge()).isEqualTo(Disk.INTACT);
+    }
+
+    @Test
     void aDiskThatNeverCaughtUpIsDamaged() throws IOException {
         assertThat(judge()).isEqualTo(Disk.DAMAGED);
     }

@@ -80,7 +80,6 @@ public final class Backlogs {
         long lost = new Disk(coordinator).loseHints();
         trial.note("%,d bytes of hints are lost".formatted(lost));
         trial.expect(lost > 0, "the coordinator had no hints to lose");
-        // Its disk was changed, but its neighbours are enough to catch up from.
         trial.stage().revive(List.of(coordinator));
     }
 
