@@ -57,6 +57,15 @@ class PaceTest {
         assertThat(secondsFor(stretches(11, false, 10 * MB, 10 * MB))).isBetween(18.0, 23.0);
     }
 
+    @Test
+    void aStretchThatHeldFarMoreThanItPaidForHoldsUpItsOwnTableAndNoSmallerOne() {
+        CompletableFuture<?> skewed = pace.runLarge(MB, MB, () -> slowly(new Stretch(1, 1, 600 * MB)));
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(secondsFor(stretches(3, false, 10 * MB, 10 * MB))).isLessThan(6.0);
+        assertThat(secondsFor(skewed)).isBetween(55.0, 60.0);
+    }
+
     private CompletableFuture<?> stretches(int count, boolean small, long expectedBytes, long bytes) {
         return Async.map(
                 Collections.nCopies(count, new Stretch(1, 1, bytes)),

@@ -29,6 +29,9 @@ public final class Pace {
     /** What stretches that paid too much may pass on to later ones. */
     private static final double MOST_CREDIT = 8 << 20;
 
+    /** What a stretch that paid too little may leave for all later ones to wait for. */
+    private static final long MOST_DEBT = 4 << 20;
+
     /** So that no run of smaller tables holds up a larger one for ever. */
     private static final int OLDEST_ONE_IN = 4;
 
@@ -106,6 +109,24 @@ public final class Pace {
         return paid;
     }
 
+    /**
+     * A stretch's size is a guess, and a table's last rows may be a thousand times its first. Such a stretch pays the rest
+     * in parts before it ends, so that smaller tables go between them.
+     */
+    private CompletableFuture<Void> payOff(long rank, long bytes) {
+        long[] left = {bytes};
+        return Async.repeatWhile(() -> left[0] > 0, () -> {
+            CompletableFuture<Void> paid = new CompletableFuture<>();
+            large.enter(rank, () -> {
+                long part = Math.min(left[0], Math.max(MOST_DEBT, bytesPerSecond.getAsLong()));
+                left[0] -= part;
+                large.owe(part);
+                paid.complete(null);
+            });
+            return paid;
+        });
+    }
+
     /** The large stretches get what the small ones leave, and while they wait that is at least half. */
     private void charge(Queue queue, long bytes) {
         large.owe(bytes);
@@ -131,12 +152,15 @@ public final class Pace {
 
         CompletableFuture<Stretch> run(long rank, LongSupplier price, Supplier<CompletableFuture<Stretch>> stretch) {
             CompletableFuture<Long> paying = new CompletableFuture<>();
-            CompletableFuture<Stretch> result =
-                    paying.thenCompose(paid -> Async.call(stretch).whenComplete((done, failure) -> {
+            CompletableFuture<Stretch> result = paying.thenCompose(paid -> Async.call(stretch)
+                    .whenComplete((done, failure) -> {
                         running--;
-                        charge(this, (done == null ? 0 : done.bytes()) - paid);
+                        long unpaid = (done == null ? 0 : done.bytes()) - paid;
+                        charge(this, Math.min(unpaid, MOST_DEBT));
                         startWhatMay();
-                    }));
+                    })
+                    .thenCompose(done -> payOff(Math.max(rank, done.bytes()), done.bytes() - paid - MOST_DEBT)
+                            .thenApply(paidOff -> done)));
             enter(rank, () -> {
                 long paid = price.getAsLong();
                 running++;

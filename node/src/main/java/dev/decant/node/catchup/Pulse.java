@@ -110,7 +110,8 @@ public final class Pulse implements AutoCloseable {
     private boolean changedAfter(long millis) throws IOException {
         try (Stream<Path> tree = Files.walk(dataDir, FileVisitOption.FOLLOW_LINKS)) {
             // Nothing rests on hints, and to condemn a disk for them would cost a full repair of all that it holds.
-            for (Path path : tree.filter(it -> !it.startsWith(dataDir.resolve("hints"))).toList()) {
+            for (Path path :
+                    tree.filter(it -> !it.startsWith(dataDir.resolve("hints"))).toList()) {
                 FileTime changed = (FileTime) Files.getAttribute(path, "unix:ctime");
                 boolean written = Files.isRegularFile(path) && changed.equals(Files.getLastModifiedTime(path));
                 if (changed.toMillis() > millis + (written ? WRITE_SLACK_MILLIS : SLACK_MILLIS)) {

@@ -51,7 +51,8 @@ class PulseTest {
 
     @Test
     void lostHintsLeaveADiskIntact() throws Exception {
-        Path hints = Files.createFile(Files.createDirectory(data.resolve("hints")).resolve("1.hints"));
+        Path hints =
+                Files.createFile(Files.createDirectory(data.resolve("hints")).resolve("1.hints"));
         runAndDie();
         Thread.sleep(2 * Pulse.SLACK_MILLIS);
         Files.delete(hints);
