@@ -11,7 +11,9 @@
   <description>A JSON table store across sites, whose tables move while they stay live.</description>
 
   <modules>
-    <module>core</module>
+    <module>protocol</module>
+    <module>mover</module>
+    <module>operations</module>
     <module>os</module>
     <module>bulk</module>
     <module>node</module>

@@ -15,6 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.decant</groupId>
+      <artifactId>decant-operations</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.decant</groupId>
       <artifactId>decant-cassandra</artifactId>
       <version>${project.version}</version>
     </dependency>

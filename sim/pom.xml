@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.decant</groupId>
-      <artifactId>decant-core</artifactId>
+      <artifactId>decant-operations</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

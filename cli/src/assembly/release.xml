@@ -32,7 +32,7 @@
   </fileSets>
   <files>
     <file>
-      <source>../core/target/decant-core-${project.version}.jar</source>
+      <source>../protocol/target/decant-protocol-${project.version}.jar</source>
       <outputDirectory>lib/node</outputDirectory>
     </file>
     <file>

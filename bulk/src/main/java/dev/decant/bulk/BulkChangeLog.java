@@ -1,10 +1,10 @@
 package dev.decant.bulk;
 
 import dev.decant.bulk.BulkNode.ChangePage;
-import dev.decant.bulk.wire.Address;
-import dev.decant.core.port.ChangeLog;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
+import dev.decant.bulk.wire.RpcAddress;
+import dev.decant.protocol.port.ChangeLog;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +23,7 @@ record BulkChangeLog(BulkClient client) implements ChangeLog {
     @Override
     public CompletableFuture<List<String>> nodes(String placement) {
         return client.call(() -> client.ring(placement).members().stream()
-                .map(Address::toString)
+                .map(RpcAddress::toString)
                 .sorted()
                 .toList());
     }
@@ -32,10 +32,10 @@ record BulkChangeLog(BulkClient client) implements ChangeLog {
     public CompletableFuture<Map<String, List<Integer>>> replicas(Storage storage) {
         return client.call(() -> {
             Map<String, List<Integer>> shards = new TreeMap<>();
-            for (Span rest = Span.ALL; !rest.isEmpty(); ) {
-                Layout layout = client.locate(storage, rest).layout();
-                for (Span shard : Spans.byShard(List.of(rest.endingAt(layout.end())), storage)) {
-                    for (Address node : layout.at(shard.from()).holders().replicas()) {
+            for (HashRange rest = HashRange.ALL; !rest.isEmpty(); ) {
+                RangeOwnership layout = client.locate(storage, rest).layout();
+                for (HashRange shard : RangeLists.byShard(List.of(rest.endingAt(layout.end())), storage)) {
+                    for (RpcAddress node : layout.at(shard.from()).holders().replicas()) {
                         shards.computeIfAbsent(node.toString(), first -> new ArrayList<>())
                                 .add(storage.shardOf(shard.from()));
                     }
@@ -49,8 +49,8 @@ record BulkChangeLog(BulkClient client) implements ChangeLog {
     @Override
     public CompletableFuture<Mark> mark(String placement, String node) {
         return client.call(() -> {
-            Ring ring = client.ring(placement);
-            return ring.ask(Address.parse(node), reached -> reached.mark(ring.keyspace()));
+            RingTopology ring = client.ring(placement);
+            return ring.ask(RpcAddress.parse(node), reached -> reached.mark(ring.keyspace()));
         });
     }
 
@@ -58,9 +58,9 @@ record BulkChangeLog(BulkClient client) implements ChangeLog {
     public CompletableFuture<Optional<Excerpt>> read(
             String placement, String node, Optional<String> storage, Mark from, int limit) {
         return client.call(() -> {
-            Ring ring = client.ring(placement);
+            RingTopology ring = client.ring(placement);
             List<ChangePage> known = ring.ask(
-                    Address.parse(node),
+                    RpcAddress.parse(node),
                     reached -> reached.changes(ring.keyspace(), storage.orElse(BulkNode.EVERY_STORAGE), from, limit));
             return known.stream().findAny().map(page -> excerpt(placement, page));
         });

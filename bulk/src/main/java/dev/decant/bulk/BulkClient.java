@@ -5,15 +5,15 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 import dev.decant.bulk.BulkNode.Load;
 import dev.decant.bulk.BulkNode.Shelf;
 import dev.decant.bulk.BulkNode.Tally;
-import dev.decant.bulk.wire.Access;
 import dev.decant.bulk.wire.BadChecksum;
-import dev.decant.bulk.wire.Dialer;
-import dev.decant.bulk.wire.Threads;
-import dev.decant.core.port.Bulk;
-import dev.decant.core.port.ChangeLog;
-import dev.decant.core.port.Unavailable;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
+import dev.decant.bulk.wire.RpcClient;
+import dev.decant.bulk.wire.RpcCredentials;
+import dev.decant.bulk.wire.RpcThreads;
+import dev.decant.protocol.port.BulkTransfer;
+import dev.decant.protocol.port.ChangeLog;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Storage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,27 +29,27 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** The {@link Bulk} port, over the service in this site's storage nodes. Calls block on threads of their own. */
-public final class BulkClient implements Bulk, AutoCloseable {
+/** The {@link BulkTransfer} port, over the service in this site's storage nodes. Calls block on threads of their own. */
+public final class BulkClient implements BulkTransfer, AutoCloseable {
     private static final int MAX_CALLS = 64;
 
     private final Executor loop;
-    private final Function<String, Optional<BulkRing>> placements;
+    private final Function<String, Optional<BulkRingConfig>> placements;
     private final Runnable beforeCall;
-    private final Map<Access, Dialer> dialers = new ConcurrentHashMap<>();
-    private final Map<BulkRing, Ring> rings = new ConcurrentHashMap<>();
+    private final Map<RpcCredentials, RpcClient> dialers = new ConcurrentHashMap<>();
+    private final Map<BulkRingConfig, RingTopology> rings = new ConcurrentHashMap<>();
     private final AtomicInteger turns = new AtomicInteger();
-    private final ExecutorService calls = Threads.pool(MAX_CALLS, Threads.named("bulk"));
+    private final ExecutorService calls = RpcThreads.pool(MAX_CALLS, RpcThreads.named("bulk"));
 
     /** Bounded all the same: each call has at most one thread here for each node that it talks to. */
-    private final ExecutorService fanOut = Executors.newCachedThreadPool(Threads.named("bulk-node"));
+    private final ExecutorService fanOut = Executors.newCachedThreadPool(RpcThreads.named("bulk-node"));
 
     /**
      * @param loop where futures complete
      * @param placements how to reach a placement, if its ring has the service. Any thread may ask
      * @param beforeCall runs before each call to a node, and cuts this process off from them by throwing
      */
-    public BulkClient(Executor loop, Function<String, Optional<BulkRing>> placements, Runnable beforeCall) {
+    public BulkClient(Executor loop, Function<String, Optional<BulkRingConfig>> placements, Runnable beforeCall) {
         this.loop = loop;
         this.placements = placements;
         this.beforeCall = beforeCall;
@@ -66,51 +66,51 @@ public final class BulkClient implements Bulk, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Stretch> load(Storage from, Storage to, Span span, long bytes) {
+    public CompletableFuture<Chunk> load(Storage from, Storage to, HashRange range, long bytes) {
         return call(() -> {
-            Reach reach = Reach.ofLoad(locate(from, span), locate(to, span), span, bytes);
-            Replicas source = reach.source();
-            Replicas target = reach.target();
-            Map<Holders, List<Span>> byTarget = new LinkedHashMap<>();
-            for (Span piece : target.layout().cut(List.of(reach.span()))) {
+            ChunkPlan reach = ChunkPlan.ofLoad(locate(from, range), locate(to, range), range, bytes);
+            ReplicaReader source = reach.source();
+            ReplicaReader target = reach.target();
+            Map<ShardOwners, List<HashRange>> byTarget = new LinkedHashMap<>();
+            for (HashRange piece : target.layout().cut(List.of(reach.range()))) {
                 byTarget.computeIfAbsent(target.holders(piece), first -> new ArrayList<>())
                         .add(piece);
             }
             List<CompletableFuture<Tally>> loads = new ArrayList<>();
-            byTarget.forEach((holders, spans) -> {
-                double share = spans.stream().mapToDouble(Span::fraction).sum()
-                        / reach.span().fraction();
-                Load load = new Load(source.shelf(), source.layout(), target.shelf(), spans, holders, (long)
+            byTarget.forEach((holders, ranges) -> {
+                double share = ranges.stream().mapToDouble(HashRange::fraction).sum()
+                        / reach.range().fraction();
+                Load load = new Load(source.group(), source.layout(), target.group(), ranges, holders, (long)
                         (share * reach.bytes()));
                 // Small loads all go to one replica, where they can share a file.
                 int turn = load.isSmall() ? 0 : turns.incrementAndGet();
                 loads.add(supplyAsync(
                         () -> target.nodes().askInTurn(holders.replicas(), turn, node -> node.load(load)), fanOut));
             });
-            Tally loaded = loads.stream().map(Threads::await).reduce(Tally.NONE, Tally::plus);
-            return new Stretch(reach.span().to(), loaded.rows(), loaded.bytes());
+            Tally loaded = loads.stream().map(RpcThreads::await).reduce(Tally.NONE, Tally::plus);
+            return new Chunk(reach.range().to(), loaded.rows(), loaded.bytes());
         });
     }
 
     @Override
-    public CompletableFuture<Stretch> compare(Storage from, Storage to, Span span, long bytes) {
+    public CompletableFuture<Chunk> compare(Storage from, Storage to, HashRange range, long bytes) {
         return call(() -> {
-            Reach reach = Reach.ofComparison(locate(from, span), locate(to, span), span, bytes);
-            Stretch stretch = new Comparison(reach).run();
+            ChunkPlan reach = ChunkPlan.ofComparison(locate(from, range), locate(to, range), range, bytes);
+            Chunk chunk = new DigestComparison(reach).run();
             // A quorum of the replicas that were proves nothing about the replicas that are.
-            for (Replicas before : List.of(reach.source(), reach.target())) {
-                Storage storage = before.shelf().storage();
-                if (!locate(storage, span).layout().equals(before.layout())) {
+            for (ReplicaReader before : List.of(reach.source(), reach.target())) {
+                Storage storage = before.group().storage();
+                if (!locate(storage, range).layout().equals(before.layout())) {
                     throw new Unavailable("the ring of " + storage + " changed during a comparison");
                 }
             }
-            return stretch;
+            return chunk;
         });
     }
 
     @Override
     public CompletableFuture<Footprint> footprint(Storage storage) {
-        return call(() -> askReplicas(storage, Span.ALL, 1, BulkNode::measure).stream()
+        return call(() -> askReplicas(storage, HashRange.ALL, 1, BulkNode::measure).stream()
                 .map(BulkClient::agreed)
                 .reduce(Footprint.NONE, Footprint::plus));
     }
@@ -124,11 +124,11 @@ public final class BulkClient implements Bulk, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> requireRoom(Storage storage, Span span, long bytes) {
-        Replicas.Question<String> question = (node, shelf, spans) -> spans.stream()
-                .map(piece -> node.lackOfRoom(shelf, piece, bytes))
+    public CompletableFuture<Void> requireRoom(Storage storage, HashRange range, long bytes) {
+        ReplicaReader.Question<String> question = (node, group, ranges) -> ranges.stream()
+                .map(piece -> node.lackOfRoom(group, piece, bytes))
                 .toList();
-        return call(() -> askReplicas(storage, span, 0, question))
+        return call(() -> askReplicas(storage, range, 0, question))
                 .exceptionally(away -> List.of())
                 .thenAccept(answers -> answers.stream()
                         .flatMap(List::stream)
@@ -140,12 +140,14 @@ public final class BulkClient implements Bulk, AutoCloseable {
     }
 
     /** For each run of shards, the answers of its healthy replicas, which are at least as many as are needed. */
-    private <T> List<List<T>> askReplicas(Storage storage, Span span, int needed, Replicas.Question<T> question) {
+    private <T> List<List<T>> askReplicas(
+            Storage storage, HashRange range, int needed, ReplicaReader.Question<T> question) {
         List<List<T>> answers = new ArrayList<>();
-        for (Span rest = span; !rest.isEmpty(); ) {
-            Replicas replicas = ring(storage.placement()).locate(storage, rest);
-            List<Span> runs =
-                    replicas.layout().runs().stream().map(Layout.Run::span).toList();
+        for (HashRange rest = range; !rest.isEmpty(); ) {
+            ReplicaReader replicas = ring(storage.placement()).locate(storage, rest);
+            List<HashRange> runs = replicas.layout().runs().stream()
+                    .map(RangeOwnership.Run::range)
+                    .toList();
             answers.addAll(replicas.poll(
                     runs, holders -> needed, holders -> holders.replicas().size(), question));
             rest = rest.startingAt(replicas.layout().end());
@@ -156,7 +158,7 @@ public final class BulkClient implements Bulk, AutoCloseable {
     @Override
     public CompletableFuture<Void> reclaim(Storage storage) {
         return call(() -> {
-            Ring ring = ring(storage.placement());
+            RingTopology ring = ring(storage.placement());
             tellAll(ring, node -> node.reclaim(new Shelf(ring.keyspace(), storage)));
             return null;
         });
@@ -165,8 +167,8 @@ public final class BulkClient implements Bulk, AutoCloseable {
     @Override
     public CompletableFuture<Disk> disk(String placement) {
         return call(() -> {
-            Ring ring = ring(placement);
-            Ring.Answers<Disk> disks = ring.askAll(node -> node.disk(ring.keyspace()));
+            RingTopology ring = ring(placement);
+            RingTopology.Answers<Disk> disks = ring.askAll(node -> node.disk(ring.keyspace()));
             return new Disk(
                     disks.forAll(
                             disks.given().stream().mapToLong(Disk::usedBytes).sum()),
@@ -178,7 +180,7 @@ public final class BulkClient implements Bulk, AutoCloseable {
     /** Done when every node of the placement in this site has flushed, and has no compaction running or due. */
     public CompletableFuture<Void> quiesce(String placement) {
         return call(() -> {
-            Ring ring = ring(placement);
+            RingTopology ring = ring(placement);
             List<Unavailable> failures = tellAll(ring, node -> node.quiesce(ring.keyspace()));
             if (!failures.isEmpty()) {
                 throw failures.get(0);
@@ -187,7 +189,7 @@ public final class BulkClient implements Bulk, AutoCloseable {
         });
     }
 
-    private static List<Unavailable> tellAll(Ring ring, Consumer<BulkNode> call) {
+    private static List<Unavailable> tellAll(RingTopology ring, Consumer<BulkNode> call) {
         return ring.askAll(node -> {
                     call.accept(node);
                     return true;
@@ -195,18 +197,18 @@ public final class BulkClient implements Bulk, AutoCloseable {
                 .failures();
     }
 
-    Replicas locate(Storage storage, Span span) {
-        return ring(storage.placement()).locate(storage, span);
+    ReplicaReader locate(Storage storage, HashRange range) {
+        return ring(storage.placement()).locate(storage, range);
     }
 
-    Ring ring(String placement) {
-        BulkRing config = placements
+    RingTopology ring(String placement) {
+        BulkRingConfig config = placements
                 .apply(placement)
                 .orElseThrow(() -> new Unavailable("the ring of placement " + placement + " has no bulk service"));
         return rings.computeIfAbsent(config, first -> {
-            Dialer dialer = dialers.computeIfAbsent(config.access(), access -> new Dialer(access, beforeCall));
-            Nodes nodes = new Nodes(address -> dialer.dial(BulkNode.class, address));
-            return new Ring(config.keyspace(), config.contactPoints(), nodes, fanOut);
+            RpcClient dialer = dialers.computeIfAbsent(config.access(), access -> new RpcClient(access, beforeCall));
+            NodeConnections nodes = new NodeConnections(address -> dialer.dial(BulkNode.class, address));
+            return new RingTopology(config.keyspace(), config.contactPoints(), nodes, fanOut);
         });
     }
 
@@ -239,6 +241,6 @@ public final class BulkClient implements Bulk, AutoCloseable {
     public void close() {
         calls.shutdownNow();
         fanOut.shutdownNow();
-        dialers.values().forEach(Dialer::close);
+        dialers.values().forEach(RpcClient::close);
     }
 }

@@ -1,14 +1,14 @@
 package dev.decant.bulk;
 
-import dev.decant.bulk.wire.Address;
-import dev.decant.bulk.wire.Parcel;
-import dev.decant.core.port.Bulk.Disk;
-import dev.decant.core.port.Bulk.Footprint;
-import dev.decant.core.port.ChangeLog.Mark;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
-import dev.decant.core.row.Version;
+import dev.decant.bulk.wire.ReusableBuffer;
+import dev.decant.bulk.wire.RpcAddress;
+import dev.decant.protocol.port.BulkTransfer.Disk;
+import dev.decant.protocol.port.BulkTransfer.Footprint;
+import dev.decant.protocol.port.ChangeLog.Mark;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.row.Version;
 import java.util.List;
 
 /**
@@ -46,10 +46,16 @@ public interface BulkNode {
     record Stamp(Key key, Version version) {}
 
     /** A read got through this many whole spans, and through the next one up to the hash {@code end}. */
-    record Bookmark(int spans, long end) {}
+    record Bookmark(int ranges, long end) {}
 
     /** Says to copy spans of a source, which lies as {@code sources} says, to replicas that all hold those spans. */
-    record Load(Shelf from, Layout sources, Shelf to, List<Span> spans, Holders targets, long expectedBytes) {
+    record Load(
+            Shelf from,
+            RangeOwnership sources,
+            Shelf to,
+            List<HashRange> ranges,
+            ShardOwners targets,
+            long expectedBytes) {
         public static final long SMALL_BYTES = 3 << 20;
 
         /** Small loads that reach one node at about the same time share a file. */
@@ -59,7 +65,7 @@ public interface BulkNode {
     }
 
     /** One SSTable that waits on the node that wrote it. */
-    record Shipment(Address writer, String id, String keyspace, String format, String version, List<Part> parts) {}
+    record Shipment(RpcAddress writer, String id, String keyspace, String format, String version, List<Part> parts) {}
 
     /** One component of it, with the CRC-32 that it had when it was written. */
     record Part(String name, long bytes, long checksum) {}
@@ -71,21 +77,21 @@ public interface BulkNode {
     String EVERY_STORAGE = "";
 
     /** This site's nodes of the ring, this one included. */
-    List<Address> neighbours();
+    List<RpcAddress> neighbours();
 
     /** Who in this site holds the start of the span, and as much of the rest as fits in one answer. */
-    Layout locate(Shelf shelf, Span span);
+    RangeOwnership locate(Shelf group, HashRange range);
 
-    Sample sample(Shelf shelf, Span span);
+    Sample sample(Shelf group, HashRange range);
 
     /** One digest for each of the ascending buckets, of rows that are on disk and whose checksums are good. */
-    List<Digest> digest(Shelf shelf, List<Span> buckets);
+    List<Digest> digest(Shelf group, List<HashRange> buckets);
 
     /** Like {@link #digest}, but row by row. */
-    List<List<Stamp>> stamps(Shelf shelf, List<Span> buckets);
+    List<List<Stamp>> stamps(Shelf group, List<HashRange> buckets);
 
     /** Puts a page of rows into the parcel, span by span in the order given. */
-    Bookmark read(Shelf shelf, List<Span> spans, Parcel into);
+    Bookmark read(Shelf group, List<HashRange> ranges, ReusableBuffer into);
 
     /** Reads the rows from their source, writes them as an SSTable, and has the other replicas adopt that file. */
     Tally load(Load load);
@@ -94,24 +100,24 @@ public interface BulkNode {
     void adopt(Shipment shipment);
 
     /** Puts the next piece of a shipment's part into the parcel. */
-    void fetch(String shipmentId, String part, long offset, Parcel into);
+    void fetch(String shipmentId, String part, long offset, ReusableBuffer into);
 
     /** Where this node's change log ends now. */
     Mark mark(String keyspace);
 
-    /** One page, or none if the mark is unknown. The contract is {@link dev.decant.core.port.ChangeLog}'s. */
+    /** One page, or none if the mark is unknown. The contract is {@link dev.decant.protocol.port.ChangeLog}'s. */
     List<ChangePage> changes(String keyspace, String storageId, Mark from, int limit);
 
     /** Gives back, soon, the space of rows that this storage's purge hides. */
-    void reclaim(Shelf shelf);
+    void reclaim(Shelf group);
 
     Disk disk(String keyspace);
 
     /** For each span, of the whole shards that it touches. */
-    List<Footprint> measure(Shelf shelf, List<Span> spans);
+    List<Footprint> measure(Shelf group, List<HashRange> ranges);
 
     /** Why a replica of the span, in any site, cannot take so many more bytes of a move; empty if none is known. */
-    String lackOfRoom(Shelf shelf, Span span, long bytes);
+    String lackOfRoom(Shelf group, HashRange range, long bytes);
 
     /** Writes out what is in memory, and returns once no compaction is running or due. */
     void quiesce(String keyspace);

@@ -4,12 +4,12 @@ import dev.decant.bulk.BulkNode.Digest;
 import dev.decant.bulk.BulkNode.Sample;
 import dev.decant.bulk.BulkNode.Stamp;
 import dev.decant.bulk.BulkNode.Tally;
-import dev.decant.bulk.wire.Address;
-import dev.decant.core.port.Unavailable;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
-import dev.decant.core.row.Version;
+import dev.decant.bulk.wire.RpcAddress;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.row.Version;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 final class FakeRing {
     final Storage storage;
     final Set<Integer> down = new HashSet<>();
-    List<Address> joining = List.of();
+    List<RpcAddress> joining = List.of();
 
     /** Runs once a node has listed versions. */
     private final List<TreeMap<Key, Version>> nodes = new ArrayList<>();
@@ -46,29 +46,29 @@ final class FakeRing {
                 .count();
     }
 
-    Ring ring() {
-        List<Address> all =
+    RingTopology ring() {
+        List<RpcAddress> all =
                 IntStream.range(0, nodes.size()).mapToObj(FakeRing::address).toList();
-        return new Ring("keyspace", all, new Nodes(this::dial), Runnable::run);
+        return new RingTopology("keyspace", all, new NodeConnections(this::dial), Runnable::run);
     }
 
     private int node(int shard, int replica) {
         return (shard + replica) % nodes.size();
     }
 
-    static Address address(int node) {
-        return new Address("node", node);
+    static RpcAddress address(int node) {
+        return new RpcAddress("node", node);
     }
 
-    private BulkNode dial(Address address) {
+    private BulkNode dial(RpcAddress address) {
         return (BulkNode) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {BulkNode.class}, (proxy, method, arguments) -> {
                     if (down.contains(address.port())) {
                         throw new Unavailable(address + " is down");
                     }
                     return switch (method.getName()) {
-                        case "locate" -> layout((Span) arguments[1]);
-                        case "sample" -> new Sample(new Tally(200, 0), ((Span) arguments[1]).to(), 0);
+                        case "locate" -> layout((HashRange) arguments[1]);
+                        case "sample" -> new Sample(new Tally(200, 0), ((HashRange) arguments[1]).to(), 0);
                         case "digest" ->
                             list(address, arguments[1]).stream()
                                     .map(FakeRing::digest)
@@ -78,21 +78,21 @@ final class FakeRing {
                 });
     }
 
-    private Layout layout(Span span) {
-        List<Layout.Run> runs = new ArrayList<>();
-        for (Span shard : Spans.byShard(List.of(span), storage)) {
-            List<Address> replicas = IntStream.range(0, 3)
+    private RangeOwnership layout(HashRange range) {
+        List<RangeOwnership.Run> runs = new ArrayList<>();
+        for (HashRange shard : RangeLists.byShard(List.of(range), storage)) {
+            List<RpcAddress> replicas = IntStream.range(0, 3)
                     .mapToObj(replica -> address(node(storage.shardOf(shard.from()), replica)))
                     .toList();
-            runs.add(new Layout.Run(shard, new Holders(replicas, 2, joining)));
+            runs.add(new RangeOwnership.Run(shard, new ShardOwners(replicas, 2, joining)));
         }
-        return new Layout(runs);
+        return new RangeOwnership(runs);
     }
 
-    private List<List<Stamp>> list(Address node, Object buckets) {
+    private List<List<Stamp>> list(RpcAddress node, Object buckets) {
         return ((List<?>) buckets)
                 .stream()
-                        .map(Span.class::cast)
+                        .map(HashRange.class::cast)
                         .map(bucket ->
                                 nodes.get(node.port()).subMap(new Key(bucket.from(), ""), new Key(bucket.to(), "")))
                         .map(rows -> rows.entrySet().stream()

@@ -2,8 +2,8 @@ package dev.decant.cassandra;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.Row;
-import dev.decant.core.flow.Wire;
-import dev.decant.core.port.Unavailable;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.RecordCodec;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,16 +13,16 @@ import org.slf4j.LoggerFactory;
  * sheets' names, the keys and the stamps. Nothing reads or writes a catalog of another format.
  */
 final class CatalogFormat {
-    static final String COMMENT = "Decant catalog, format " + Wire.VERSION;
+    static final String COMMENT = "Decant catalog, format " + RecordCodec.VERSION;
 
     private static final Logger LOG = LoggerFactory.getLogger(CatalogFormat.class);
     private static final String QUERY =
             "SELECT comment FROM system_schema.tables WHERE keyspace_name = ? AND table_name = 'lines'";
 
-    private final Ring ring;
+    private final RingSession ring;
     private boolean logged;
 
-    CatalogFormat(Ring ring) {
+    CatalogFormat(RingSession ring) {
         this.ring = ring;
     }
 
@@ -36,7 +36,7 @@ final class CatalogFormat {
 
     CompletableFuture<Void> check() {
         return ring.prepare(QUERY)
-                .thenCompose(query -> ring.execute(query.bind(Schema.CATALOG), Pace.QUICK))
+                .thenCompose(query -> ring.execute(query.bind(Schema.CATALOG), StatementProfile.QUICK))
                 .handle((answer, failure) -> {
                     if (failure != null) {
                         throw ring.unavailable(failure);

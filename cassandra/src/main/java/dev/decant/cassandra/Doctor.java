@@ -1,7 +1,7 @@
 package dev.decant.cassandra;
 
-import static dev.decant.cassandra.Finding.Severity.BREAKS;
-import static dev.decant.cassandra.Finding.Severity.WARNS;
+import static dev.decant.cassandra.DoctorFinding.Severity.BREAKS;
+import static dev.decant.cassandra.DoctorFinding.Severity.WARNS;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
@@ -32,22 +32,22 @@ public final class Doctor {
     }
 
     /** All rings, the gravest findings first. */
-    public static List<Finding> examine(StoreConfig config) {
-        List<Finding> findings = new ArrayList<>();
+    public static List<DoctorFinding> examine(StoreConfig config) {
+        List<DoctorFinding> findings = new ArrayList<>();
         for (String ring : new TreeSet<>(config.rings().keySet())) {
-            try (CqlSession session = Sessions.connect(config, ring)) {
+            try (CqlSession session = DriverSettings.connect(config, ring)) {
                 Doctor doctor = new Doctor(config, ring, session);
                 findings.addAll(doctor.examineNodes());
                 Schema.parts(config, ring, session).forEach(part -> findings.addAll(doctor.examine(part)));
             }
         }
-        findings.sort(Comparator.comparing(Finding::severity));
+        findings.sort(Comparator.comparing(DoctorFinding::severity));
         return findings;
     }
 
     /** Nodes that share a fault share its finding. */
-    private List<Finding> examineNodes() {
-        Map<Finding, TreeSet<String>> nodesWith = new LinkedHashMap<>();
+    private List<DoctorFinding> examineNodes() {
+        Map<DoctorFinding, TreeSet<String>> nodesWith = new LinkedHashMap<>();
         for (Node node : session.getMetadata().getNodes().values()) {
             if (config.site().equals(node.getDatacenter())) {
                 String address = node.getEndPoint().toString().replaceFirst("^/", "");
@@ -57,8 +57,8 @@ public final class Doctor {
                                 .add(address));
             }
         }
-        List<Finding> findings = new ArrayList<>();
-        nodesWith.forEach((found, nodes) -> findings.add(new Finding(
+        List<DoctorFinding> findings = new ArrayList<>();
+        nodesWith.forEach((found, nodes) -> findings.add(new DoctorFinding(
                 found.severity(),
                 ring + ": " + String.join(", ", nodes),
                 found.setting(),
@@ -67,24 +67,24 @@ public final class Doctor {
         return findings;
     }
 
-    private List<Finding> examine(Node node) {
+    private List<DoctorFinding> examine(Node node) {
         Map<String, String> settings = new HashMap<>();
         try {
             session.execute(SimpleStatement.newInstance("SELECT name, value FROM system_views.settings")
                             .setNode(node))
                     .forEach(row -> settings.put(row.getString(0), row.getString(1)));
         } catch (DriverException e) {
-            return List.of(new Finding(
+            return List.of(new DoctorFinding(
                     BREAKS, ring, "settings", "unknown", "The node could not be examined: " + e.getMessage()));
         }
         boolean rows =
                 config.placements().values().stream().anyMatch(it -> it.ring().equals(ring));
-        List<Finding> findings = new ArrayList<>(Rule.check(Rule.OF_NODES, ring, settings));
-        findings.addAll(Rule.checkReadSizes(ring, settings, rows, ring.equals(config.catalogRing())));
+        List<DoctorFinding> findings = new ArrayList<>(RequiredSetting.check(RequiredSetting.OF_NODES, ring, settings));
+        findings.addAll(RequiredSetting.checkReadSizes(ring, settings, rows, ring.equals(config.catalogRing())));
         return findings;
     }
 
-    private List<Finding> examine(Part part) {
+    private List<DoctorFinding> examine(Part part) {
         String where = ring + ": " + part.keyspace() + "." + part.table();
         Row keyspace = session.execute("SELECT * FROM system_schema.keyspaces WHERE keyspace_name = ?", part.keyspace())
                 .one();
@@ -94,9 +94,9 @@ public final class Doctor {
                         part.table())
                 .one();
         if (keyspace == null || table == null) {
-            return List.of(new Finding(BREAKS, where, "table", "missing", "Run decant init"));
+            return List.of(new DoctorFinding(BREAKS, where, "table", "missing", "Run decant init"));
         }
-        List<Finding> findings = new ArrayList<>(
+        List<DoctorFinding> findings = new ArrayList<>(
                 examineReplication(where, part, keyspace.getMap("replication", String.class, String.class)));
         Map<String, String> options = new HashMap<>();
         for (Row row : List.of(keyspace, table)) {
@@ -104,11 +104,11 @@ public final class Doctor {
                     .forEach(column -> options.put(
                             column.getName().asInternal(), Objects.toString(row.getObject(column.getName()), null)));
         }
-        findings.addAll(Rule.check(Rule.OF_TABLES, where, options));
+        findings.addAll(RequiredSetting.check(RequiredSetting.OF_TABLES, where, options));
         return findings;
     }
 
-    static List<Finding> examineReplication(String where, Part part, Map<String, String> replication) {
+    static List<DoctorFinding> examineReplication(String where, Part part, Map<String, String> replication) {
         Map<String, String> replicas = new TreeMap<>(replication);
         boolean bySite = replicas.remove("class").endsWith(".NetworkTopologyStrategy");
         String value = replicas.toString();
@@ -117,10 +117,10 @@ public final class Doctor {
                 || !replicas.values().stream().allMatch(count -> count.matches("[1-9][0-9]*"))) {
             String advice = "A site's quorum needs whole replicas in these sites, and no others (P1, P2): set "
                     + "NetworkTopologyStrategy with " + part.replicas() + ", then run a full repair";
-            return List.of(new Finding(BREAKS, where, "replication", value, advice));
+            return List.of(new DoctorFinding(BREAKS, where, "replication", value, advice));
         }
         if (replicas.values().stream().anyMatch(count -> Integer.parseInt(count) < Schema.REPLICAS)) {
-            return List.of(new Finding(
+            return List.of(new DoctorFinding(
                     WARNS, where, "replication", value, "With under 3 replicas, one dead node stops its site"));
         }
         return List.of();

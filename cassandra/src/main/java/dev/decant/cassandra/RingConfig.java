@@ -1,6 +1,6 @@
 package dev.decant.cassandra;
 
-import dev.decant.bulk.wire.Address;
+import dev.decant.bulk.wire.RpcAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 
@@ -44,9 +44,9 @@ public record RingConfig(List<String> contactPoints, String username, String pas
         return contactPoints.stream().map(RingConfig::address).toList();
     }
 
-    public List<Address> bulkAddresses() {
+    public List<RpcAddress> bulkAddresses() {
         return contactPoints.stream()
-                .map(point -> new Address(point.substring(0, point.lastIndexOf(':')), bulk.port()))
+                .map(point -> new RpcAddress(point.substring(0, point.lastIndexOf(':')), bulk.port()))
                 .toList();
     }
 

@@ -6,7 +6,7 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
-import dev.decant.core.row.PlacementName;
+import dev.decant.protocol.row.PlacementName;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -29,7 +29,7 @@ public final class Schema {
      * A read repair that gets no answer in this time goes to further replicas, and counts their answers whatever their
      * site. So it must be longer than anyone waits for {@code settle}, or a near replica would answer for a far one.
      */
-    static final Duration SPARE_REPAIR_AFTER = Pace.FAR.timeout.plusSeconds(2);
+    static final Duration SPARE_REPAIR_AFTER = StatementProfile.FAR.timeout.plusSeconds(2);
 
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -50,7 +50,7 @@ public final class Schema {
     private static final String LINES =
             "(shelf text, sheet text, key ascii, value blob, PRIMARY KEY (shelf, sheet, key))";
     /** Small and always changing: flush often and merge eagerly, so that reads do not wade through erased lines. But not each flush into the whole catalog. */
-    private static final String LEDGER = "gc_grace_seconds = 900 AND memtable_flush_period_in_ms = 60000"
+    private static final String METADATA = "gc_grace_seconds = 900 AND memtable_flush_period_in_ms = 60000"
             + " AND compression = {'class': 'LZ4Compressor', 'chunk_length_in_kb': 4}"
             + " AND compaction = {'class': 'UnifiedCompactionStrategy', 'scaling_parameters': 'T4, L10',"
             + " 'base_shard_count': 1} AND comment = '" + CatalogFormat.COMMENT + "'";
@@ -88,7 +88,7 @@ public final class Schema {
     public static Map<String, List<String>> statements(StoreConfig config) {
         Map<String, List<String>> statements = new TreeMap<>();
         for (String ring : config.rings().keySet()) {
-            try (CqlSession session = Sessions.connect(config, ring)) {
+            try (CqlSession session = DriverSettings.connect(config, ring)) {
                 statements.put(
                         ring,
                         parts(config, ring, session).stream()
@@ -110,7 +110,7 @@ public final class Schema {
 
     /** Makes what is missing on one ring, which must have nodes in each of these sites. */
     public static void create(StoreConfig config, String ring, List<String> sites) {
-        try (CqlSession session = Sessions.connect(config, ring)) {
+        try (CqlSession session = DriverSettings.connect(config, ring)) {
             List<String> reached = session.getMetadata().getNodes().values().stream()
                     .map(Node::getDatacenter)
                     .toList();
@@ -162,13 +162,13 @@ public final class Schema {
         List<Part> parts = new ArrayList<>();
         if (ring.equals(config.catalogRing())) {
             CatalogFormat.requireOursOrNone(session);
-            parts.add(new Part(CATALOG, replicas, "lines", LINES, LEDGER));
-            replicas.forEach(
-                    (site, count) -> parts.add(new Part(catalogOf(site), Map.of(site, count), "lines", LINES, LEDGER)));
+            parts.add(new Part(CATALOG, replicas, "lines", LINES, METADATA));
+            replicas.forEach((site, count) ->
+                    parts.add(new Part(catalogOf(site), Map.of(site, count), "lines", LINES, METADATA)));
         }
         new TreeMap<>(config.placements()).forEach((name, placement) -> {
             if (placement.ring().equals(ring)) {
-                String options = placement.profile() == Placement.Profile.HOT ? HOT : COLD;
+                String options = placement.profile() == PlacementConfig.Profile.HOT ? HOT : COLD;
                 parts.add(new Part(keyspaceOf(name), replicas, "rows", ROWS, options));
             }
         });

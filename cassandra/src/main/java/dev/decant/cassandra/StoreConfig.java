@@ -1,6 +1,6 @@
 package dev.decant.cassandra;
 
-import dev.decant.core.row.PlacementName;
+import dev.decant.protocol.row.PlacementName;
 import java.util.Map;
 
 /**
@@ -10,7 +10,7 @@ import java.util.Map;
  * @param catalogRing the ring that holds the ledger
  */
 public record StoreConfig(
-        String site, Map<String, RingConfig> rings, String catalogRing, Map<String, Placement> placements) {
+        String site, Map<String, RingConfig> rings, String catalogRing, Map<String, PlacementConfig> placements) {
     public StoreConfig {
         if (site == null || rings == null || catalogRing == null || placements == null) {
             throw new IllegalArgumentException("storage needs a site, rings, a catalogRing and placements");
@@ -18,12 +18,12 @@ public record StoreConfig(
         requireRing(rings, catalogRing);
         rings.keySet().forEach(name -> requireName("ring", name, "[\\w.-]{1,64}"));
         placements.forEach((name, placement) -> {
-            requireName("placement", name, Placement.NAME);
+            requireName("placement", name, PlacementConfig.NAME);
             requireRing(rings, placement.ring());
         });
     }
 
-    public StoreConfig withPlacements(Map<String, Placement> others) {
+    public StoreConfig withPlacements(Map<String, PlacementConfig> others) {
         return new StoreConfig(site, rings, catalogRing, others);
     }
 

@@ -3,12 +3,17 @@ package dev.decant.cli;
 import static com.tngtech.archunit.core.importer.ImportOption.Predefined.DO_NOT_INCLUDE_TESTS;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,16 +28,18 @@ class ArchitectureTest {
 
     @ParameterizedTest(name = "{0} uses only {1}")
     @CsvSource(delimiter = '|', textBlock = """
-            core         | core
+            protocol     | protocol
+            mover        | mover protocol
+            operations   | operations mover protocol
             client       | client
             os           | os
-            bulk         | bulk core
-            cassandra    | cassandra bulk core
-            server       | server cassandra bulk os core
-            sim          | sim core
-            cluster      | cluster client server cassandra bulk os core
-            lab          | lab cluster sim client server cassandra bulk os core
-            cli.verb     | cli.verb cli.terminal client server cassandra core
+            bulk         | bulk protocol
+            cassandra    | cassandra bulk protocol
+            server       | server cassandra bulk os operations mover protocol
+            sim          | sim operations mover protocol
+            cluster      | cluster client server cassandra bulk os mover protocol
+            lab          | lab cluster sim client server cassandra bulk os operations mover protocol
+            cli.verb     | cli.verb cli.terminal client server cassandra mover protocol
             cli.terminal | cli.terminal client
             """)
     void aLayerUsesOnlyThoseBelowIt(String layer, String allowed) {
@@ -47,6 +54,46 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat(ours.and(JavaClass.Predicates.resideOutsideOfPackages(below)))
                 .check(DECANT);
+    }
+
+    @ParameterizedTest(name = "in {0}: {1}")
+    @CsvSource(delimiter = '|', textBlock = """
+            protocol   | row port support catchup catalog changes lease documents move
+            mover      | config capacity catalog membership pacing copy purge repair schedule
+            operations | plan tables batch role
+            server     | json port access monitoring http api
+            """)
+    void insideAModuleAPackageUsesOnlyThoseBeforeIt(String module, String lowestFirst) {
+        String[] layers = Arrays.stream(lowestFirst.split(" "))
+                .map(name -> packages(module + "." + name))
+                .toArray(String[]::new);
+        classes()
+                .that()
+                .resideInAPackage("dev.decant." + module + ".*..")
+                .should()
+                .resideInAnyPackage(layers)
+                .check(DECANT);
+        for (int i = 0; i < layers.length - 1; i++) {
+            noClasses()
+                    .that()
+                    .resideInAPackage(layers[i])
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(Arrays.copyOfRange(layers, i + 1, layers.length))
+                    .check(DECANT);
+        }
+    }
+
+    /** By the sources, so that the node's classes count too. */
+    @Test
+    void noTwoClassesOnTheServersSideShareAName() throws IOException {
+        String modules = "protocol|mover|operations|bulk|cassandra|node|server|os";
+        try (Stream<Path> sources = Files.find(
+                Path.of(".."),
+                16,
+                (path, is) -> path.toString().matches("\\.\\./(" + modules + ")/src/main/.*/[A-Z]\\w+\\.java"))) {
+            assertThat(sources.map(Path::getFileName).toList()).isNotEmpty().doesNotHaveDuplicates();
+        }
     }
 
     @Test

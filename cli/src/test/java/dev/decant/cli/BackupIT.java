@@ -9,8 +9,8 @@ import static org.awaitility.Awaitility.await;
 import dev.decant.client.DecantClient;
 import dev.decant.client.Document;
 import dev.decant.client.Documents;
+import dev.decant.cluster.ClusterShape;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Shape;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,7 +44,7 @@ class BackupIT {
     @BeforeAll
     static void backUpAClusterAndEndIt() throws Exception {
         backup = folder.resolve("backup");
-        Shape shape = new Shape()
+        ClusterShape shape = new ClusterShape()
                 .frugal(true)
                 .sites(1)
                 .nodes(1)

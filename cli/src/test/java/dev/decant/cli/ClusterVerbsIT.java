@@ -11,9 +11,9 @@ import dev.decant.client.DecantClient;
 import dev.decant.client.DecantException;
 import dev.decant.client.Documents;
 import dev.decant.cluster.ClusterException;
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.ClusterShape;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
-import dev.decant.cluster.Shape;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -152,7 +152,7 @@ class ClusterVerbsIT {
 
     @Test
     void startRevivesADeadProcessAndNoOther() {
-        Member before = cluster.process("us-east-mover-1");
+        ClusterProcess before = cluster.process("us-east-mover-1");
         assertThat(cluster("start " + before.name()).exits(Exit.FAILED).err()).contains("is still running");
 
         cluster.kill(before.name());
@@ -174,7 +174,8 @@ class ClusterVerbsIT {
     @Test
     void aFailedStartBesideItSaysWhyAndLeavesNoProcess(@TempDir Path other) {
         Path yaml = other.resolve("conf/us-west-hot-1/cassandra.yaml");
-        Shape shape = new Shape().sites(2).nodes(1).sharedRing(true).nodeHeapMiB(256);
+        ClusterShape shape =
+                new ClusterShape().sites(2).nodes(1).sharedRing(true).nodeHeapMiB(256);
 
         assertThatThrownBy(() ->
                         LocalCluster.up(other, shape, step -> yaml.toFile().delete()))

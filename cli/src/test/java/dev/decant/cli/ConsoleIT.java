@@ -3,8 +3,8 @@ package dev.decant.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.client.DecantClient;
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
 import java.io.IOException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -34,7 +34,8 @@ class ConsoleIT {
 
     @BeforeEach
     void signIn() {
-        browser.open(cluster.processes(Member.Role.SERVER, "us-east").get(0).url());
+        browser.open(
+                cluster.processes(ClusterProcess.Role.SERVER, "us-east").get(0).url());
         browser.type("input[name=token]", cluster.token() + "\n");
         browser.sees("Placements");
     }

@@ -20,10 +20,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** One seed is one run of the simulator only while core/ takes its time, its turns and its luck from the loop. */
+/** One seed is one run of the simulator only while the simulated modules take their time, turns and luck from the loop. */
 class DeterminismTest {
-    private static final JavaClasses CORE =
-            new ClassFileImporter().withImportOption(DO_NOT_INCLUDE_TESTS).importPackages("dev.decant.core");
+    private static final JavaClasses SIMULATED = new ClassFileImporter()
+            .withImportOption(DO_NOT_INCLUDE_TESTS)
+            .importPackages("dev.decant.protocol", "dev.decant.mover", "dev.decant.operations");
 
     /** Each is a pattern of full signatures, with a class that breaks it to show that it can fail. */
     enum Ban {
@@ -63,8 +64,8 @@ class DeterminismTest {
 
     @ParameterizedTest
     @EnumSource
-    void coreKeepsToTheBan(Ban ban) {
-        ban.rule().check(CORE);
+    void simulatedCodeKeepsToTheBan(Ban ban) {
+        ban.rule().check(SIMULATED);
     }
 
     @ParameterizedTest
@@ -77,17 +78,17 @@ class DeterminismTest {
     }
 
     @Test
-    void coreNeedsOnlyTheJdkAndDoesNoIoOfItsOwn() {
+    void simulatedCodeNeedsOnlyTheJdkAndDoesNoIoOfItsOwn() {
         classes()
                 .should()
                 .onlyDependOnClassesThat()
-                .resideInAnyPackage("java..", "dev.decant.core..")
-                .check(CORE);
+                .resideInAnyPackage("java..", "dev.decant.protocol..", "dev.decant.mover..", "dev.decant.operations..")
+                .check(SIMULATED);
         noClasses()
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..")
-                .check(CORE);
+                .check(SIMULATED);
     }
 
     static final class ReadsTheClock {

@@ -9,9 +9,9 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaMethod;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import dev.decant.bulk.BulkNode;
-import dev.decant.core.flow.Coded;
-import dev.decant.core.flow.Wire;
-import dev.decant.core.port.Line;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.support.Coded;
+import dev.decant.protocol.support.RecordCodec;
 import dev.decant.server.json.Json;
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Holds what Decant stores and sends against {@code formats.txt}. It finds the formats by itself: each {@link Coded}
- * enum, each method that begins a {@link Wire} record, which it calls with {@link SampleValues}, and each bulk call.
+ * enum, each method that begins a {@link RecordCodec} record, which it calls with {@link SampleValues}, and each bulk call.
  */
 class FormatsTest {
     private static final Path GOLDEN = Path.of("src/test/resources/formats.txt");
@@ -86,7 +86,7 @@ class FormatsTest {
 
     private static Stream<String> records() {
         return Stream.of(
-                        DECANT.get(Wire.class).getMethod("out"),
+                        DECANT.get(RecordCodec.class).getMethod("out"),
                         DECANT.get(Json.class).getMethod("writeStored", Record.class))
                 .flatMap(begin -> begin.getAccessesToSelf().stream())
                 .filter(call -> !call.getOriginOwner().isEquivalentTo(Json.class))
@@ -99,11 +99,11 @@ class FormatsTest {
     private static String writtenBy(Method writer) {
         boolean isStatic = Modifier.isStatic(writer.getModifiers());
         assertThat((isStatic || writer.getDeclaringClass().isRecord())
-                        && List.of(byte[].class, Line.class).contains(writer.getReturnType()))
+                        && List.of(byte[].class, MetadataRow.class).contains(writer.getReturnType()))
                 .as("%s must be static or of a record, and return its bytes or its line", writer)
                 .isTrue();
         Object written = SampleValues.call(writer, isStatic ? null : SampleValues.of(writer.getDeclaringClass(), ""));
-        return written instanceof Line line
+        return written instanceof MetadataRow line
                 ? line + " " + HexFormat.of().formatHex(line.value())
                 : HexFormat.of().formatHex((byte[]) written);
     }

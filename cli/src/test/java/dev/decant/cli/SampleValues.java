@@ -1,10 +1,10 @@
 package dev.decant.cli;
 
-import dev.decant.core.catalog.Fact;
-import dev.decant.core.catalog.Rank;
-import dev.decant.core.lease.Latencies;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
+import dev.decant.mover.pacing.LatencyHistogram;
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Storage;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 
 /** A value of any stored type. Each field's value comes from its name, so that two fields that change places show. */
 final class SampleValues {
-    private static final Rank RANK = Rank.of(1, 2, "0123456789abcdef01234567");
+    private static final OrderRank RANK = OrderRank.of(1, 2, "0123456789abcdef01234567");
 
     /** The plain types, and those that refuse arbitrary fields. */
     private static final Map<Class<?>, Function<String, Object>> GIVEN = Map.ofEntries(
@@ -43,11 +43,11 @@ final class SampleValues {
             Map.entry(OptionalInt.class, name -> OptionalInt.of(numberOf(name))),
             Map.entry(Duration.class, name -> Duration.ofMillis(numberOf(name))),
             Map.entry(Instant.class, name -> Instant.ofEpochSecond(numberOf(name))),
-            Map.entry(Rank.class, name -> RANK),
+            Map.entry(OrderRank.class, name -> RANK),
             Map.entry(Fact.class, name -> new Fact.Released(RANK)),
             Map.entry(Storage.class, name -> RANK.newStorage(name, 16)),
-            Map.entry(Span.class, name -> new Span(1, 1 + numberOf(name))),
-            Map.entry(Latencies.class, name -> new Latencies()));
+            Map.entry(HashRange.class, name -> new HashRange(1, 1 + numberOf(name))),
+            Map.entry(LatencyHistogram.class, name -> new LatencyHistogram()));
 
     private SampleValues() {}
 

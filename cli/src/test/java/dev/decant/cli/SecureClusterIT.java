@@ -7,9 +7,9 @@ import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import dev.decant.cli.terminal.Exit;
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.ClusterShape;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
-import dev.decant.cluster.Shape;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.Service;
 import java.io.IOException;
@@ -39,13 +39,13 @@ class SecureClusterIT {
 
     private static LocalCluster cluster;
     private static SSLContext trusting;
-    private static Member node;
+    private static ClusterProcess node;
 
     @BeforeAll
     static void up() {
         cluster = LocalCluster.up(
                 dir,
-                new Shape()
+                new ClusterShape()
                         .sites(2)
                         .nodes(1)
                         .servers(1)
@@ -62,7 +62,7 @@ class SecureClusterIT {
         cluster.close();
         String storageSecret = Files.readString(dir.resolve("secrets/generation-0/storage-secret"))
                 .strip();
-        for (Member member : cluster.processes()) {
+        for (ClusterProcess member : cluster.processes()) {
             assertThat(cluster.log(member.name()))
                     .content()
                     .doesNotContain(cluster.token(), storageSecret, "PRIVATE KEY");
@@ -94,7 +94,7 @@ class SecureClusterIT {
         decant("repair start raced --wait");
 
         restart(cluster.processes().stream()
-                .filter(it -> it.role() != Member.Role.STORAGE)
+                .filter(it -> it.role() != ClusterProcess.Role.STORAGE)
                 .toList());
 
         cluster.sites()
@@ -107,7 +107,7 @@ class SecureClusterIT {
     @Test
     void afterTheFirstStepOfARotationANodeTakesBothSecrets() throws IOException {
         cluster.rotateCredentials();
-        Member cold = cluster.process("us-east-cold-1");
+        ClusterProcess cold = cluster.process("us-east-cold-1");
         restart(List.of(cold));
 
         for (String generation : List.of("generation-0", "generation-1")) {
@@ -121,7 +121,7 @@ class SecureClusterIT {
         }
     }
 
-    private static void restart(List<Member> members) {
+    private static void restart(List<ClusterProcess> members) {
         members.forEach(member -> cluster.kill(member.name()));
         members.forEach(member -> cluster.start(member.name()));
         members.forEach(member -> cluster.awaitReady(member.name()));
@@ -135,7 +135,7 @@ class SecureClusterIT {
 
     @Test
     void everyPortOfEveryProcessSpeaksOnlyTls() throws IOException {
-        for (Member member : cluster.processes()) {
+        for (ClusterProcess member : cluster.processes()) {
             for (int port : listeningPorts(member.pid())) {
                 assertThat(namedBy(member.address(), port)).as("port %d", port).isEqualTo("CN=" + member.name());
             }
@@ -170,7 +170,7 @@ class SecureClusterIT {
                 .hasMessageContaining("not this ring's secret");
     }
 
-    private static CqlSessionBuilder cql(Member node) {
+    private static CqlSessionBuilder cql(ClusterProcess node) {
         return CqlSession.builder()
                 .addContactPoint(new InetSocketAddress(node.address(), Ring.CQL_PORT))
                 .withLocalDatacenter(node.site());

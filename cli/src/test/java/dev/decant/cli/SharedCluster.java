@@ -1,7 +1,7 @@
 package dev.decant.cli;
 
+import dev.decant.cluster.ClusterShape;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Shape;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -27,7 +27,7 @@ final class SharedCluster implements ParameterResolver {
     }
 
     private static LocalCluster start() {
-        var shape = new Shape()
+        var shape = new ClusterShape()
                 .frugal(true)
                 .sites(2)
                 .nodes(1)

@@ -133,8 +133,8 @@ public final class DecantClient {
             if (servers.isEmpty() || attempts < 1) {
                 throw new IllegalArgumentException("at least one server and one attempt are required");
             }
-            return new DecantClient(
-                    new Transport(new Wire(http.build(), token, site, timeout), new Rotation(servers), attempts));
+            return new DecantClient(new Transport(
+                    new HttpSender(http.build(), token, site, timeout), new ServerRotation(servers), attempts));
         }
     }
 }

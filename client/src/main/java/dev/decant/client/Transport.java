@@ -29,11 +29,11 @@ final class Transport {
     private static final long LONGEST_BACKOFF_MILLIS = 2_000;
     private static final long LONGEST_RETRY_AFTER_SECONDS = 30;
 
-    private final Wire wire;
-    private final Rotation rotation;
+    private final HttpSender wire;
+    private final ServerRotation rotation;
     private final int attempts;
 
-    Transport(Wire wire, Rotation rotation, int attempts) {
+    Transport(HttpSender wire, ServerRotation rotation, int attempts) {
         this.wire = wire;
         this.rotation = rotation;
         this.attempts = attempts;

@@ -63,7 +63,7 @@ class DecantClientTest {
 
     @Test
     void aServerThatFailedRestsUnlessAllHave() {
-        var rotation = new Rotation(List.of(NOBODY, server.url()));
+        var rotation = new ServerRotation(List.of(NOBODY, server.url()));
 
         rotation.failed(NOBODY);
         assertThat(List.of(rotation.next(), rotation.next())).containsOnly(server.url());

@@ -1,7 +1,7 @@
 package dev.decant.cluster;
 
-import dev.decant.cluster.Member.Role;
-import dev.decant.core.Durations;
+import dev.decant.cluster.ClusterProcess.Role;
+import dev.decant.mover.config.Durations;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,7 +45,7 @@ public final class ClusterCommand {
     }
 
     @Command(description = "Start a new cluster, wait until it is ready, and leave it running.")
-    void up(@Mixin Dir dir, @Mixin Shape shape) {
+    void up(@Mixin Dir dir, @Mixin ClusterShape shape) {
         long began = System.nanoTime();
         LocalCluster cluster =
                 LocalCluster.up(dir.path, shape, spec.commandLine().getErr()::println);
@@ -65,7 +65,7 @@ public final class ClusterCommand {
     @Command(description = "List the processes, and whether each runs and is ready.")
     void status(@Mixin Dir dir) {
         LocalCluster cluster = dir.cluster();
-        for (Member member : cluster.processes()) {
+        for (ClusterProcess member : cluster.processes()) {
             String name = member.name();
             String state = !cluster.isRunning(name) ? "dead" : cluster.isReady(name) ? "ready" : "not ready";
             spec.commandLine().getOut().printf("%-20s %-16s %8d  %s%n", name, member.address(), member.pid(), state);

@@ -2,11 +2,11 @@ package dev.decant.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.decant.client.Trust;
+import dev.decant.client.TrustedCertificates;
 import dev.decant.cluster.layout.Credentials;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.Topology;
-import dev.decant.core.Durations;
+import dev.decant.mover.config.Durations;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -41,17 +41,18 @@ public record ClusterFile(
         String catalogRing,
         Map<String, String> rings,
         long linkPid,
-        List<Member> processes) {
+        List<ClusterProcess> processes) {
 
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** No process has a pid yet. */
     public static ClusterFile of(Topology topology, Credentials credentials, Function<String, Path> dataOfNode) {
-        List<Member> members = new ArrayList<>();
+        List<ClusterProcess> members = new ArrayList<>();
         for (Ring ring : topology.rings()) {
-            ring.nodes().forEach(node -> members.add(Member.storage(ring, node, dataOfNode.apply(node.name()))));
+            ring.nodes()
+                    .forEach(node -> members.add(ClusterProcess.storage(ring, node, dataOfNode.apply(node.name()))));
         }
-        topology.services().forEach(service -> members.add(Member.service(service, credentials.secure())));
+        topology.services().forEach(service -> members.add(ClusterProcess.service(service, credentials.secure())));
         return new ClusterFile(
                 credentials.token(),
                 credentials
@@ -99,18 +100,20 @@ public record ClusterFile(
     /** What a client of this cluster trusts. */
     public Optional<SSLContext> tls() {
         try {
-            return ca == null ? Optional.empty() : Optional.of(Trust.only(Path.of(ca)));
+            return ca == null ? Optional.empty() : Optional.of(TrustedCertificates.only(Path.of(ca)));
         } catch (IOException e) {
             throw new ClusterException("cannot read the cluster's certificate", e);
         }
     }
 
-    Member process(String name) {
+    ClusterProcess process(String name) {
         return processes.stream()
                 .filter(member -> member.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> new ClusterException("no process is named " + name + "; there are "
-                        + String.join(", ", processes.stream().map(Member::name).toList())));
+                        + String.join(
+                                ", ",
+                                processes.stream().map(ClusterProcess::name).toList())));
     }
 
     int siteNumber(String site) {
@@ -121,7 +124,7 @@ public record ClusterFile(
     }
 
     ClusterFile withPid(String name, long pid) {
-        List<Member> changed = processes.stream()
+        List<ClusterProcess> changed = processes.stream()
                 .map(member -> member.name().equals(name) ? member.withPid(pid) : member)
                 .toList();
         return new ClusterFile(token, ca, placements, sites, delay, lease, catalogRing, rings, linkPid, changed);

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /** Finds the two class paths, Cassandra's and Decant's, in a source tree or in an unpacked release. */
 public final class Jars {
-    private static final List<String> NODE_MODULES = List.of("core", "os", "bulk", "node");
+    private static final List<String> NODE_MODULES = List.of("protocol", "os", "bulk", "node");
 
     private Jars() {}
 

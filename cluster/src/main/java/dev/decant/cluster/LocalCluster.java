@@ -2,10 +2,10 @@ package dev.decant.cluster;
 
 import dev.decant.cassandra.StoreConfig;
 import dev.decant.client.DecantClient;
-import dev.decant.cluster.Member.Role;
+import dev.decant.cluster.ClusterProcess.Role;
+import dev.decant.cluster.faults.Addresses;
+import dev.decant.cluster.faults.FaultSwitches;
 import dev.decant.cluster.layout.ServiceFiles;
-import dev.decant.cluster.rig.Addresses;
-import dev.decant.cluster.rig.Switchboard;
 import dev.decant.server.json.Json;
 import java.io.IOException;
 import java.net.URI;
@@ -23,32 +23,32 @@ import java.util.function.Consumer;
 public final class LocalCluster implements AutoCloseable {
     private static final int CASSANDRAS_JAVA = 17;
 
-    private final Folder folder;
-    private final Startup startup;
-    private final Switchboard switchboard;
+    private final ClusterFolder folder;
+    private final ClusterStarter startup;
+    private final FaultSwitches switches;
     private final Thread downOnExit = new Thread(this::down);
 
     /** Null in a process that has only attached. */
-    private Blueprint blueprint;
+    private LocalClusterFiles blueprint;
 
-    private LocalCluster(Folder folder) {
+    private LocalCluster(ClusterFolder folder) {
         this.folder = folder;
-        this.startup = new Startup(folder);
-        this.switchboard = new Switchboard(folder.switchboard());
+        this.startup = new ClusterStarter(folder);
+        this.switches = new FaultSwitches(folder.switches());
     }
 
-    public static LocalCluster up(Path dir, Shape shape) {
+    public static LocalCluster up(Path dir, ClusterShape shape) {
         return up(dir, shape, step -> {});
     }
 
     /** Returns when everything is ready. The cluster ends with this JVM, unless {@link #leaveRunning} is called. */
-    public static LocalCluster up(Path dir, Shape shape, Consumer<String> progress) {
+    public static LocalCluster up(Path dir, ClusterShape shape, Consumer<String> progress) {
         shape.check();
         if (Runtime.version().feature() != CASSANDRAS_JAVA) {
             throw new ClusterException("Cassandra 5.0 needs Java " + CASSANDRAS_JAVA + "; set JAVA_HOME to one");
         }
-        Folder folder = new Folder(dir);
-        Blueprint blueprint = writeFiles(folder, shape);
+        ClusterFolder folder = new ClusterFolder(dir);
+        LocalClusterFiles blueprint = writeFiles(folder, shape);
         LocalCluster cluster = new LocalCluster(folder);
         cluster.blueprint = blueprint;
         Runtime.getRuntime().addShutdownHook(cluster.downOnExit);
@@ -63,10 +63,10 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private static Blueprint writeFiles(Folder folder, Shape shape) {
+    private static LocalClusterFiles writeFiles(ClusterFolder folder, ClusterShape shape) {
         try {
             makeRoom(folder);
-            Blueprint blueprint = new Blueprint(folder, shape);
+            LocalClusterFiles blueprint = new LocalClusterFiles(folder, shape);
             blueprint.write();
             return blueprint;
         } catch (IOException e) {
@@ -75,19 +75,19 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** A cluster that is down gives way to the new one; one that still runs does not. */
-    private static void makeRoom(Folder folder) throws IOException {
+    private static void makeRoom(ClusterFolder folder) throws IOException {
         if (Files.exists(folder.clusterFile())
-                && attach(folder.root()).children().stream().anyMatch(Child::isRunning)) {
+                && attach(folder.root()).children().stream().anyMatch(ChildProcess::isRunning)) {
             throw new ClusterException("a cluster is running in " + folder.root() + "; `cluster down` ends it");
         }
-        if (Files.exists(folder.switchboard())) {
+        if (Files.exists(folder.switches())) {
             folder.clear();
         }
         folder.create();
     }
 
     public static LocalCluster attach(Path dir) {
-        Folder folder = new Folder(dir);
+        ClusterFolder folder = new ClusterFolder(dir);
         ClusterFile.read(folder.clusterFile());
         return new LocalCluster(folder);
     }
@@ -100,8 +100,8 @@ public final class LocalCluster implements AutoCloseable {
     public void down() {
         startup.abandon();
         if (Files.exists(folder.clusterFile())) {
-            List<Child> children = children();
-            children.forEach(Child::kill);
+            List<ChildProcess> children = children();
+            children.forEach(ChildProcess::kill);
             children.forEach(startup::kill);
         }
     }
@@ -129,22 +129,22 @@ public final class LocalCluster implements AutoCloseable {
         return file().sites();
     }
 
-    public List<Member> processes() {
+    public List<ClusterProcess> processes() {
         return file().processes();
     }
 
-    public List<Member> processes(Role role) {
+    public List<ClusterProcess> processes(Role role) {
         return processes().stream().filter(member -> member.role() == role).toList();
     }
 
-    public List<Member> processes(Role role, String site) {
+    public List<ClusterProcess> processes(Role role, String site) {
         file().siteNumber(site);
         return processes(role).stream()
                 .filter(member -> member.site().equals(site))
                 .toList();
     }
 
-    public Member process(String name) {
+    public ClusterProcess process(String name) {
         return file().process(name);
     }
 
@@ -212,7 +212,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** SIGTERM. Returns when the process has gone. */
     public void terminate(String name) {
-        Child child = child(name);
+        ChildProcess child = child(name);
         child.signal("TERM");
         startup.awaitGone(child);
     }
@@ -230,17 +230,17 @@ public final class LocalCluster implements AutoCloseable {
         if (isRunning(name)) {
             throw new ClusterException(name + " is still running");
         }
-        Folder.delete(folder.data(name));
+        ClusterFolder.delete(folder.data(name));
     }
 
     /** Sets how far a server's or mover's wall clock is from the true time. It lasts through restarts and heals. */
     public void skew(String name, Duration offset) {
-        switchboard.skew(serverOrMover(name), offset);
+        switches.skew(serverOrMover(name), offset);
     }
 
     /** That server or mover and the storage nodes no longer hear each other. Clients still reach it. */
     public void isolate(String name) {
-        switchboard.isolate(serverOrMover(name));
+        switches.isolate(serverOrMover(name));
     }
 
     /** That site and the others no longer hear each other. */
@@ -255,30 +255,32 @@ public final class LocalCluster implements AutoCloseable {
     /** What {@code from} sends no longer reaches {@code to}. */
     public void cutOneWay(String from, String to) {
         ClusterFile file = file();
-        switchboard.cut(file.siteNumber(from), file.siteNumber(to));
+        switches.cut(file.siteNumber(from), file.siteNumber(to));
     }
 
     /** All that this ring sends between sites arrives so much later. Other rings are not held up. Zero lets through at once what is held. */
     public void lag(String ring, Duration oneWay) {
-        List<String> rings =
-                processes(Role.STORAGE).stream().map(Member::ring).distinct().toList();
+        List<String> rings = processes(Role.STORAGE).stream()
+                .map(ClusterProcess::ring)
+                .distinct()
+                .toList();
         if (!rings.contains(ring)) {
             throw new ClusterException("there is no ring " + ring + "; the rings are " + String.join(", ", rings));
         }
         processes(Role.STORAGE).stream()
                 .filter(node -> node.ring().equals(ring))
-                .forEach(node -> switchboard.lag(Addresses.process(node.address()), oneWay));
+                .forEach(node -> switches.lag(Addresses.process(node.address()), oneWay));
     }
 
     /** Ends every cut, isolation and lag. */
     public void heal() {
-        switchboard.heal();
+        switches.heal();
     }
 
     /** Sets the round trip between sites, also for the bytes that are under way. */
     public void delay(Duration roundTrip) {
-        Shape.checkDelay(roundTrip);
-        switchboard.delay(roundTrip);
+        ClusterShape.checkDelay(roundTrip);
+        switches.delay(roundTrip);
         ClusterFile.update(folder.clusterFile(), file -> file.withDelay(roundTrip));
     }
 
@@ -288,7 +290,7 @@ public final class LocalCluster implements AutoCloseable {
         long bytes = 0;
         for (int from = 0; from < sites; from++) {
             for (int to = 0; to < sites; to++) {
-                bytes += switchboard.bytes(from, to);
+                bytes += switches.bytes(from, to);
             }
         }
         return bytes;
@@ -305,24 +307,24 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private int serverOrMover(String name) {
-        Member member = process(name);
+        ClusterProcess member = process(name);
         if (member.role() == Role.STORAGE) {
             throw new ClusterException(name + " is a storage node; name an API server or a mover");
         }
         return Addresses.process(member.address());
     }
 
-    private Child child(String name) {
-        return new Child(folder, name, process(name).pid());
+    private ChildProcess child(String name) {
+        return new ChildProcess(folder, name, process(name).pid());
     }
 
-    private Child link() {
-        return new Child(folder, Blueprint.LINK, file().linkPid());
+    private ChildProcess link() {
+        return new ChildProcess(folder, LocalClusterFiles.LINK, file().linkPid());
     }
 
-    private List<Child> children() {
-        List<Child> children = new ArrayList<>(List.of(link()));
-        processes().forEach(member -> children.add(new Child(folder, member.name(), member.pid())));
+    private List<ChildProcess> children() {
+        List<ChildProcess> children = new ArrayList<>(List.of(link()));
+        processes().forEach(member -> children.add(new ChildProcess(folder, member.name(), member.pid())));
         return children;
     }
 }

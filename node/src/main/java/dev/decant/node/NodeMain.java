@@ -2,15 +2,16 @@ package dev.decant.node;
 
 import dev.decant.node.bulk.BulkService;
 import dev.decant.node.catchup.CatchUp;
-import dev.decant.node.catchup.Disk;
-import dev.decant.node.catchup.Pulse;
+import dev.decant.node.catchup.DiskContinuityMarker;
+import dev.decant.node.catchup.DiskState;
+import dev.decant.node.catchup.PeerRequests;
 import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.changes.ChangeLogFolder.History;
 import dev.decant.node.integrity.DiskCheck;
 import dev.decant.node.integrity.DiskErrorHandler;
 import dev.decant.node.integrity.DiskOwner;
 import dev.decant.node.integrity.Quarantine;
-import dev.decant.os.Restart;
+import dev.decant.os.ProcessRestart;
 import dev.decant.os.TimeSlices;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,35 +41,35 @@ public final class NodeMain {
     }
 
     private static void start(NodeConfig config) throws IOException, InterruptedException {
-        Compatibility.require(Compatibility.cassandraVersion(), config.dataDir());
+        VersionCheck.require(VersionCheck.cassandraVersion(), config.dataDir());
         TimeSlices.favourRequests();
         DiskOwner owner = new DiskOwner(config.dataDir(), config.name());
         owner.refuseAnothersDisk();
-        Pulse pulse = Pulse.of(config.dataDir(), config.runDir());
+        DiskContinuityMarker pulse = DiskContinuityMarker.of(config.dataDir(), config.runDir());
         DiskCheck check = new DiskCheck(config.dataDir(), pulse, config.hasPeers());
         boolean isFounding = config.founding() && isEmpty(config.dataDir());
-        Disk disk = isFounding ? Disk.INTACT : check.run(pulse.judge());
+        DiskState disk = isFounding ? DiskState.INTACT : check.run(pulse.judge());
         owner.claim();
-        Compatibility.mark(config.dataDir());
-        Preparation.prepare(config, disk);
+        VersionCheck.mark(config.dataDir());
+        StartupProperties.prepare(config, disk);
         // A later run that thought it was founding would believe an empty disk.
-        Restart restart = new Restart(FOUNDING);
+        ProcessRestart restart = new ProcessRestart(FOUNDING);
         DiskErrorHandler errors =
                 new DiskErrorHandler(pulse, new Quarantine(config.dataDir()), restart, config.hasPeers());
-        Daemon daemon;
+        EmbeddedCassandra daemon;
         try {
-            daemon = Daemon.joinRing(config, errors, openChangeLog(config, isFounding, disk));
+            daemon = EmbeddedCassandra.joinRing(config, errors, openChangeLog(config, isFounding, disk));
         } catch (RuntimeException failure) {
             // Damage in a system table comes out here, and this hands it to the handler.
             JVMStabilityInspector.inspectThrowable(failure);
-            if (disk != Disk.DAMAGED && check.hasUnfinishedCompactions()) {
+            if (disk != DiskState.DAMAGED && check.hasUnfinishedCompactions()) {
                 errors.restartDamaged("the log of a compaction may be damaged: " + failure);
             }
             throw failure;
         }
 
-        List<InetAddressAndPort> neighbours = Peers.resolve(config.neighbours());
-        List<InetAddressAndPort> distant = Peers.resolve(config.distant());
+        List<InetAddressAndPort> neighbours = PeerRequests.resolve(config.neighbours());
+        List<InetAddressAndPort> distant = PeerRequests.resolve(config.distant());
         new CatchUp(pulse, daemon.witnesses(), neighbours, distant).run(disk);
         pulse.start();
         daemon.witnesses().start();
@@ -83,7 +84,8 @@ public final class NodeMain {
         daemon.openToClients();
     }
 
-    private static ChangeLogFolder openChangeLog(NodeConfig config, boolean isFounding, Disk disk) throws IOException {
+    private static ChangeLogFolder openChangeLog(NodeConfig config, boolean isFounding, DiskState disk)
+            throws IOException {
         History history =
                 switch (disk) {
                     case INTACT -> isFounding ? History.FOUNDING : History.UNTOUCHED;

@@ -1,5 +1,6 @@
 package dev.decant.node;
 
+import dev.decant.node.catchup.PeerRequests;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -65,7 +66,7 @@ public final class SteeringSnitch extends GossipingPropertyFileSnitch {
         sparedUntil.values().removeIf(until -> now - until > 0);
         owingSince.forEach((replica, since) -> {
             if (now - since > TimeUnit.MILLISECONDS.toNanos(PROBE_MILLIS) && Gossiper.instance.isAlive(replica)) {
-                Peers.answersReads(replica);
+                PeerRequests.answersReads(replica);
             }
         });
     }

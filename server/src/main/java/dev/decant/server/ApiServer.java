@@ -1,7 +1,7 @@
 package dev.decant.server;
 
-import dev.decant.core.port.Loop;
-import dev.decant.core.role.ServerRole;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.api.AuditRoutes;
 import dev.decant.server.api.BatchRoutes;
 import dev.decant.server.api.BodyParser;
@@ -24,11 +24,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 
 /** Core's server, with the API in front of it. */
-final class ApiServer implements Duty {
-    private final Parts parts;
+final class ApiServer implements ProcessRole {
+    private final SharedComponents parts;
     private final ServerRole role;
 
-    ApiServer(Parts parts) {
+    ApiServer(SharedComponents parts) {
         this.parts = parts;
         this.role = new ServerRole(parts.ports(), parts.settings());
         Gauge.builder("decant.cached.tables", role::cachedTables)
@@ -38,7 +38,7 @@ final class ApiServer implements Duty {
 
     @Override
     public List<RouteGroup> routes() {
-        Loop loop = parts.ports().loop();
+        ProtocolLoop loop = parts.ports().loop();
         // Its queue is bounded by the room for bodies.
         BodyParser parser =
                 new BodyParser(loop, Executors.newSingleThreadExecutor(new DefaultThreadFactory("parser", true)));

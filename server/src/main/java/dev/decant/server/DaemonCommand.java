@@ -13,7 +13,7 @@ public abstract class DaemonCommand implements Callable<Integer> {
             footer = "%nExample:%n  decant server --config /etc/decant/us-east.json --name api-7")
     public static final class Server extends DaemonCommand {
         public Server() {
-            super(Daemon.Role.SERVER);
+            super(ServerProcess.Role.SERVER);
         }
     }
 
@@ -23,11 +23,11 @@ public abstract class DaemonCommand implements Callable<Integer> {
             footer = "%nExample:%n  decant mover --config /etc/decant/us-east.json --name mover-1")
     public static final class Mover extends DaemonCommand {
         public Mover() {
-            super(Daemon.Role.MOVER);
+            super(ServerProcess.Role.MOVER);
         }
     }
 
-    private final Daemon.Role role;
+    private final ServerProcess.Role role;
 
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "See docs/configuration.md.")
     private Path file;
@@ -41,12 +41,13 @@ public abstract class DaemonCommand implements Callable<Integer> {
     @Option(names = "--allow-plaintext", description = "Listen beyond loopback without TLS.")
     private boolean allowPlaintext;
 
-    private DaemonCommand(Daemon.Role role) {
+    private DaemonCommand(ServerProcess.Role role) {
         this.role = role;
     }
 
     @Override
     public Integer call() {
-        return Daemon.run(role, Config.read(file).withFlags(name, listen, allowPlaintext), Surroundings.REAL);
+        return ServerProcess.run(
+                role, Config.read(file).withFlags(name, listen, allowPlaintext), ProcessEnvironment.REAL);
     }
 }

@@ -43,7 +43,7 @@ class OpenApiTest {
                 }));
 
         try (NettyLoop loop = new NettyLoop(Clock.systemUTC())) {
-            Parts parts = Daemon.wire(ConfigTest.with(""), loop, Surroundings.REAL);
+            SharedComponents parts = ServerProcess.wire(ConfigTest.with(""), loop, ProcessEnvironment.REAL);
             List<RouteGroup> groups = new ArrayList<>(new ApiServer(parts).routes());
             groups.removeIf(PageRoutes.class::isInstance);
             groups.add(new HealthRoutes(() -> true, parts.meters()));
@@ -71,7 +71,11 @@ class OpenApiTest {
     @Test
     void listsEveryCodeInTheSources() throws IOException {
         List<String> codes = new ArrayList<>();
-        for (String sources : List.of("src/main/java", "../core/src/main/java")) {
+        for (String sources : List.of(
+                "src/main/java",
+                "../protocol/src/main/java",
+                "../mover/src/main/java",
+                "../operations/src/main/java")) {
             try (Stream<Path> paths = Files.walk(Path.of(sources))) {
                 for (Path source : paths.filter(Files::isRegularFile).toList()) {
                     CODE.matcher(Files.readString(source)).results().forEach(code -> codes.add(code.group(1)));

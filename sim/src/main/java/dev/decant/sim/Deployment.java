@@ -1,14 +1,14 @@
 package dev.decant.sim;
 
-import dev.decant.core.Event;
-import dev.decant.core.Limits;
-import dev.decant.core.Safeguard;
-import dev.decant.core.Settings;
-import dev.decant.core.plan.Placement;
-import dev.decant.core.plan.Placements;
-import dev.decant.core.port.Ports;
-import dev.decant.core.role.MoverRole;
-import dev.decant.core.role.ServerRole;
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.Placement;
+import dev.decant.mover.config.PlacementRegistry;
+import dev.decant.mover.config.Settings;
+import dev.decant.operations.role.MoverRole;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Ports;
 import dev.decant.sim.machine.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ public final class Deployment {
     /** Hears every process's witness. */
     @FunctionalInterface
     public interface Listener {
-        void saw(Machine machine, Event event, String subject, String detail);
+        void record(Machine machine, Event event, String subject, String detail);
     }
 
     private static final Set<Event> ROUTINE = Set.of(Event.HANDSHAKE_DONE, Event.PASS_DONE, Event.PAGE_HALVED);
@@ -109,7 +109,7 @@ public final class Deployment {
         List<Placement> configured = world.placements().stream()
                 .map(name -> new Placement(name, name.equals("cold"), false))
                 .toList();
-        Placements placements = new Placements(ports, shape.limits(), configured);
+        PlacementRegistry placements = new PlacementRegistry(ports, shape.limits(), configured);
         if (!Safeguard.STORAGE_NAMES_RING.holds()) {
             world.store().lookUpRings(machine, placements);
         }
@@ -123,7 +123,7 @@ public final class Deployment {
                 world.trace().note(machine, () -> String.join(" ", nameOf(event), subject, detail));
             }
             for (Listener listener : listeners) {
-                listener.saw(machine, event, subject, detail);
+                listener.record(machine, event, subject, detail);
             }
         });
     }

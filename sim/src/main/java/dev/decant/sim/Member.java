@@ -1,10 +1,10 @@
 package dev.decant.sim;
 
-import dev.decant.core.Refusal;
-import dev.decant.core.batch.BadPlan;
-import dev.decant.core.flow.Async;
-import dev.decant.core.port.Unavailable;
-import dev.decant.core.row.CorruptRow;
+import dev.decant.operations.batch.InvalidPlan;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.CorruptRow;
+import dev.decant.protocol.support.Async;
 import dev.decant.sim.machine.Machine;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -53,8 +53,8 @@ public final class Member<R> {
                 return;
             }
             Throwable cause = Async.cause(failure);
-            if (!(cause instanceof Refusal
-                    || cause instanceof BadPlan
+            if (!(cause instanceof RequestRefused
+                    || cause instanceof InvalidPlan
                     || cause instanceof Unavailable
                     || cause instanceof CorruptRow)) {
                 world.check(() -> {

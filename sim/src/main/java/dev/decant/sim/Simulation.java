@@ -2,7 +2,7 @@ package dev.decant.sim;
 
 import dev.decant.sim.campaign.Outcome;
 import dev.decant.sim.campaign.Simulator;
-import dev.decant.sim.check.Auditor;
+import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.run.Run;
 import dev.decant.sim.story.Story;
 import java.util.List;
@@ -21,6 +21,6 @@ public final class Simulation implements Simulator {
 
     @Override
     public List<String> rarePaths() {
-        return Auditor.rarePaths();
+        return InvariantChecker.rarePaths();
     }
 }

@@ -1,11 +1,11 @@
 package dev.decant.sim;
 
-import dev.decant.core.port.Ports;
-import dev.decant.core.port.Witness;
-import dev.decant.sim.machine.Dice;
-import dev.decant.sim.machine.Doorbells;
+import dev.decant.protocol.port.EventListener;
+import dev.decant.protocol.port.Ports;
+import dev.decant.sim.machine.EventQueue;
 import dev.decant.sim.machine.Machine;
-import dev.decant.sim.machine.Timeline;
+import dev.decant.sim.machine.SeededRandom;
+import dev.decant.sim.machine.SimulatedWakeups;
 import dev.decant.sim.machine.Trace;
 import dev.decant.sim.store.Session;
 import dev.decant.sim.store.Store;
@@ -21,20 +21,21 @@ public final class World {
 
     private final List<String> sites;
     private final List<String> placements;
-    private final Timeline timeline = new Timeline();
+    private final EventQueue timeline = new EventQueue();
     private final Trace trace = new Trace(timeline);
-    private final Dice dice;
+    private final SeededRandom random;
     private final Store store;
-    private final Doorbells doorbells;
+    private final SimulatedWakeups wakeups;
     private Error halt;
 
     /** @param placements each one's name, and whether its ring offers the bulk calls */
     public World(long seed, List<String> sites, Map<String, Boolean> placements) {
         this.sites = List.copyOf(sites);
         this.placements = placements.keySet().stream().sorted().toList();
-        dice = new Dice(seed);
-        store = new Store(timeline, dice, trace, sites.size(), placements);
-        doorbells = new Doorbells(timeline, dice, () -> store.weather().lostRings());
+        random = new SeededRandom(seed);
+        store = new Store(timeline, random, trace, sites.size(), placements);
+        wakeups =
+                new SimulatedWakeups(timeline, random, () -> store.faultRates().lostRings());
     }
 
     public List<String> sites() {
@@ -45,7 +46,7 @@ public final class World {
         return placements;
     }
 
-    public Timeline timeline() {
+    public EventQueue timeline() {
         return timeline;
     }
 
@@ -53,8 +54,8 @@ public final class World {
         return trace;
     }
 
-    public Dice dice() {
-        return dice;
+    public SeededRandom random() {
+        return random;
     }
 
     public Store store() {
@@ -62,19 +63,19 @@ public final class World {
     }
 
     public Machine boot(String name, String site) {
-        return new Machine(name, sites.indexOf(site), timeline, dice, trace);
+        return new Machine(name, sites.indexOf(site), timeline, random, trace);
     }
 
-    public Ports ports(Machine machine, Witness witness) {
+    public Ports ports(Machine machine, EventListener events) {
         Session session = new Session(store, machine);
         return new Ports(
                 machine,
-                session.ledger(),
+                session.metadata(),
                 session.rows(),
                 session.bulk(),
                 session.changeLog(),
-                doorbells.install(machine),
-                witness);
+                wakeups.install(machine),
+                events);
     }
 
     /** What the check throws ends the run after this event. Thrown on, the future that called it would swallow it. */

@@ -2,13 +2,13 @@ package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.decant.core.Event;
-import dev.decant.core.Limits;
-import dev.decant.core.catalog.Order;
-import dev.decant.core.catalog.TableRef;
-import dev.decant.core.role.ServerRole;
-import dev.decant.core.tables.MoveRequest;
-import dev.decant.sim.store.Weather;
+import dev.decant.mover.config.Limits;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.operations.tables.MoveRequest;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.Event;
+import dev.decant.sim.store.FaultRates;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +23,7 @@ class ExpiryTest {
     private static final int COPIES = 8;
     private static final Duration RETAIN = Duration.ofMinutes(10);
     private static final Duration STALL = Duration.ofMillis(600);
-    private static final Weather SLOW = new Weather(1, STALL, 0, STALL, 0, STALL, 0, 0, 0, 0, 16 << 20);
+    private static final FaultRates SLOW = new FaultRates(1, STALL, 0, STALL, 0, STALL, 0, 0, 0, 0, 16 << 20);
     private static final TableRef TABLE = TableRef.named("t");
 
     private final World world = new World(1, List.of("east", "west"), Map.of("hot", true, "cold", true));
@@ -73,7 +73,7 @@ class ExpiryTest {
                 details.add(detail);
             }
         });
-        world.store().setWeather(SLOW);
+        world.store().setFaultRates(SLOW);
         deployment.movers().forEach(Member::restart);
         world.runFor(Duration.ofMinutes(4));
         return details;

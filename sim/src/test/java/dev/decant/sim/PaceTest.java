@@ -2,10 +2,10 @@ package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.decant.core.copy.Pace;
-import dev.decant.core.flow.Async;
-import dev.decant.core.port.Bulk.Stretch;
-import dev.decant.core.port.Loop;
+import dev.decant.mover.pacing.Pace;
+import dev.decant.protocol.port.BulkTransfer.Chunk;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.support.Async;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -18,64 +18,64 @@ class PaceTest {
     private static final long MB = 1_000_000;
 
     private final World world = new World(1, List.of("a"), Map.of("hot", true));
-    private final Loop loop = world.ports(world.boot("mover", "a"), (event, subject, detail) -> {})
+    private final ProtocolLoop loop = world.ports(world.boot("mover", "a"), (event, subject, detail) -> {})
             .loop();
     private final Pace pace = new Pace(loop, 8, () -> 10 * MB);
 
     @Test
-    void smallStretchesPayForWhatTheyHeldAndNotForWhatTheyMightHave() {
-        assertThat(secondsFor(stretches(1_000, true, 2 * MB, MB / 10))).isBetween(10.0, 13.0);
+    void smallChunksPayForWhatTheyHeldAndNotForWhatTheyMightHave() {
+        assertThat(secondsFor(chunks(1_000, true, 2 * MB, MB / 10))).isBetween(10.0, 13.0);
     }
 
     @Test
-    void aSmallStretchPassesAQueueOfLargeOnesWhichKeepToTheRate() {
-        CompletableFuture<?> large = stretches(10, false, 30 * MB, 30 * MB);
+    void aSmallChunkPassesAQueueOfLargeOnesWhichKeepToTheRate() {
+        CompletableFuture<?> large = chunks(10, false, 30 * MB, 30 * MB);
 
-        assertThat(secondsFor(stretches(1, true, 2 * MB, MB))).isLessThan(0.2);
+        assertThat(secondsFor(chunks(1, true, 2 * MB, MB))).isLessThan(0.2);
         assertThat(secondsFor(large)).isBetween(26.0, 28.0);
     }
 
     @Test
     void theSmallerOfTwoLargeTablesGoesFirst() {
-        stretches(20, false, 10 * MB, 10 * MB);
+        chunks(20, false, 10 * MB, 10 * MB);
 
-        assertThat(secondsFor(stretches(3, false, 10 * MB, 10 * MB))).isLessThan(4.5);
+        assertThat(secondsFor(chunks(3, false, 10 * MB, 10 * MB))).isLessThan(4.5);
     }
 
     @Test
     void noRunOfSmallerTablesHoldsUpALargerOneForEver() {
-        CompletableFuture<?> larger = stretches(3, false, 100 * MB, 100 * MB);
-        IntStream.range(0, 1_000).forEach(table -> stretches(1, false, 10 * MB, 10 * MB));
+        CompletableFuture<?> larger = chunks(3, false, 100 * MB, 100 * MB);
+        IntStream.range(0, 1_000).forEach(table -> chunks(1, false, 10 * MB, 10 * MB));
 
         assertThat(secondsFor(larger)).isLessThan(40.0);
     }
 
     @Test
-    void anEndlessRunOfSmallStretchesLeavesLargeOnesHalfTheRate() {
-        stretches(10_000, true, MB, MB);
+    void anEndlessRunOfSmallChunksLeavesLargeOnesHalfTheRate() {
+        chunks(10_000, true, MB, MB);
 
-        assertThat(secondsFor(stretches(11, false, 10 * MB, 10 * MB))).isBetween(18.0, 23.0);
+        assertThat(secondsFor(chunks(11, false, 10 * MB, 10 * MB))).isBetween(18.0, 23.0);
     }
 
     @Test
-    void aStretchThatHeldFarMoreThanItPaidForHoldsUpItsOwnTableAndNoSmallerOne() {
-        CompletableFuture<?> skewed = pace.runLarge(MB, MB, () -> slowly(new Stretch(1, 1, 600 * MB)));
+    void aChunkThatHeldFarMoreThanItPaidForHoldsUpItsOwnTableAndNoSmallerOne() {
+        CompletableFuture<?> skewed = pace.runLarge(MB, MB, () -> slowly(new Chunk(1, 1, 600 * MB)));
         world.runFor(Duration.ofSeconds(1));
 
-        assertThat(secondsFor(stretches(3, false, 10 * MB, 10 * MB))).isLessThan(6.0);
+        assertThat(secondsFor(chunks(3, false, 10 * MB, 10 * MB))).isLessThan(6.0);
         assertThat(secondsFor(skewed)).isBetween(55.0, 60.0);
     }
 
-    private CompletableFuture<?> stretches(int count, boolean small, long expectedBytes, long bytes) {
+    private CompletableFuture<?> chunks(int count, boolean small, long expectedBytes, long bytes) {
         return Async.map(
-                Collections.nCopies(count, new Stretch(1, 1, bytes)),
-                stretch -> small
-                        ? pace.runSmall(expectedBytes, () -> slowly(stretch))
-                        : pace.runLarge(count * bytes, expectedBytes, () -> slowly(stretch)));
+                Collections.nCopies(count, new Chunk(1, 1, bytes)),
+                chunk -> small
+                        ? pace.runSmall(expectedBytes, () -> slowly(chunk))
+                        : pace.runLarge(count * bytes, expectedBytes, () -> slowly(chunk)));
     }
 
-    private CompletableFuture<Stretch> slowly(Stretch stretch) {
-        return Async.sleep(loop, Duration.ofMillis(100)).thenApply(slept -> stretch);
+    private CompletableFuture<Chunk> slowly(Chunk chunk) {
+        return Async.sleep(loop, Duration.ofMillis(100)).thenApply(slept -> chunk);
     }
 
     private double secondsFor(CompletableFuture<?> work) {

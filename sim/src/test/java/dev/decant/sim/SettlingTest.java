@@ -3,17 +3,17 @@ package dev.decant.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.decant.core.Event;
-import dev.decant.core.Limits;
-import dev.decant.core.catalog.TableRef;
-import dev.decant.core.flow.Async;
-import dev.decant.core.port.Line;
-import dev.decant.core.port.Sheet;
-import dev.decant.core.repair.Agreement;
-import dev.decant.core.repair.RepairCounts;
-import dev.decant.core.role.ServerRole;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Storage;
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.repair.RepairCounts;
+import dev.decant.mover.repair.RepairWatermark;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
 import dev.decant.sim.store.Call;
 import dev.decant.sim.store.Ring;
 import java.time.Duration;
@@ -169,12 +169,12 @@ class SettlingTest {
     }
 
     @Test
-    void aSheetThatNothingElseSettlesReachesEverySite() {
-        Sheet tokens = Sheet.everywhere("tokens");
-        Line revoked = new Line("token", 2, DOCUMENT);
+    void aPartitionThatNothingElseSettlesReachesEverySite() {
+        MetadataPartition tokens = MetadataPartition.everywhere("tokens");
+        MetadataRow revoked = new MetadataRow("token", 2, DOCUMENT);
         deployment.movers().forEach(mover -> mover.role().keepSettled(() -> List.of(tokens)));
         var west = world.ports(world.boot("operator", "west"), (event, subject, detail) -> {});
-        cutAndLoseHints(() -> world.await(west.ledger().write(tokens, List.of(revoked))));
+        cutAndLoseHints(() -> world.await(west.metadata().write(tokens, List.of(revoked))));
         assertThat(world.store().visible(EAST, tokens)).isEmpty();
 
         world.runFor(Duration.ofSeconds(20));
@@ -243,7 +243,7 @@ class SettlingTest {
         return agreement().upTo().orElse(Instant.EPOCH);
     }
 
-    private Agreement agreement() {
+    private RepairWatermark agreement() {
         return ask(EAST, server -> server.repairs().agreement()).get("hot");
     }
 

@@ -1,8 +1,8 @@
 package dev.decant.bulk.wire;
 
-import dev.decant.core.row.CorruptRow;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Storage;
+import dev.decant.protocol.row.CorruptRow;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Storage;
 
 /** A {@link CorruptRow} on its way from the node that met it. Unlike other failures, no other replica is tried. */
 public final class BadChecksum extends RuntimeException {

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.decant.core.port.Unavailable;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Storage;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,15 +23,15 @@ import org.junit.jupiter.api.Test;
 
 public class WireTest {
     public interface Echo {
-        List<List<Span>> twice(List<Span> spans, String how, Parcel into);
+        List<List<HashRange>> twice(List<HashRange> ranges, String how, ReusableBuffer into);
     }
 
-    private static final Access ACCESS = new Access("the right secret", Optional.empty());
-    private static final List<Span> SPANS = List.of(Span.ALL, new Span(1, 2));
+    private static final RpcCredentials ACCESS = new RpcCredentials("the right secret", Optional.empty());
+    private static final List<HashRange> RANGES = List.of(HashRange.ALL, new HashRange(1, 2));
     private static final byte[] LARGE = "é".repeat(1 << 20).getBytes(UTF_8);
 
     private final AtomicInteger calls = new AtomicInteger();
-    private final Listener listener = listen();
+    private final RpcServer listener = listen();
 
     WireTest() throws IOException {}
 
@@ -42,16 +42,16 @@ public class WireTest {
 
     @Test
     void aCallOutlastsTheCallersPatienceWhileTheCalleeIsAlive() {
-        Parcel into = new Parcel();
+        ReusableBuffer into = new ReusableBuffer();
 
-        assertThat(dial(ACCESS, listener.port()).twice(SPANS, "slowly", into)).containsExactly(SPANS, SPANS);
+        assertThat(dial(ACCESS, listener.port()).twice(RANGES, "slowly", into)).containsExactly(RANGES, RANGES);
         assertThat(into.contents()).isEqualTo(ByteBuffer.wrap(LARGE));
     }
 
     @Test
     void aSilentCalleeFailsTheCall() throws IOException {
         try (ServerSocket paused = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            assertThatThrownBy(() -> dial(ACCESS, paused.getLocalPort()).twice(SPANS, "", new Parcel()))
+            assertThatThrownBy(() -> dial(ACCESS, paused.getLocalPort()).twice(RANGES, "", new ReusableBuffer()))
                     .isInstanceOf(Unavailable.class)
                     .hasMessageContaining("did not answer");
         }
@@ -59,16 +59,16 @@ public class WireTest {
 
     @Test
     void aListenerTakesItsSecondSecretToo() {
-        Echo echo = dial(new Access("the following secret", Optional.empty()), listener.port());
+        Echo echo = dial(new RpcCredentials("the following secret", Optional.empty()), listener.port());
 
-        assertThat(echo.twice(SPANS, "", new Parcel())).hasSize(2);
+        assertThat(echo.twice(RANGES, "", new ReusableBuffer())).hasSize(2);
     }
 
     @Test
     void theWrongSecretGetsNothingDone() {
-        Echo echo = dial(new Access("another long secret", Optional.empty()), listener.port());
+        Echo echo = dial(new RpcCredentials("another long secret", Optional.empty()), listener.port());
 
-        assertThatThrownBy(() -> echo.twice(SPANS, "", new Parcel())).isInstanceOf(Unavailable.class);
+        assertThatThrownBy(() -> echo.twice(RANGES, "", new ReusableBuffer())).isInstanceOf(Unavailable.class);
         assertThat(calls).hasValue(0);
     }
 
@@ -76,22 +76,22 @@ public class WireTest {
     void failuresKeepTheirMeaningAndTheConnection() {
         Echo echo = dial(ACCESS, listener.port());
 
-        assertThatThrownBy(() -> echo.twice(SPANS, "refuse", new Parcel()))
+        assertThatThrownBy(() -> echo.twice(RANGES, "refuse", new ReusableBuffer()))
                 .isInstanceOf(Unavailable.class)
                 .hasMessageEndingWith(": no room");
-        assertThatThrownBy(() -> echo.twice(SPANS, "corrupt", new Parcel()))
+        assertThatThrownBy(() -> echo.twice(RANGES, "corrupt", new ReusableBuffer()))
                 .isInstanceOfSatisfying(
                         BadChecksum.class, bad -> assertThat(bad.asCorruptRow()).hasMessageContaining("\"clé\""));
-        assertThat(echo.twice(List.of(), "", new Parcel())).hasSize(2);
+        assertThat(echo.twice(List.of(), "", new ReusableBuffer())).hasSize(2);
     }
 
-    private Listener listen() throws IOException {
+    private RpcServer listen() throws IOException {
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        return new Listener(
+        return new RpcServer(
                 address,
-                new Access(List.of("the right secret", "the following secret"), Optional.empty()),
+                new RpcCredentials(List.of("the right secret", "the following secret"), Optional.empty()),
                 Echo.class,
-                (spans, how, into) -> {
+                (ranges, how, into) -> {
                     calls.incrementAndGet();
                     switch (how) {
                         case "refuse" -> throw new Unavailable("no room");
@@ -103,12 +103,14 @@ public class WireTest {
                         default -> {}
                     }
                     into.room(LARGE.length).put(LARGE);
-                    return List.of(spans, spans);
+                    return List.of(ranges, ranges);
                 });
     }
 
-    private static Echo dial(Access access, int port) {
-        return new Dialer(access, () -> {})
-                .dial(Echo.class, new Address(InetAddress.getLoopbackAddress().getHostAddress(), port));
+    private static Echo dial(RpcCredentials access, int port) {
+        return new RpcClient(access, () -> {})
+                .dial(
+                        Echo.class,
+                        new RpcAddress(InetAddress.getLoopbackAddress().getHostAddress(), port));
     }
 }

@@ -21,10 +21,10 @@ public final class ApplyVerb implements Callable<Void> {
     private Path file;
 
     @Mixin
-    private Watch.IfAsked watch;
+    private ProgressWatcher.IfAsked watch;
 
     @Mixin
-    private Change change;
+    private ChangeSession change;
 
     @Override
     public Void call() throws IOException {

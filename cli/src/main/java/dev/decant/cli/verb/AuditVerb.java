@@ -16,7 +16,7 @@ public final class AuditVerb implements Runnable {
     private String table;
 
     @Mixin
-    private Limit limit;
+    private LimitOption limit;
 
     @Mixin
     private Session session;

@@ -20,8 +20,8 @@ final class BackupOptions {
     @Option(names = "--rate", paramLabel = "RATE", description = "At most so fast (default 20MB/s).")
     private String rate = "20MB/s";
 
-    Tally newTally() {
-        return new Tally(Units.parseRate(rate));
+    DocumentCounter newTally() {
+        return new DocumentCounter(Units.parseRate(rate));
     }
 
     boolean selects(String name) {

@@ -30,7 +30,7 @@ public final class BackupVerb implements Callable<Void> {
     /** Before compression. With a page more, it bounds both the memory and what an interruption costs. */
     private static final int PART_BYTES = 8 << 20;
 
-    private record Result(int tables, String site, String began, Tally.Total copied) {}
+    private record Result(int tables, String site, String began, DocumentCounter.Total copied) {}
 
     @Mixin
     private BackupOptions options;
@@ -43,7 +43,7 @@ public final class BackupVerb implements Callable<Void> {
 
     @Override
     public Void call() throws IOException {
-        Tally tally = options.newTally();
+        DocumentCounter tally = options.newTally();
         BackupFolder backup = beginOrResume();
         for (SavedTable table : backup.tables()) {
             if (!backup.isWhole(table)) {
@@ -95,7 +95,7 @@ public final class BackupVerb implements Callable<Void> {
         return tables;
     }
 
-    private void saveUnlessDeleted(SavedTable table, BackupFolder backup, Tally tally) throws IOException {
+    private void saveUnlessDeleted(SavedTable table, BackupFolder backup, DocumentCounter tally) throws IOException {
         try {
             save(table, backup, tally);
         } catch (CompletionException failure) {
@@ -111,7 +111,7 @@ public final class BackupVerb implements Callable<Void> {
         }
     }
 
-    private void save(SavedTable table, BackupFolder backup, Tally tally) throws IOException {
+    private void save(SavedTable table, BackupFolder backup, DocumentCounter tally) throws IOException {
         var export = new Export(
                 session.client().documents(table.name(), table.id())::scanExact, backup.cursorsOf(table), tally);
         var part = new ByteArrayOutputStream();

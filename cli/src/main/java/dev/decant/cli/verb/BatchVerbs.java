@@ -29,13 +29,13 @@ public final class BatchVerbs {
     @Command(description = "Show progress until the batch ends. Ctrl-C stops only the watching.")
     void watch(
             @Parameters(paramLabel = "BATCH", description = "Its name.") String name,
-            @Mixin Watch watch,
+            @Mixin ProgressWatcher watch,
             @Mixin Session session) {
         followToSuccess(session, watch, name);
     }
 
     @Command(description = "Stop its moves where they are.")
-    void pause(@Parameters(paramLabel = "BATCH", description = "Its name.") String name, @Mixin Change change) {
+    void pause(@Parameters(paramLabel = "BATCH", description = "Its name.") String name, @Mixin ChangeSession change) {
         if (change.proceedsTo("pause " + unfinishedMoves(change, name))) {
             change.show(batches(change).pause(name).execute(), BatchText::details);
         }
@@ -44,8 +44,8 @@ public final class BatchVerbs {
     @Command(description = "Let a paused batch go on.")
     void resume(
             @Parameters(paramLabel = "BATCH", description = "Its name.") String name,
-            @Mixin Watch.IfAsked watch,
-            @Mixin Change change) {
+            @Mixin ProgressWatcher.IfAsked watch,
+            @Mixin ChangeSession change) {
         if (change.proceedsTo("resume " + unfinishedMoves(change, name))) {
             report(change, watch, batches(change).resume(name).execute());
         }
@@ -54,8 +54,8 @@ public final class BatchVerbs {
     @Command(description = "Cancel the moves that are not promoted yet. The others stay.")
     void cancel(
             @Parameters(paramLabel = "BATCH", description = "Its name.") String name,
-            @Mixin Watch.IfAsked watch,
-            @Mixin Change.Destructive change) {
+            @Mixin ProgressWatcher.IfAsked watch,
+            @Mixin ChangeSession.Destructive change) {
         if (change.proceedsTo("cancel " + unfinishedMoves(change, name) + ", and erase what they have copied")) {
             Batch batch = batches(change).cancel(name).execute();
             change.show(watch.isAsked() ? follow(change, watch, name) : batch, BatchText::details);
@@ -65,7 +65,7 @@ public final class BatchVerbs {
     @Command(description = "Show or set a cap on all copying in each site. Below it, the rate adapts to clients.")
     void pace(
             @Parameters(paramLabel = "RATE", arity = "0..1", description = "Such as 50MB/s, or 'off'.") String rate,
-            @Mixin Change change) {
+            @Mixin ChangeSession change) {
         if (rate == null) {
             change.show(batches(change).pace().execute(), BatchVerbs::describe);
             return;
@@ -76,7 +76,7 @@ public final class BatchVerbs {
         }
     }
 
-    static void report(Session session, Watch.IfAsked watch, Batch batch) {
+    static void report(Session session, ProgressWatcher.IfAsked watch, Batch batch) {
         if (watch.isAsked()) {
             followToSuccess(session, watch, batch.name());
         } else {
@@ -84,7 +84,7 @@ public final class BatchVerbs {
         }
     }
 
-    private static void followToSuccess(Session session, Watch watch, String name) {
+    private static void followToSuccess(Session session, ProgressWatcher watch, String name) {
         Batch batch = follow(session, watch, name);
         session.show(batch, BatchText::details);
         int missed = batch.moves().total() - batch.moves().promoted();
@@ -93,7 +93,7 @@ public final class BatchVerbs {
         }
     }
 
-    private static Batch follow(Session session, Watch watch, String name) {
+    private static Batch follow(Session session, ProgressWatcher watch, String name) {
         return watch.until(session.terminal(), batches(session).get(name), Batch::hasEnded, BatchText::reading);
     }
 

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.decant.cli.terminal.Exit;
 import dev.decant.client.DecantClient;
-import dev.decant.client.Trust;
+import dev.decant.client.TrustedCertificates;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -42,7 +42,7 @@ final class Connection {
             var client = DecantClient.builder().servers(target.servers()).site(site);
             client.token(secret(either(token, target.token())));
             String authorities = either(this.authorities, either(target.authorities(), environment.get("DECANT_CA")));
-            return (authorities == null ? client : client.tls(Trust.only(Path.of(authorities)))).build();
+            return (authorities == null ? client : client.tls(TrustedCertificates.only(Path.of(authorities)))).build();
         } catch (IOException e) {
             throw Exit.USAGE.because("cannot read the connection's settings: " + e);
         }

@@ -68,7 +68,7 @@ public final class DocVerbs {
                             arity = "0..1",
                             description = "A JSON object, or @FILE (default: standard input).")
                     String json,
-            @Mixin Change change)
+            @Mixin ChangeSession change)
             throws IOException {
         Documents documents = which.forWriting(change);
         String source = json == null || json.equals("-") ? "@-" : json;
@@ -81,7 +81,7 @@ public final class DocVerbs {
     }
 
     @Command(description = "Delete a document, and print the version of the deletion.")
-    void delete(@Mixin Which which, @Mixin Change.Destructive change) {
+    void delete(@Mixin Which which, @Mixin ChangeSession.Destructive change) {
         Documents documents = which.forWriting(change);
         if (change.proceedsTo("delete " + which)) {
             change.show(new Written(which.key, documents.delete(which.key).execute()), Written::version);
@@ -102,7 +102,7 @@ public final class DocVerbs {
                             paramLabel = "FIELD",
                             description = "Each line is a document, and this field its key.")
                     String keyField,
-            @Mixin Change change)
+            @Mixin ChangeSession change)
             throws IOException {
         Table target = change.client().tables().get(table).execute();
         try (BufferedReader lines = Input.open(file)) {
@@ -110,7 +110,7 @@ public final class DocVerbs {
             if (change.isDryRun()) {
                 change.proceedsTo("import " + Units.count(source.check(), "document") + " into " + table);
             } else {
-                var tally = new Tally();
+                var tally = new DocumentCounter();
                 new Import(
                                 change,
                                 line -> Op.put(table, line.key(), line.json()).onlyIn(target.id()),
@@ -140,7 +140,7 @@ public final class DocVerbs {
             @Mixin Session session)
             throws IOException {
         Documents documents = session.client().documents(table, id == null ? idOf(session, table, deleted) : id);
-        var tally = new Tally();
+        var tally = new DocumentCounter();
         var export = new Export(deleted ? documents::scanDeleted : documents::scan, Export.START, tally);
         if (file.toString().equals("-")) {
             export.to(session.terminal()::print);

@@ -3,7 +3,7 @@ package dev.decant.cli.verb;
 import static java.util.stream.Collectors.joining;
 
 import dev.decant.cassandra.Doctor;
-import dev.decant.cassandra.Finding;
+import dev.decant.cassandra.DoctorFinding;
 import dev.decant.cli.terminal.Exit;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -18,15 +18,15 @@ import picocli.CommandLine.Mixin;
         },
         footer = "%nExample:%n  decant doctor --config config.json")
 public final class DoctorVerb implements Callable<Integer> {
-    private record Result(boolean healthy, List<Finding> findings) {}
+    private record Result(boolean healthy, List<DoctorFinding> findings) {}
 
     @Mixin
     private StorageOptions storage;
 
     @Override
     public Integer call() {
-        List<Finding> findings = storage.ask(Doctor::examine);
-        boolean healthy = findings.stream().noneMatch(found -> found.severity() == Finding.Severity.BREAKS);
+        List<DoctorFinding> findings = storage.ask(Doctor::examine);
+        boolean healthy = findings.stream().noneMatch(found -> found.severity() == DoctorFinding.Severity.BREAKS);
         storage.terminal().show(new Result(healthy, findings), DoctorVerb::text);
         return (healthy ? Exit.OK : Exit.FAILED).code();
     }

@@ -26,7 +26,7 @@ final class Export {
 
     private final Segments segments;
     private final List<String> cursors;
-    private final Tally tally;
+    private final DocumentCounter tally;
 
     /** They must all be of one table, so name it by its id. */
     interface Segments {
@@ -39,7 +39,7 @@ final class Export {
 
     private record Fetch(int segment, CompletableFuture<Page<Document>> page) {}
 
-    Export(Segments segments, List<String> cursors, Tally tally) {
+    Export(Segments segments, List<String> cursors, DocumentCounter tally) {
         this.segments = segments;
         this.cursors = new ArrayList<>(cursors);
         this.tally = tally;

@@ -32,9 +32,9 @@ final class Import {
     private final DecantClient client;
     private final Terminal terminal;
     private final Function<Document, Op> toOp;
-    private final Tally tally;
+    private final DocumentCounter tally;
 
-    Import(Session session, Function<Document, Op> toOp, Tally tally) {
+    Import(Session session, Function<Document, Op> toOp, DocumentCounter tally) {
         this.client = session.client();
         this.terminal = session.terminal();
         this.toOp = toOp;

@@ -2,8 +2,8 @@ package dev.decant.cli.verb;
 
 import dev.decant.cli.terminal.Columns;
 import dev.decant.cli.terminal.Units;
-import dev.decant.cli.verb.Watch.Amount;
-import dev.decant.cli.verb.Watch.Reading;
+import dev.decant.cli.verb.ProgressWatcher.Amount;
+import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Move;
 import java.util.List;
 

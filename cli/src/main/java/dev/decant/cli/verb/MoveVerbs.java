@@ -60,8 +60,8 @@ public final class MoveVerbs {
                             paramLabel = "KEY",
                             description = "Commands with the same key start one move.")
                     String key,
-            @Mixin Watch.IfAsked watch,
-            @Mixin Change change) {
+            @Mixin ProgressWatcher.IfAsked watch,
+            @Mixin ChangeSession change) {
         if (placement == null && shards == null) {
             throw Exit.USAGE.because("give --placement, --shards or both");
         }
@@ -91,7 +91,7 @@ public final class MoveVerbs {
                             defaultValue = "promoted",
                             description = "${COMPLETION-CANDIDATES}.")
                     State goal,
-            @Mixin Watch watch,
+            @Mixin ProgressWatcher watch,
             @Mixin Session session) {
         session.show(follow(session, watch, which.find(session), goal), MoveText::details);
     }
@@ -99,13 +99,13 @@ public final class MoveVerbs {
     @Command(aliases = "ls", description = "List the moves of all tables.")
     void list(
             @Option(names = "--state", paramLabel = "STATE", description = "${COMPLETION-CANDIDATES}.") State state,
-            @Mixin Limit limit,
+            @Mixin LimitOption limit,
             @Mixin Session session) {
         session.show(limit.of(session.client().moves().list(state), session.terminal()), MoveText::summary);
     }
 
     @Command(aliases = "rollback", description = "Go back to where the table was. No write is lost.")
-    void cancel(@Mixin Which which, @Mixin Watch.IfAsked watch, @Mixin Change.Destructive change) {
+    void cancel(@Mixin Which which, @Mixin ProgressWatcher.IfAsked watch, @Mixin ChangeSession.Destructive change) {
         Move move = which.find(change);
         String action = move.state().hasReached(State.PROMOTED)
                 ? "roll " + move.table() + " back from " + move.to().shape() + " to "
@@ -121,7 +121,7 @@ public final class MoveVerbs {
     }
 
     @Command(description = "Let a held move go on, and make its target the primary.")
-    void promote(@Mixin Which which, @Mixin Watch.IfAsked watch, @Mixin Change change) {
+    void promote(@Mixin Which which, @Mixin ProgressWatcher.IfAsked watch, @Mixin ChangeSession change) {
         Move move = which.find(change);
         if (change.proceedsTo("make " + move.to().shape() + " the primary of " + move.table())) {
             report(change, watch, moves(change).promote(move.table(), move.id()).execute(), State.PROMOTED);
@@ -129,7 +129,7 @@ public final class MoveVerbs {
     }
 
     @Command(description = "Erase a promoted move's old copy now, and give up the rollback.")
-    void expire(@Mixin Which which, @Mixin Watch.IfAsked watch, @Mixin Change.Destructive change) {
+    void expire(@Mixin Which which, @Mixin ProgressWatcher.IfAsked watch, @Mixin ChangeSession.Destructive change) {
         Move move = which.find(change);
         if (!move.state().hasReached(State.PROMOTED)) {
             throw Exit.REFUSED.because("only a promoted move has an old copy, and this one is " + MoveText.state(move));
@@ -141,7 +141,7 @@ public final class MoveVerbs {
     }
 
     @Command(description = "Stop a move where it is, until it is resumed.")
-    void pause(@Mixin Which which, @Mixin Change change) {
+    void pause(@Mixin Which which, @Mixin ChangeSession change) {
         Move move = which.find(change);
         if (change.proceedsTo("pause the move of " + move.table() + ", which is " + MoveText.state(move))) {
             change.show(moves(change).pause(move.table(), move.id()).execute(), MoveText::details);
@@ -149,7 +149,7 @@ public final class MoveVerbs {
     }
 
     @Command(description = "Let a paused move go on.")
-    void resume(@Mixin Which which, @Mixin Watch.IfAsked watch, @Mixin Change change) {
+    void resume(@Mixin Which which, @Mixin ProgressWatcher.IfAsked watch, @Mixin ChangeSession change) {
         Move move = which.find(change);
         if (change.proceedsTo("resume the move of " + move.table() + ", which is " + MoveText.state(move))) {
             report(change, watch, moves(change).resume(move.table(), move.id()).execute(), restingState(move));
@@ -185,11 +185,11 @@ public final class MoveVerbs {
         return move.hold() ? State.CONSISTENT : State.PROMOTED;
     }
 
-    private static void report(Session session, Watch.IfAsked watch, Move move, State goal) {
+    private static void report(Session session, ProgressWatcher.IfAsked watch, Move move, State goal) {
         session.show(watch.isAsked() ? follow(session, watch, move, goal) : move, MoveText::details);
     }
 
-    private static Move follow(Session session, Watch watch, Move move, State goal) {
+    private static Move follow(Session session, ProgressWatcher watch, Move move, State goal) {
         Move last = watch.until(
                 session.terminal(),
                 moves(session).get(move.table(), move.id()),

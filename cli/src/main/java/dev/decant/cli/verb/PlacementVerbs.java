@@ -38,7 +38,7 @@ public final class PlacementVerbs {
                             defaultValue = "hot",
                             description = "Tuned for speed (default) or for size.")
                     String profile,
-            @Mixin Change change) {
+            @Mixin ChangeSession change) {
         var placements = change.client().placements();
 
         if (change.proceedsTo("add the " + profile + " placement " + name + " on ring " + ring)) {
@@ -49,7 +49,7 @@ public final class PlacementVerbs {
     @Command(description = "Remove a placement that is drained and purged.")
     void remove(
             @Parameters(paramLabel = "PLACEMENT", description = "Its name.") String name,
-            @Mixin Change.Destructive change) {
+            @Mixin ChangeSession.Destructive change) {
         var placements = change.client().placements();
         Placement placement = placements.list().execute().stream()
                 .filter(p -> p.name().equals(name))

@@ -1,7 +1,7 @@
 package dev.decant.cli.verb;
 
 import dev.decant.cli.terminal.Exit;
-import dev.decant.cli.verb.Watch.Reading;
+import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Repairs.State;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -25,8 +25,8 @@ public final class RepairVerbs {
     void start(
             @Parameters(paramLabel = "TABLE", arity = "0..*", description = "The tables to repair (default: all).")
                     List<String> tables,
-            @Mixin Watch.IfAsked watch,
-            @Mixin Change change) {
+            @Mixin ProgressWatcher.IfAsked watch,
+            @Mixin ChangeSession change) {
         var repairs = change.client().repairs();
         if (!change.proceedsTo("repair " + (tables == null ? "all tables" : String.join(", ", tables)))) {
             return;
@@ -48,7 +48,7 @@ public final class RepairVerbs {
     @Command(description = "Wait until a repair is done. Ctrl-C stops only the watching.")
     void watch(
             @Parameters(paramLabel = "REPAIR", description = "Its id.") String id,
-            @Mixin Watch watch,
+            @Mixin ProgressWatcher watch,
             @Mixin Session session) {
         State state = watch.until(
                 session.terminal(), session.client().repairs().state(id), now -> now != State.RUNNING, Reading::of);

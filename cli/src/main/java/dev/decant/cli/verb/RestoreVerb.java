@@ -39,7 +39,7 @@ public final class RestoreVerb implements Callable<Void> {
      */
     private record Progress(String table, String storage, int parts) {}
 
-    private record Result(int tables, Tally.Total copied) {}
+    private record Result(int tables, DocumentCounter.Total copied) {}
 
     @Mixin
     private BackupOptions options;
@@ -57,17 +57,17 @@ public final class RestoreVerb implements Callable<Void> {
     private boolean onlyCheck;
 
     @Mixin
-    private Watch watch;
+    private ProgressWatcher watch;
 
     @Mixin
-    private Change change;
+    private ChangeSession change;
 
     private BackupFolder backup;
     private ChecksummedLog<Progress> log;
 
     @Override
     public Void call() throws IOException {
-        Tally tally = options.newTally();
+        DocumentCounter tally = options.newTally();
         List<SavedTable> tables = checkedTables();
         if (onlyCheck) {
             change.show(tables, all -> "Found no damage in " + Units.count(all.size(), "table") + ".");
@@ -77,7 +77,7 @@ public final class RestoreVerb implements Callable<Void> {
         return null;
     }
 
-    private void restore(List<SavedTable> tables, Path progress, Tally tally) throws IOException {
+    private void restore(List<SavedTable> tables, Path progress, DocumentCounter tally) throws IOException {
         log = new ChecksummedLog<>(progress, Progress.class);
         Map<String, Progress> byStorage = new HashMap<>();
         log.records().forEach(it -> byStorage.put(it.storage(), it));
@@ -151,7 +151,7 @@ public final class RestoreVerb implements Callable<Void> {
         return progress;
     }
 
-    private void fill(SavedTable saved, Progress from, Tally tally) throws IOException {
+    private void fill(SavedTable saved, Progress from, DocumentCounter tally) throws IOException {
         Table table = TableVerbs.awaitReady(change, watch, nameOf(saved));
         if (table.storages().stream().map(Storage::id).noneMatch(from.storage()::equals)) {
             throw Exit.FAILED.because(

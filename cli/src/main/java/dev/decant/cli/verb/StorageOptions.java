@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.decant.cassandra.StoreConfig;
 import dev.decant.cli.terminal.Exit;
 import dev.decant.cli.terminal.Terminal;
-import dev.decant.core.port.Unavailable;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.server.json.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -3,7 +3,7 @@ package dev.decant.cli.verb;
 import dev.decant.cli.terminal.Columns;
 import dev.decant.cli.terminal.Exit;
 import dev.decant.cli.terminal.Units;
-import dev.decant.cli.verb.Watch.Reading;
+import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Call;
 import dev.decant.client.DecantException.Refused;
 import dev.decant.client.Move;
@@ -47,8 +47,8 @@ public final class TableVerbs {
                             negatable = true,
                             description = "Wait until it is usable (default), or only until the order is stored.")
                     boolean noWait,
-            @Mixin Watch watch,
-            @Mixin Change change) {
+            @Mixin ProgressWatcher watch,
+            @Mixin ChangeSession change) {
         var tables = change.client().tables();
         var shape = new Shape(placement, shards);
         if (change.isDryRun()) {
@@ -65,7 +65,7 @@ public final class TableVerbs {
     @Command(aliases = "ls", description = "List tables by name.")
     void list(
             @Parameters(paramLabel = "PREFIX", arity = "0..1", description = "Only names that start so.") String prefix,
-            @Mixin Limit limit,
+            @Mixin LimitOption limit,
             @Mixin Session session) {
         session.show(limit.of(session.client().tables().list(prefix), session.terminal()), TableVerbs::summary);
     }
@@ -87,8 +87,8 @@ public final class TableVerbs {
                             defaultValue = "24h",
                             description = "How long its documents stay on disk (default 24h).")
                     Duration retain,
-            @Mixin Watch.IfAsked watch,
-            @Mixin Change.Destructive change) {
+            @Mixin ProgressWatcher.IfAsked watch,
+            @Mixin ChangeSession.Destructive change) {
         var tables = change.client().tables();
         Table table = tables.get(name).execute();
         String retained = Units.seconds(retain.toSeconds());
@@ -130,7 +130,7 @@ public final class TableVerbs {
         return present.isPresent() ? "leave " + name + " as it is, on " + shape : "create " + name + " on " + shape;
     }
 
-    static Table awaitReady(Session session, Watch watch, String name) {
+    static Table awaitReady(Session session, ProgressWatcher watch, String name) {
         return watch.until(
                 session.terminal(),
                 session.client().tables().get(name),

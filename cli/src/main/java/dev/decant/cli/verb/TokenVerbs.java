@@ -34,7 +34,7 @@ public final class TokenVerbs {
                     String prefix,
             @Option(names = "--expires-in", paramLabel = "DURATION", description = "At most 366d (default: never).")
                     Duration lifetime,
-            @Mixin Change change) {
+            @Mixin ChangeSession change) {
         var tokens = change.client().tokens();
         if (change.proceedsTo("create the " + role + " token " + name + " for " + reach(prefix))) {
             Token token = tokens.create(name, role, prefix, lifetime).execute();
@@ -51,7 +51,7 @@ public final class TokenVerbs {
     @Command(description = "Revoke a token for good.")
     void revoke(
             @Parameters(paramLabel = "TOKEN", description = "Its id, or its name.") String which,
-            @Mixin Change.Destructive change) {
+            @Mixin ChangeSession.Destructive change) {
         var tokens = change.client().tokens();
         List<Token> named = tokens.list().execute().stream()
                 .filter(token -> token.id().equals(which)

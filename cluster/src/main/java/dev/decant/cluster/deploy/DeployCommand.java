@@ -37,7 +37,7 @@ public final class DeployCommand {
         Topology topology = file.topology();
         topology.rings().forEach(this::warnIfSmall);
         try {
-            int hosts = new Rendering(file, out).write();
+            int hosts = new DeploymentWriter(file, out).write();
             int nodes = topology.rings().stream()
                     .mapToInt(ring -> ring.nodes().size())
                     .sum();
@@ -65,7 +65,7 @@ public final class DeployCommand {
         render(source, out);
         try {
             CredentialRotation rotation = CredentialRotation.advance(out.resolve("secrets"));
-            new Rendering(TopologyFile.read(source), out).write();
+            new DeploymentWriter(TopologyFile.read(source), out).write();
             spec.commandLine()
                     .getOut()
                     .printf(

@@ -19,7 +19,7 @@ import java.util.Optional;
  * @param storageSecrets storage nodes accept each, and every process shows the first: see {@link CredentialRotation}
  * @param authority present where everything is to use TLS
  */
-public record Credentials(String token, List<String> storageSecrets, Optional<Authority> authority) {
+public record Credentials(String token, List<String> storageSecrets, Optional<CertificateAuthority> authority) {
     private static final int SECRET_BYTES = 24;
 
     public static Credentials keptIn(Path folder, boolean secure) throws IOException {
@@ -34,7 +34,7 @@ public record Credentials(String token, List<String> storageSecrets, Optional<Au
         return new Credentials(
                 secretIn(folder.resolve("token")),
                 secrets,
-                secure ? Optional.of(Authority.keptIn(folder, generations)) : Optional.empty());
+                secure ? Optional.of(CertificateAuthority.keptIn(folder, generations)) : Optional.empty());
     }
 
     public String storageSecret() {

@@ -19,7 +19,7 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
     private static final int MAX_COMMIT_LOG_MIB = 8192;
 
     /** @param heapMeter the jamm jar, which Cassandra needs as an agent */
-    public ProcessFiles render(Jvm jvm, Launch launch, Path heapMeter) throws IOException {
+    public ProcessFiles render(Jvm jvm, LaunchOptions launch, Path heapMeter) throws IOException {
         ProcessFiles files = new ProcessFiles();
         String yaml = cassandraYaml(jvm);
         if (credentials.secure()) {
@@ -91,8 +91,8 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
                         credentials.storageSecrets().stream()
                                 .map(Credentials::sha256)
                                 .collect(Collectors.joining(",")))
-                .with("identity", folder.resolve(Authority.IDENTITY))
-                .with("trusted", folder.resolve(Authority.TRUSTED))
+                .with("identity", folder.resolve(CertificateAuthority.IDENTITY))
+                .with("trusted", folder.resolve(CertificateAuthority.TRUSTED))
                 .text();
     }
 

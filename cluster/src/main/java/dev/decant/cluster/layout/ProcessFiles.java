@@ -21,7 +21,7 @@ public final class ProcessFiles {
     }
 
     /** Everything that follows {@code java} on the command line. */
-    public ProcessFiles command(List<String> options, Launch launch, String main, List<String> arguments) {
+    public ProcessFiles command(List<String> options, LaunchOptions launch, String main, List<String> arguments) {
         String path = launch.classPath().stream().map(Path::toString).collect(Collectors.joining(":"));
         return add(
                 ARGUMENTS,

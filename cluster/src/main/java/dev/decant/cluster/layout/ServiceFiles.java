@@ -1,6 +1,6 @@
 package dev.decant.cluster.layout;
 
-import dev.decant.cassandra.Placement;
+import dev.decant.cassandra.PlacementConfig;
 import dev.decant.cassandra.RingConfig;
 import dev.decant.cassandra.StoreConfig;
 import dev.decant.server.json.Json;
@@ -19,7 +19,7 @@ public record ServiceFiles(Topology topology, Credentials credentials, Service s
     private static final int CONTACT_POINTS = 5;
 
     /** @param main takes {@code server|mover --config FILE} */
-    public ProcessFiles render(Jvm jvm, Launch launch, String main) throws IOException {
+    public ProcessFiles render(Jvm jvm, LaunchOptions launch, String main) throws IOException {
         ProcessFiles files = new ProcessFiles();
         if (credentials.secure()) {
             credentials.authority().orElseThrow().certifyService(files, service);
@@ -33,7 +33,7 @@ public record ServiceFiles(Topology topology, Credentials credentials, Service s
     }
 
     private Map<String, Object> config(Path folder) {
-        String identity = folder.resolve(Authority.IDENTITY).toString();
+        String identity = folder.resolve(CertificateAuthority.IDENTITY).toString();
         Map<String, Object> config = new LinkedHashMap<>();
         config.put("name", service.name());
         config.put("site", service.site());
@@ -54,14 +54,15 @@ public record ServiceFiles(Topology topology, Credentials credentials, Service s
     public StoreConfig storage(Path folder) {
         Map<String, RingConfig> rings = new LinkedHashMap<>();
         topology.rings().forEach(ring -> rings.put(ring.name(), reach(ring, folder)));
-        Map<String, Placement> placements = new LinkedHashMap<>();
+        Map<String, PlacementConfig> placements = new LinkedHashMap<>();
         topology.placements().forEach((name, ring) -> placements.put(name, placement(name, ring)));
         return new StoreConfig(service.site(), rings, topology.catalogRing(), placements);
     }
 
-    private static Placement placement(String name, String ring) {
-        Placement.Profile profile = name.startsWith("cold") ? Placement.Profile.COLD : Placement.Profile.HOT;
-        return new Placement(ring, profile);
+    private static PlacementConfig placement(String name, String ring) {
+        PlacementConfig.Profile profile =
+                name.startsWith("cold") ? PlacementConfig.Profile.COLD : PlacementConfig.Profile.HOT;
+        return new PlacementConfig(ring, profile);
     }
 
     private RingConfig reach(Ring ring, Path folder) {
@@ -75,7 +76,7 @@ public record ServiceFiles(Topology topology, Credentials credentials, Service s
             return new RingConfig(contactPoints, null, null, null, bulk);
         }
         RingConfig.Tls tls =
-                new RingConfig.Tls(folder.resolve(Authority.TRUSTED).toString(), null, null);
+                new RingConfig.Tls(folder.resolve(CertificateAuthority.TRUSTED).toString(), null, null);
         return new RingConfig(contactPoints, "decant", credentials.storageSecret(), tls, bulk);
     }
 }

@@ -13,7 +13,7 @@ class CredentialRotationTest {
     void processesOneStepApartAcceptEachOtherAndThreeStepsRetireAllButTheToken(@TempDir Path folder)
             throws IOException {
         Credentials first = Credentials.keptIn(folder, true);
-        String firstAuthority = Files.readString(folder.resolve(Authority.TRUSTED));
+        String firstAuthority = Files.readString(folder.resolve(CertificateAuthority.TRUSTED));
 
         Credentials before = first;
         for (int step = 1; step <= 3; step++) {
@@ -21,7 +21,8 @@ class CredentialRotationTest {
             Credentials after = Credentials.keptIn(folder, true);
             assertThat(after.storageSecrets()).contains(before.storageSecret());
             assertThat(before.storageSecrets()).contains(after.storageSecret());
-            assertThat(Files.readString(folder.resolve(Authority.TRUSTED)).contains(firstAuthority))
+            assertThat(Files.readString(folder.resolve(CertificateAuthority.TRUSTED))
+                            .contains(firstAuthority))
                     .isEqualTo(step < 3);
             before = after;
         }

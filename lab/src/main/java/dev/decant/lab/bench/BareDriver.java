@@ -3,13 +3,13 @@ package dev.decant.lab.bench;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Storage;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Client;
 import dev.decant.lab.load.Op;
-import dev.decant.lab.load.Reviews;
+import dev.decant.lab.load.ReviewDocuments;
 import dev.decant.lab.load.Traffic;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Storage;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -56,7 +56,7 @@ final class BareDriver implements Traffic.Sender {
     private BoundStatement statement(Site site, Op op) {
         Storage storage = storages.get(op.table());
         ByteBuffer id = ReferenceCopy.id(storage);
-        Key key = Key.of(Reviews.key(op.key()));
+        Key key = Key.of(ReviewDocuments.key(op.key()));
         int shard = storage.shardOf(key.hash());
         return switch (op.verb()) {
             case GET -> site.get().bind(id, shard, key.hash(), key.text());
@@ -67,6 +67,6 @@ final class BareDriver implements Traffic.Sender {
 
     private ByteBuffer document(Op op) {
         long write = ThreadLocalRandom.current().nextLong(1L << 32, 1L << 61);
-        return ByteBuffer.wrap(Reviews.document(tables.get(op.table()).name(), op.key(), write));
+        return ByteBuffer.wrap(ReviewDocuments.document(tables.get(op.table()).name(), op.key(), write));
     }
 }

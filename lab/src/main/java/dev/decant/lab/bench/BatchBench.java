@@ -3,8 +3,8 @@ package dev.decant.lab.bench;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Site;
 import java.io.IOException;
@@ -112,7 +112,7 @@ final class BatchBench implements Callable<Integer> {
         report.result("before %s", before);
         BatchRun.Times times =
                 new BatchRun(bed.operator(), "week", Workload.trips(moving), report).withSecondThoughts();
-        Window busy = bed.meter().lap();
+        Window busy = bed.meter().sample();
         report.result("batch  %s", busy);
         report.result("  CPU ms a move: %s", busy.beyond(before).cpuByKind(1e3 / moves));
         bed.quiesce();
@@ -128,8 +128,8 @@ final class BatchBench implements Callable<Integer> {
                 P99Ratio.of(busy, before, after),
                 bed.meter().failedRequests(),
                 violations,
-                peakResidentMb(bed, Member.Role.SERVER),
-                peakResidentMb(bed, Member.Role.MOVER),
+                peakResidentMb(bed, ClusterProcess.Role.SERVER),
+                peakResidentMb(bed, ClusterProcess.Role.MOVER),
                 longestHandshakeSeconds(bed.cluster()));
     }
 
@@ -156,7 +156,7 @@ final class BatchBench implements Callable<Integer> {
     }
 
     private static double longestHandshakeSeconds(LocalCluster cluster) {
-        return cluster.processes(Member.Role.MOVER).stream()
+        return cluster.processes(ClusterProcess.Role.MOVER).stream()
                         .flatMap(mover -> lines(cluster.log(mover.name())).stream())
                         .map(HANDSHAKE::matcher)
                         .filter(Matcher::find)
@@ -167,7 +167,7 @@ final class BatchBench implements Callable<Integer> {
     }
 
     /** The most that any such process has had resident at any time. */
-    private static long peakResidentMb(Testbed bed, Member.Role role) {
+    private static long peakResidentMb(Testbed bed, ClusterProcess.Role role) {
         return bed.cluster().processes(role).stream()
                 .mapToLong(member -> peakResidentKib(member.pid()) * 1024 / 1_000_000)
                 .max()

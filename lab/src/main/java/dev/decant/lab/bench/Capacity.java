@@ -25,10 +25,10 @@ final class Capacity {
         for (long step = 0; step < steps; step++) {
             traffic.rate(rate);
             Testbed.sleep(STEP);
-            Stats lap = traffic.lap();
-            boolean keptUp = lap.requests() > 0 && lap.failed() == 0 && lap.millisAt(50) < QUEUEING_MILLIS;
+            Stats sample = traffic.sample();
+            boolean keptUp = sample.requests() > 0 && sample.failed() == 0 && sample.millisAt(50) < QUEUEING_MILLIS;
             rate = Math.max(FIRST_RATE, rate * (keptUp ? (step < steps / 2 ? 1.15 : 1.05) : 0.9));
-            answered += lap.requests() - lap.failed();
+            answered += sample.requests() - sample.failed();
             if (step == steps * 2 / 3) {
                 answered = 0;
                 countingSince = System.nanoTime();

@@ -1,19 +1,19 @@
 package dev.decant.lab.bench;
 
 import dev.decant.bulk.BulkClient;
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
-import dev.decant.core.Durations;
-import dev.decant.core.Limits;
-import dev.decant.core.Settings;
-import dev.decant.core.flow.Async;
-import dev.decant.core.plan.Placements;
-import dev.decant.core.port.Ledger;
-import dev.decant.core.port.Line;
-import dev.decant.core.port.Ports;
-import dev.decant.core.port.Sheet;
-import dev.decant.core.role.ServerRole;
-import dev.decant.server.port.UdpDoorbell;
+import dev.decant.mover.config.Durations;
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.PlacementRegistry;
+import dev.decant.mover.config.Settings;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
+import dev.decant.server.port.UdpWakeupChannel;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,7 +47,7 @@ final class LeaseHolders implements AutoCloseable {
 
     /** Until there are so many with the cluster's own servers. They start apart, as real ones would beat. */
     void growTo(int servers) {
-        while (holders.size() + cluster.processes(Member.Role.SERVER).size() < servers) {
+        while (holders.size() + cluster.processes(ClusterProcess.Role.SERVER).size() < servers) {
             SiteStore site = sites.get(holders.size() % sites.size());
             Holder holder = new Holder(site);
             ServerRole role = newRole(site, holder, "holder-" + holders.size());
@@ -57,18 +57,18 @@ final class LeaseHolders implements AutoCloseable {
         Testbed.sleep(Duration.ofSeconds(2));
     }
 
-    private ServerRole newRole(SiteStore site, Ledger ledger, String name) {
-        UdpDoorbell doorbell = new UdpDoorbell(site.loop(), InetAddress.getLoopbackAddress());
+    private ServerRole newRole(SiteStore site, MetadataStore metadata, String name) {
+        UdpWakeupChannel wakeup = new UdpWakeupChannel(site.loop(), InetAddress.getLoopbackAddress());
 
         Ports ports = new Ports(
                 site.loop(),
-                ledger,
+                metadata,
                 site.store().rows(),
                 noBulk,
                 noBulk.changeLog(),
-                doorbell,
+                wakeup,
                 (event, subject, detail) -> {});
-        Placements placements = new Placements(ports, Limits.STANDARD, List.of());
+        PlacementRegistry placements = new PlacementRegistry(ports, Limits.STANDARD, List.of());
         Duration lease = Durations.parse(cluster.file().lease());
         return new ServerRole(
                 ports, new Settings(site.site(), cluster.sites(), name, lease, placements, Limits.STANDARD));
@@ -95,14 +95,14 @@ final class LeaseHolders implements AutoCloseable {
     }
 
     /** One server's way to the catalog. To a mover, a server whose calls are held back is a paused one. */
-    private static final class Holder implements Ledger {
+    private static final class Holder implements MetadataStore {
         private final SiteStore site;
-        private final Ledger ledger;
+        private final MetadataStore metadata;
         private CompletableFuture<Void> awake = Async.done();
 
         Holder(SiteStore site) {
             this.site = site;
-            this.ledger = site.store().ledger();
+            this.metadata = site.store().metadata();
         }
 
         void pause(Duration time) {
@@ -110,23 +110,23 @@ final class LeaseHolders implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<Void> write(Sheet sheet, List<Line> lines) {
-            return awake.thenCompose(woken -> ledger.write(sheet, lines));
+        public CompletableFuture<Void> write(MetadataPartition partition, List<MetadataRow> lines) {
+            return awake.thenCompose(woken -> metadata.write(partition, lines));
         }
 
         @Override
-        public CompletableFuture<Void> erase(Sheet sheet, String first, String last, long stamp) {
-            return awake.thenCompose(woken -> ledger.erase(sheet, first, last, stamp));
+        public CompletableFuture<Void> erase(MetadataPartition partition, String first, String last, long stamp) {
+            return awake.thenCompose(woken -> metadata.erase(partition, first, last, stamp));
         }
 
         @Override
-        public CompletableFuture<List<Line>> read(Sheet sheet, String from, int limit) {
-            return awake.thenCompose(woken -> ledger.read(sheet, from, limit));
+        public CompletableFuture<List<MetadataRow>> read(MetadataPartition partition, String from, int limit) {
+            return awake.thenCompose(woken -> metadata.read(partition, from, limit));
         }
 
         @Override
-        public CompletableFuture<List<Line>> settle(Sheet sheet, String from, int limit) {
-            return awake.thenCompose(woken -> ledger.settle(sheet, from, limit));
+        public CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit) {
+            return awake.thenCompose(woken -> metadata.settle(partition, from, limit));
         }
     }
 }

@@ -1,7 +1,7 @@
 package dev.decant.lab.bench;
 
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
 import dev.decant.lab.load.Stats;
 import java.time.Duration;
 import java.util.Locale;
@@ -12,21 +12,21 @@ import java.util.function.Supplier;
 /** Cuts time into windows with no gap between them, so that no failed request goes uncounted. */
 final class Meter {
     private final LocalCluster cluster;
-    private final Supplier<Stats> laps;
+    private final Supplier<Stats> samples;
     private long nanos;
     private Map<String, Double> cpuSeconds = Map.of();
     private long crossSiteBytes;
     private long failedRequests;
 
-    Meter(LocalCluster cluster, Supplier<Stats> laps) {
+    Meter(LocalCluster cluster, Supplier<Stats> samples) {
         this.cluster = cluster;
-        this.laps = laps;
-        lap();
+        this.samples = samples;
+        sample();
     }
 
     /** The window since the last lap. */
-    Window lap() {
-        Stats stats = laps.get();
+    Window sample() {
+        Stats stats = samples.get();
         long now = System.nanoTime();
         Map<String, Double> cpu = cpuSoFar();
         long bytes = cluster.crossSiteBytes();
@@ -43,9 +43,9 @@ final class Meter {
 
     /** The window in which this work was done. */
     Window during(Runnable work) {
-        lap();
+        sample();
         work.run();
-        return lap();
+        return sample();
     }
 
     long failedRequests() {
@@ -55,7 +55,7 @@ final class Meter {
     /** This process counts too: it holds the clients, and runs the reference copies. */
     private Map<String, Double> cpuSoFar() {
         Map<String, Double> cpu = new TreeMap<>();
-        for (Member member : cluster.processes()) {
+        for (ClusterProcess member : cluster.processes()) {
             cpu.merge(
                     member.role().name().toLowerCase(Locale.ROOT),
                     seconds(cluster.cpuTime(member.name())),

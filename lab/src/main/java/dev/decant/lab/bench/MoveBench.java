@@ -3,12 +3,12 @@ package dev.decant.lab.bench;
 import static java.util.stream.Collectors.toSet;
 
 import dev.decant.client.DecantClient;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
 import dev.decant.lab.bench.ReferenceCopy.Piece;
 import dev.decant.lab.bench.ReferenceCopy.Style;
 import dev.decant.lab.bench.Workload.Trip;
 import dev.decant.lab.history.Table;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Storage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,7 +105,7 @@ final class MoveBench implements Callable<Integer> {
         Window busy = bed.meter().during(() -> operator.move(trips, Duration.ZERO));
         bed.countAsMoving(names::contains);
         bed.quiesce();
-        Window settling = bed.meter().lap();
+        Window settling = bed.meter().sample();
         Window after = bed.quietWindow();
         Cost move = cost("move", Workload.docs(moving), busy, settling, before, after);
         report.result("after    %s", after);
@@ -149,11 +149,11 @@ final class MoveBench implements Callable<Integer> {
     }
 
     private Cost reference(String name, Testbed bed, ReferenceCopy copy, Window quiet, LongSupplier work) {
-        bed.meter().lap();
+        bed.meter().sample();
         long rows = work.getAsLong();
-        Window busy = bed.meter().lap();
+        Window busy = bed.meter().sample();
         bed.quiesce(copy::storage);
-        return cost(name, rows, busy, bed.meter().lap(), quiet, quiet);
+        return cost(name, rows, busy, bed.meter().sample(), quiet, quiet);
     }
 
     /** Speed and latency count until the work is done; CPU and bytes until its flushes and compactions are too. */
@@ -179,7 +179,7 @@ final class MoveBench implements Callable<Integer> {
             Storage from = Preload.primaryOf(client, trip.table());
             Storage to = newStorage(trip.placement(), trip.shards());
             int count = Math.max(to.shards(), Integer.highestOneBit(trip.table().docs() / DOCS_PER_PIECE));
-            IntStream.range(0, count).forEach(n -> pieces.add(new Piece(from, to, Span.slice(n, count))));
+            IntStream.range(0, count).forEach(n -> pieces.add(new Piece(from, to, HashRange.slice(n, count))));
         }
         Collections.shuffle(pieces, new Random(0));
         return pieces;
@@ -191,7 +191,7 @@ final class MoveBench implements Callable<Integer> {
                 .map(piece -> new Piece(
                         piece.from(),
                         newStorage(piece.to().placement(), piece.to().shards()),
-                        piece.span()))
+                        piece.range()))
                 .toList();
     }
 

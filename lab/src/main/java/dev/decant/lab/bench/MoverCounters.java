@@ -1,8 +1,8 @@
 package dev.decant.lab.bench;
 
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
-import dev.decant.cluster.Member.Role;
 import dev.decant.cluster.layout.Service;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -29,7 +29,7 @@ final class MoverCounters {
                 .orElseThrow(() -> new IllegalStateException("no mover has " + metric));
     }
 
-    private String scrape(Member mover) {
+    private String scrape(ClusterProcess mover) {
         URI url = URI.create("http://" + mover.address() + ":" + Service.Kind.MOVER.port(0) + "/metrics");
         HttpRequest request = HttpRequest.newBuilder(url)
                 .header("Authorization", "Bearer " + cluster.token())

@@ -5,26 +5,26 @@ import static java.util.stream.Collectors.toMap;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import dev.decant.bulk.BulkClient;
-import dev.decant.cassandra.Placement;
+import dev.decant.cassandra.DriverNetwork;
+import dev.decant.cassandra.DriverSettings;
+import dev.decant.cassandra.PlacementConfig;
 import dev.decant.cassandra.RingConfig;
 import dev.decant.cassandra.Schema;
-import dev.decant.cassandra.Sessions;
 import dev.decant.cassandra.StoreConfig;
-import dev.decant.cassandra.Wiring;
 import dev.decant.client.DecantClient;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.core.Durations;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
-import dev.decant.core.row.Version;
 import dev.decant.lab.history.Entry.Access;
 import dev.decant.lab.history.Outcome;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.history.Verb;
 import dev.decant.lab.load.Load;
-import dev.decant.lab.load.Reviews;
+import dev.decant.lab.load.ReviewDocuments;
+import dev.decant.mover.config.Durations;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.row.Version;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,12 +50,12 @@ final class Preload {
     private static final int WRITERS = 8;
     private static final int LOADERS = 128;
     private static final int BUSY_BYTES = 256 << 20;
-    private static final long STRETCH_BYTES = 16 << 20;
+    private static final long CHUNK_BYTES = 16 << 20;
     private static final int ATTEMPTS = 10;
 
     private record Chunk(int table, int from, int to) {}
 
-    private record Delivery(BulkClient site, int table, Span span) {}
+    private record Delivery(BulkClient site, int table, HashRange range) {}
 
     private final LocalCluster cluster;
     private final Load load;
@@ -67,7 +67,8 @@ final class Preload {
         this.cluster = cluster;
         this.load = load;
         StoreConfig first = cluster.storage(cluster.sites().get(0));
-        this.staging = first.withPlacements(Map.of(STAGING, new Placement(first.catalogRing(), Placement.Profile.HOT)));
+        this.staging = first.withPlacements(
+                Map.of(STAGING, new PlacementConfig(first.catalogRing(), PlacementConfig.Profile.HOT)));
         DecantClient client = cluster.client(first.site());
         this.primaries = IntStream.range(0, load.tables().size())
                 .filter(table -> load.tables().get(table).docs() > 0)
@@ -101,7 +102,7 @@ final class Preload {
     private void execute(String cql) {
         RingConfig ring = staging.rings().get(staging.catalogRing());
         try (CqlSession session =
-                Sessions.builder(staging.site(), ring, Wiring.OWN).build()) {
+                DriverSettings.builder(staging.site(), ring, DriverNetwork.OWN).build()) {
             session.execute(SimpleStatement.newInstance(cql).setTimeout(Duration.ofMinutes(1)));
         }
     }
@@ -125,7 +126,8 @@ final class Preload {
         for (int key = chunk.from(); key < chunk.to(); key++) {
             long id = ThreadLocalRandom.current().nextLong(1, 1L << 60);
             Version version = new Version(site.loop().wallMicros(), id);
-            rows.add(Row.document(Key.of(Reviews.key(key)), version, Reviews.document(table.name(), key, id)));
+            rows.add(Row.document(
+                    Key.of(ReviewDocuments.key(key)), version, ReviewDocuments.document(table.name(), key, id)));
             // No client runs yet, so it does no harm that the record is ahead of the rings.
             load.recorder()
                     .add(new Access(
@@ -146,7 +148,7 @@ final class Preload {
         primaries.forEach((table, primary) -> {
             for (int shard = 0; shard < primary.shards(); shard++) {
                 for (BulkClient site : sites) {
-                    deliveries.add(new Delivery(site, table, primary.spanOf(shard)));
+                    deliveries.add(new Delivery(site, table, primary.rangeOf(shard)));
                 }
             }
         });
@@ -163,10 +165,10 @@ final class Preload {
         int bytes = (int) (load.tables().get(delivery.table()).docs() * Workload.BYTES_PER_DOC / to.shards());
         room.acquireUninterruptibly(bytes);
         try {
-            for (Span left = delivery.span(); !left.isEmpty(); ) {
-                Span rest = left;
+            for (HashRange left = delivery.range(); !left.isEmpty(); ) {
+                HashRange rest = left;
                 left = left.startingAt(persistently(() -> delivery.site()
-                                .load(staged(delivery.table()), to, rest, STRETCH_BYTES)
+                                .load(staged(delivery.table()), to, rest, CHUNK_BYTES)
                                 .join())
                         .end());
             }

@@ -7,14 +7,14 @@ import com.datastax.oss.driver.api.core.cql.BatchableStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.Statement;
-import dev.decant.cassandra.Placement;
+import dev.decant.cassandra.DriverNetwork;
+import dev.decant.cassandra.DriverSettings;
+import dev.decant.cassandra.PlacementConfig;
 import dev.decant.cassandra.Schema;
-import dev.decant.cassandra.Sessions;
 import dev.decant.cassandra.StoreConfig;
-import dev.decant.cassandra.Wiring;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Storage;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,7 +47,7 @@ final class ReferenceCopy implements AutoCloseable {
     private static final String PREFIX = "reference-";
 
     /** Lies within one shard of both storages. */
-    record Piece(Storage from, Storage to, Span span) {}
+    record Piece(Storage from, Storage to, HashRange range) {}
 
     private record Place(String site, String ring) {}
 
@@ -65,14 +65,15 @@ final class ReferenceCopy implements AutoCloseable {
                     .rings()
                     .forEach((name, ring) -> sessions.put(
                             new Place(site, name),
-                            Sessions.builder(site, ring, Wiring.OWN).build()));
+                            DriverSettings.builder(site, ring, DriverNetwork.OWN)
+                                    .build()));
         }
     }
 
     /** Where a site's copies go. */
     StoreConfig storage(String site) {
         StoreConfig decants = cluster.storage(site);
-        Map<String, Placement> own = new TreeMap<>();
+        Map<String, PlacementConfig> own = new TreeMap<>();
         decants.placements().forEach((name, placement) -> own.put(PREFIX + name, placement));
         return decants.withPlacements(own);
     }
@@ -110,7 +111,7 @@ final class ReferenceCopy implements AutoCloseable {
         CqlSession target = sessions.get(new Place(site, rings.get(piece.to().placement())));
         CompletableFuture<?> written = CompletableFuture.completedFuture(null);
         long rows = 0;
-        for (Span left = piece.span(); !left.isEmpty(); ) {
+        for (HashRange left = piece.range(); !left.isEmpty(); ) {
             List<Row> page = read(source, piece.from(), left);
             List<Statement<?>> writes = writes(target, piece.to(), page, style);
             written.join();
@@ -127,10 +128,11 @@ final class ReferenceCopy implements AutoCloseable {
         return rows;
     }
 
-    private List<Row> read(CqlSession session, Storage from, Span span) {
+    private List<Row> read(CqlSession session, Storage from, HashRange range) {
         String select = "SELECT hash, key, cell, WRITETIME(cell) FROM decant_" + from.placement()
                 + ".rows WHERE storage = ? AND shard = ? AND hash >= ? AND hash < ? LIMIT " + PAGE_ROWS;
-        Statement<?> scan = prepare(session, select).bind(id(from), from.shardOf(span.from()), span.from(), span.to());
+        Statement<?> scan =
+                prepare(session, select).bind(id(from), from.shardOf(range.from()), range.from(), range.to());
         return execute(session, scan, ATTEMPTS).join();
     }
 

@@ -1,14 +1,14 @@
 package dev.decant.lab.bench;
 
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
-import dev.decant.cluster.Member.Role;
-import dev.decant.core.Limits;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Load;
-import dev.decant.lab.load.Persist;
+import dev.decant.lab.load.RetryingCalls;
 import dev.decant.lab.load.Stats;
 import dev.decant.lab.load.Target;
+import dev.decant.mover.config.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -143,7 +143,7 @@ final class RepairBench implements Callable<Integer> {
 
     private Cost round(Testbed bed, boolean change) {
         LocalCluster cluster = bed.cluster();
-        List<Member> movers = cluster.processes(Role.MOVER);
+        List<ClusterProcess> movers = cluster.processes(Role.MOVER);
         movers.forEach(mover -> cluster.pause(mover.name()));
         if (change) {
             bed.load().preload();
@@ -154,7 +154,8 @@ final class RepairBench implements Callable<Integer> {
         Window window = new Meter(cluster, Stats::new).during(() -> {
             movers.forEach(mover -> cluster.resume(mover.name()));
             Testbed.sleep(WINDOW);
-            if (!Persist.await(PATIENCE, () -> bed.load().agreedUpTo("hot").isAfter(written))) {
+            if (!RetryingCalls.await(
+                    PATIENCE, () -> bed.load().agreedUpTo("hot").isAfter(written))) {
                 throw new IllegalStateException("the sites did not come to agree");
             }
         });

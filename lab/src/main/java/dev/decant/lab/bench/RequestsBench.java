@@ -1,7 +1,6 @@
 package dev.decant.lab.bench;
 
 import dev.decant.client.DecantClient;
-import dev.decant.core.row.Storage;
 import dev.decant.lab.bench.ReferenceCopy.Piece;
 import dev.decant.lab.bench.ReferenceCopy.Style;
 import dev.decant.lab.history.Table;
@@ -9,6 +8,7 @@ import dev.decant.lab.load.Client;
 import dev.decant.lab.load.Load;
 import dev.decant.lab.load.Mix;
 import dev.decant.lab.load.Traffic;
+import dev.decant.protocol.row.Storage;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -83,7 +83,7 @@ final class RequestsBench implements Callable<Integer> {
                 .map(primary -> new Storage(primary.id(), primary.placement(), primary.shards()))
                 .toList();
         List<Piece> shards = storages.stream()
-                .flatMap(it -> IntStream.range(0, it.shards()).mapToObj(shard -> new Piece(it, it, it.spanOf(shard))))
+                .flatMap(it -> IntStream.range(0, it.shards()).mapToObj(shard -> new Piece(it, it, it.rangeOf(shard))))
                 .toList();
         bed.settle();
         copy.copy(shards, Style.BATCHES, 8);
@@ -136,7 +136,7 @@ final class RequestsBench implements Callable<Integer> {
     /** Leaves out the start, when connections open. */
     private Window window(String name, Testbed bed, Traffic started) {
         try (Traffic traffic = started) {
-            Meter meter = new Meter(bed.cluster(), traffic::lap);
+            Meter meter = new Meter(bed.cluster(), traffic::sample);
             Testbed.sleep(RUN_IN);
             Window window = meter.during(() -> Testbed.sleep(setup.quiet()));
             failedRequests += meter.failedRequests();

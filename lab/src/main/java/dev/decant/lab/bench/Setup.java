@@ -1,6 +1,6 @@
 package dev.decant.lab.bench;
 
-import dev.decant.cluster.Shape;
+import dev.decant.cluster.ClusterShape;
 import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Option;
@@ -40,8 +40,8 @@ final class Setup {
     @Option(names = "--json", description = "End with the figures as one line of JSON.")
     boolean json;
 
-    Shape shape() {
-        return new Shape()
+    ClusterShape shape() {
+        return new ClusterShape()
                 .sites(sites)
                 .movers(movers)
                 .nodes(nodes)

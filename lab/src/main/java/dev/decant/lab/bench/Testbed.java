@@ -1,14 +1,13 @@
 package dev.decant.lab.bench;
 
 import dev.decant.bulk.BulkClient;
-import dev.decant.bulk.BulkRing;
-import dev.decant.bulk.wire.Access;
+import dev.decant.bulk.BulkRingConfig;
+import dev.decant.bulk.wire.RpcCredentials;
 import dev.decant.cassandra.RingConfig;
 import dev.decant.cassandra.Schema;
 import dev.decant.cassandra.StoreConfig;
 import dev.decant.client.DecantClient;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.core.row.PlacementName;
 import dev.decant.lab.check.Checker;
 import dev.decant.lab.check.Rule;
 import dev.decant.lab.check.Verdict;
@@ -19,6 +18,7 @@ import dev.decant.lab.load.Mix;
 import dev.decant.lab.load.Target;
 import dev.decant.lab.load.Traffic;
 import dev.decant.os.TimeSlices;
+import dev.decant.protocol.row.PlacementName;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -75,7 +75,7 @@ final class Testbed implements AutoCloseable {
     /** Warms up, then leaves the traffic running at its rate. Only now do failures count. */
     void startTraffic() {
         traffic = load.start(Mix.PLAIN, warmUp());
-        meter = new Meter(cluster, traffic::lap);
+        meter = new Meter(cluster, traffic::sample);
     }
 
     /** Warms every JIT at full load, and gives the rate to measure at. */
@@ -120,16 +120,16 @@ final class Testbed implements AutoCloseable {
                 .whenCompleteAsync((done, failure) -> nodes.close());
     }
 
-    static Optional<BulkRing> bulkRing(StoreConfig site, String name) {
+    static Optional<BulkRingConfig> bulkRing(StoreConfig site, String name) {
         RingConfig ring = site.rings().get(PlacementName.parse(name).ring());
-        Access access = new Access(ring.bulk().secret(), Optional.empty());
-        return Optional.of(new BulkRing(Schema.keyspaceOf(name), ring.bulkAddresses(), access));
+        RpcCredentials access = new RpcCredentials(ring.bulk().secret(), Optional.empty());
+        return Optional.of(new BulkRingConfig(Schema.keyspaceOf(name), ring.bulkAddresses(), access));
     }
 
     /** Stops the clients, reads every row in every site, and judges all that was ever answered. */
     Verdict verify() {
         traffic.close();
-        meter.lap();
+        meter.sample();
         return judge();
     }
 

@@ -3,10 +3,10 @@ package dev.decant.lab.bench;
 import dev.decant.client.DecantClient;
 import dev.decant.client.Move;
 import dev.decant.client.MoveRequest;
-import dev.decant.core.Limits;
-import dev.decant.core.catalog.Catalog;
-import dev.decant.core.port.Ports;
 import dev.decant.lab.history.Table;
+import dev.decant.mover.config.Limits;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.port.Ports;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -84,7 +84,7 @@ final class WearBench implements Callable<Integer> {
         try (SiteStore site =
                 SiteStore.open(bed.cluster().storage(bed.cluster().sites().get(0)))) {
             Ports ports = new Ports(
-                    site.loop(), site.store().ledger(), null, null, null, null, (event, subject, detail) -> {});
+                    site.loop(), site.store().metadata(), null, null, null, null, (event, subject, detail) -> {});
             Catalog catalog = new Catalog(ports, Limits.STANDARD);
             List<Histogram> micros = List.of(new Histogram(2), new Histogram(2));
             for (int load = -LOADS; load < LOADS; load++) {

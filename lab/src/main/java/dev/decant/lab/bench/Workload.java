@@ -1,7 +1,7 @@
 package dev.decant.lab.bench;
 
 import dev.decant.lab.history.Table;
-import dev.decant.lab.load.Reviews;
+import dev.decant.lab.load.ReviewDocuments;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 final class Workload {
     /** Key and document, as a move counts them. */
     static final double BYTES_PER_DOC = IntStream.range(0, 20_000)
-            .map(key -> Reviews.key(key).length() + Reviews.document("moving-00", key, key).length)
+            .map(key -> ReviewDocuments.key(key).length() + ReviewDocuments.document("moving-00", key, key).length)
             .average()
             .orElseThrow();
 

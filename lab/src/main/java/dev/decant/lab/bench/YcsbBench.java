@@ -3,8 +3,8 @@ package dev.decant.lab.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
 import dev.decant.lab.history.Table;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -75,8 +75,10 @@ final class YcsbBench implements Callable<Integer> {
 
     private Map<String, Double> ycsb(LocalCluster cluster, String phase, String... more)
             throws IOException, InterruptedException {
-        String urls = cluster.processes(Member.Role.SERVER, cluster.sites().get(0)).stream()
-                .map(Member::url)
+        String urls = cluster
+                .processes(ClusterProcess.Role.SERVER, cluster.sites().get(0))
+                .stream()
+                .map(ClusterProcess::url)
                 .collect(joining(","));
         List<String> properties = new ArrayList<>(List.of(
                 "db=" + YcsbBinding.class.getName(),

@@ -1,9 +1,9 @@
 package dev.decant.lab.check;
 
-import dev.decant.lab.history.Cast;
 import dev.decant.lab.history.Entry.Access;
 import dev.decant.lab.history.Entry.Settled;
 import dev.decant.lab.history.History;
+import dev.decant.lab.history.HistoryHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -25,23 +25,23 @@ public record Checker(boolean whole, long least) {
     }
 
     public Verdict check(List<History> histories) {
-        Cast cast = histories.get(0).cast();
+        HistoryHeader cast = histories.get(0).cast();
         if (!histories.stream()
                 .allMatch(history -> history.cast().tables().equals(cast.tables())
                         && history.cast().sites().equals(cast.sites()))) {
             throw new IllegalArgumentException("these histories are not of the same sites and tables");
         }
         Activity activity = new Activity(cast.sites());
-        Map<Long, List<Strand>> keys = new HashMap<>();
+        Map<Long, List<KeyHistory>> keys = new HashMap<>();
         for (History history : histories) {
             List<Settled> settlings = history.all(Settled.class);
             byKey(history, activity)
                     .forEach((key, accesses) -> keys.computeIfAbsent(key, k -> new ArrayList<>(1))
-                            .add(new Strand(history.cast(), accesses, settlings)));
+                            .add(new KeyHistory(history.cast(), accesses, settlings)));
         }
         Verdict verdict = activity.verdict(least);
-        keys.values().parallelStream().forEach(strands -> new KeyStory(strands, whole, verdict).check());
-        histories.forEach(history -> Primaries.check(history, verdict));
+        keys.values().parallelStream().forEach(strands -> new KeyChecker(strands, whole, verdict).check());
+        histories.forEach(history -> PrimaryChecker.check(history, verdict));
         return verdict;
     }
 

@@ -1,8 +1,8 @@
 package dev.decant.lab.demo;
 
-import dev.decant.cluster.Folder;
+import dev.decant.cluster.ClusterFolder;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Machine;
+import dev.decant.cluster.MachineResources;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,9 +24,9 @@ public final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Machine machine = Machine.ofThisProcess();
+        MachineResources machine = MachineResources.ofThisProcess();
         Scale scale = small ? Scale.SMALL : Scale.of(machine);
-        Narrator narrator = new Narrator(spec.commandLine().getOut());
+        DemoPrinter narrator = new DemoPrinter(spec.commandLine().getOut());
         narrator.chapter("Starting four sites, 80 ms apart, on %s", machine);
         if (scale == Scale.SMALL) {
             narrator.detail("in the small form: 1 replica in each site, where a real cluster has 3");
@@ -34,10 +34,10 @@ public final class DemoCommand implements Callable<Integer> {
         Path dir = Files.createTempDirectory("decant-demo");
         boolean passed = false;
         try (LocalCluster cluster = LocalCluster.up(dir, scale.shape(), step -> narrator.detail("%s", step))) {
-            passed = new Story(cluster, scale, narrator).tell();
+            passed = new DemoScript(cluster, scale, narrator).tell();
         } finally {
             if (passed) {
-                Folder.delete(dir);
+                ClusterFolder.delete(dir);
                 narrator.chapter("Every promise held. All processes and files are gone.");
             } else {
                 narrator.chapter("The demo failed. Its logs and history are in %s", dir);

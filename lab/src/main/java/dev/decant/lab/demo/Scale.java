@@ -1,18 +1,18 @@
 package dev.decant.lab.demo;
 
-import dev.decant.cluster.Machine;
-import dev.decant.cluster.Shape;
+import dev.decant.cluster.ClusterShape;
+import dev.decant.cluster.MachineResources;
 
 /** How much the demo asks of this machine. */
 record Scale(int replicas, int documents, int requestsPerSecond) {
     static final Scale FULL = new Scale(3, 50_000, 600);
     static final Scale SMALL = new Scale(1, 20_000, 100);
 
-    static Scale of(Machine machine) {
+    static Scale of(MachineResources machine) {
         return machine.cores() >= 16 && machine.memoryMiB() >= 48 * 1024 ? FULL : SMALL;
     }
 
-    Shape shape() {
-        return new Shape().nodes(replicas).nodeHeapMiB(512).frugal(true);
+    ClusterShape shape() {
+        return new ClusterShape().nodes(replicas).nodeHeapMiB(512).frugal(true);
     }
 }

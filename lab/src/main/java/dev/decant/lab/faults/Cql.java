@@ -8,11 +8,11 @@ import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.servererrors.UnavailableException;
+import dev.decant.cassandra.DriverNetwork;
+import dev.decant.cassandra.DriverSettings;
 import dev.decant.cassandra.RingConfig;
-import dev.decant.cassandra.Sessions;
-import dev.decant.cassandra.Wiring;
-import dev.decant.cluster.Member;
-import dev.decant.lab.load.Persist;
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.lab.load.RetryingCalls;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,8 +22,8 @@ public final class Cql implements AutoCloseable {
 
     private final CqlSession session;
 
-    public Cql(Member node) {
-        session = Sessions.builder(node.site(), RingConfig.plain(List.of(node.cql())), Wiring.OWN)
+    public Cql(ClusterProcess node) {
+        session = DriverSettings.builder(node.site(), RingConfig.plain(List.of(node.cql())), DriverNetwork.OWN)
                 .build();
     }
 
@@ -56,7 +56,7 @@ public final class Cql implements AutoCloseable {
     /** Runs the statement once for each value, many at a time. */
     public void runMany(String statement, Stream<String> values) {
         PreparedStatement prepared = session.prepare(statement);
-        Persist.forEach(
+        RetryingCalls.forEach(
                 values,
                 32,
                 value -> session.executeAsync(prepared.bind(value).setConsistencyLevel(ConsistencyLevel.LOCAL_QUORUM))
@@ -67,7 +67,7 @@ public final class Cql implements AutoCloseable {
     /** Changes the schema, and waits until every node of this site has the change. */
     public void define(String statement) {
         run(statement);
-        Persist.await(
+        RetryingCalls.await(
                 Duration.ofMinutes(2),
                 () -> session.getMetadata().getNodes().values().stream()
                                 .filter(node -> node.getOpenConnections() > 0)

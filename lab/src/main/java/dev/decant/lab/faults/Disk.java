@@ -1,6 +1,6 @@
 package dev.decant.lab.faults;
 
-import dev.decant.cluster.Member;
+import dev.decant.cluster.ClusterProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -19,7 +19,7 @@ public record Disk(Path path) {
 
     private static final String FILLER = "filler";
 
-    public Disk(Member node) {
+    public Disk(ClusterProcess node) {
         this(Path.of(node.dataDir()));
     }
 

@@ -55,12 +55,12 @@ public final class FaultsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Form form = brief ? Form.SHORT : Form.LONG;
+        ScenarioLength form = brief ? ScenarioLength.SHORT : ScenarioLength.LONG;
         List<Scenario> scenarios = names.stream()
                 .flatMap(name -> named(name, form).stream())
                 .distinct()
                 .toList();
-        List<Result> results = new Programme(
+        List<Result> results = new ScenarioRunner(
                         form,
                         dir.toAbsolutePath(),
                         seed,
@@ -78,7 +78,7 @@ public final class FaultsCommand implements Callable<Integer> {
         return results.stream().anyMatch(result -> result.status() == Result.Status.FAILED) ? 1 : 0;
     }
 
-    private static List<Scenario> named(String name, Form form) {
+    private static List<Scenario> named(String name, ScenarioLength form) {
         List<Scenario> found = name.equals("all")
                 ? Scenario.all(form)
                 : Stream.of(Scenario.values())

@@ -1,6 +1,6 @@
 package dev.decant.lab.faults;
 
-import dev.decant.cluster.Shape;
+import dev.decant.cluster.ClusterShape;
 import java.time.Duration;
 
 /** The clusters that scenarios run on. One with both replicas and rings would need 36 storage nodes. */
@@ -16,14 +16,14 @@ public enum Layout {
     /** Like {@link #REPLICAS}, with TLS and passwords on every connection. */
     SECURE;
 
-    Shape shape(Form form) {
-        Shape shape = new Shape()
+    ClusterShape shape(ScenarioLength form) {
+        ClusterShape shape = new ClusterShape()
                 .sites(form.of(2, 4))
                 .servers(2)
                 .movers(2)
-                .frugal(form == Form.SHORT)
+                .frugal(form == ScenarioLength.SHORT)
                 .nodeHeapMiB(form.of(384, 768));
-        if (form == Form.SHORT && !Form.SMALL_MACHINE) {
+        if (form == ScenarioLength.SHORT && !ScenarioLength.SMALL_MACHINE) {
             shape.lease(Duration.ofSeconds(4));
         }
         return switch (this) {

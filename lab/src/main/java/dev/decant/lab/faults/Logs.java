@@ -1,8 +1,8 @@
 package dev.decant.lab.faults;
 
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
-import dev.decant.cluster.Member.Role;
 import dev.decant.lab.load.Move;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,7 +33,7 @@ public final class Logs {
         return new Logs(cluster, cluster.processes(Role.MOVER, site));
     }
 
-    public Logs(LocalCluster cluster, List<Member> members) {
+    public Logs(LocalCluster cluster, List<ClusterProcess> members) {
         members.stream()
                 .map(member -> cluster.log(member.name()))
                 .forEach(log -> offsets.put(log, log.toFile().length()));

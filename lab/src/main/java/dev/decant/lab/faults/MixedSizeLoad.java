@@ -17,12 +17,12 @@ final class MixedSizeLoad implements AutoCloseable {
     private static final double REQUESTS_A_SECOND = 10;
     private static final Duration TICK = Duration.ofSeconds(1);
 
-    private final Trial trial;
+    private final ScenarioRun trial;
     private final Load load;
     private final Traffic traffic;
     private final Operators operators;
 
-    MixedSizeLoad(Trial trial, Scenario scenario) {
+    MixedSizeLoad(ScenarioRun trial, Scenario scenario) {
         this.trial = trial;
         Table table =
                 new Table(MixedSizes.PREFIX + scenario, "hot", 1, trial.form().of(400, 1_600));
@@ -42,10 +42,10 @@ final class MixedSizeLoad implements AutoCloseable {
     void finish() {
         operators.close();
         traffic.close();
-        if (!load.finishMoves(trial.limit(Reckoning.MOVES_FINISH))) {
+        if (!load.finishMoves(trial.limit(FinalChecks.MOVES_FINISH))) {
             throw new IllegalStateException("the move of the table of mixed sizes did not finish in time");
         }
-        load.settle(trial.limit(Trial.REPLICATION_SETTLES));
+        load.settle(trial.limit(ScenarioRun.REPLICATION_SETTLES));
         load.repair();
         load.audit();
     }
@@ -54,8 +54,8 @@ final class MixedSizeLoad implements AutoCloseable {
     public void close() {
         operators.close();
         traffic.close();
-        trial.note(
-                "mixed sizes: %d moves; %s; %s".formatted(operators.promoted(), trial.expectKept(load), traffic.lap()));
+        trial.note("mixed sizes: %d moves; %s; %s"
+                .formatted(operators.promoted(), trial.expectKept(load), traffic.sample()));
         load.close();
     }
 }

@@ -9,9 +9,9 @@ import dev.decant.lab.faults.scenario.Disks;
 import dev.decant.lab.faults.scenario.GhostPromotion;
 import dev.decant.lab.faults.scenario.Networks;
 import dev.decant.lab.faults.scenario.Overload;
+import dev.decant.lab.faults.scenario.PausedProcesses;
 import dev.decant.lab.faults.scenario.PlantedDifferences;
 import dev.decant.lab.faults.scenario.SilentNode;
-import dev.decant.lab.faults.scenario.Sleepers;
 import dev.decant.lab.faults.scenario.Soak;
 import dev.decant.lab.faults.scenario.StrandedWrites;
 import java.util.List;
@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 /** Every scenario, and the cluster that it needs. docs/guarantees.md says what each shows. */
 public enum Scenario {
     GHOST_PROMOTION(Layout.REPLICAS, GhostPromotion::run),
-    STALE_SERVERS(Layout.RINGS, Sleepers::staleServers),
+    STALE_SERVERS(Layout.RINGS, PausedProcesses::staleServers),
     LAG(Layout.RINGS, Networks::lag),
     LONG_LAG(Layout.RINGS, Networks::longLag),
     STRANDED(Layout.RINGS, StrandedWrites::withHints),
@@ -30,7 +30,7 @@ public enum Scenario {
     KILL_EACH_STEP(Layout.REPLICAS, Crashes::atEachStep),
     LOST_HINTS(Layout.REPLICAS, Crashes::lostHints),
     SITE_CRASH(Layout.REPLICAS, Crashes::wholeSite),
-    WOKEN_MOVER(Layout.RINGS, Sleepers::wokenMover),
+    WOKEN_MOVER(Layout.RINGS, PausedProcesses::wokenMover),
     PAUSED_NODE(Layout.REPLICAS, SilentNode::run),
     ROLLING_RESTART(Layout.RINGS, Crashes::rollingRestart),
     EMPTY_DISK(Layout.REPLICAS, Disks::empty),
@@ -53,17 +53,17 @@ public enum Scenario {
     SOAK_RINGS(Layout.RINGS, Soak::run);
 
     final Layout layout;
-    final Consumer<Trial> script;
+    final Consumer<ScenarioRun> script;
 
-    Scenario(Layout layout, Consumer<Trial> script) {
+    Scenario(Layout layout, Consumer<ScenarioRun> script) {
         this.layout = layout;
         this.script = script;
     }
 
     /** The soaks, the long lag and the wide ones are only larger runs of other scenarios, so the short form leaves them out. So it does new credentials, which restart a cluster of their own three times. */
-    public static List<Scenario> all(Form form) {
+    public static List<Scenario> all(ScenarioLength form) {
         return List.of(values()).stream()
-                .filter(each -> form == Form.LONG
+                .filter(each -> form == ScenarioLength.LONG
                         || (each != NEW_CREDENTIALS
                                 && each != LONG_LAG
                                 && each != SOAK

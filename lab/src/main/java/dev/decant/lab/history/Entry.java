@@ -2,7 +2,7 @@ package dev.decant.lab.history;
 
 /**
  * One thing that a client saw. Times are nanoseconds on the recorder's own monotonic clock, and mean nothing beside
- * another recorder's. Sites and tables are indexes into the history's {@link Cast}.
+ * another recorder's. Sites and tables are indexes into the history's {@link HistoryHeader}.
  */
 public sealed interface Entry {
 

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** All that one recorder saw, on one clock. */
-public record History(Cast cast, List<Entry> entries) {
+public record History(HistoryHeader cast, List<Entry> entries) {
 
     public <T extends Entry> List<T> all(Class<T> kind) {
         return entries.stream().filter(kind::isInstance).map(kind::cast).toList();

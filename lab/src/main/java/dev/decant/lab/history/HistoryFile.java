@@ -1,11 +1,11 @@
 package dev.decant.lab.history;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.decant.core.flow.Coded;
 import dev.decant.lab.history.Entry.Access;
 import dev.decant.lab.history.Entry.Order;
 import dev.decant.lab.history.Entry.Settled;
 import dev.decant.lab.history.Entry.Sighting;
+import dev.decant.protocol.support.Coded;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -37,7 +37,7 @@ public final class HistoryFile {
             if (in.readInt() != MAGIC) {
                 throw new IOException(file + " is not a history");
             }
-            Cast cast = JSON.readValue(in.readNBytes(in.readInt()), Cast.class);
+            HistoryHeader cast = JSON.readValue(in.readNBytes(in.readInt()), HistoryHeader.class);
             HistoryFile reader = new HistoryFile(in);
             List<Entry> entries = new ArrayList<>();
             for (int tag = in.read(); tag >= 0; tag = in.read()) {
@@ -76,7 +76,7 @@ public final class HistoryFile {
         };
     }
 
-    static void writeCast(DataOutputStream out, Cast cast) throws IOException {
+    static void writeCast(DataOutputStream out, HistoryHeader cast) throws IOException {
         byte[] json = JSON.writeValueAsBytes(cast);
         out.writeInt(MAGIC);
         out.writeInt(json.length);

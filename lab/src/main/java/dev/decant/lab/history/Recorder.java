@@ -14,7 +14,7 @@ public final class Recorder implements AutoCloseable {
     private final DataOutputStream out;
     private final long origin = System.nanoTime();
 
-    public Recorder(Path file, Cast cast) {
+    public Recorder(Path file, HistoryHeader cast) {
         this.file = file;
         try {
             Files.createDirectories(file.toAbsolutePath().getParent());

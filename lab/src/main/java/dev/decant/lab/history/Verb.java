@@ -1,6 +1,6 @@
 package dev.decant.lab.history;
 
-import dev.decant.core.flow.Coded;
+import dev.decant.protocol.support.Coded;
 
 /** What a client did to a document. */
 public enum Verb implements Coded {

@@ -53,16 +53,16 @@ public final class Client {
     public CompletableFuture<Optional<String>> send(Op op, Optional<URI> server) {
         long request = nextId();
         long write = writeOf(op, request * 2 + 1);
-        byte[] body = carriesDocument(op) ? Reviews.document(name(op), op.key(), write) : NO_BODY;
+        byte[] body = carriesDocument(op) ? ReviewDocuments.document(name(op), op.key(), write) : NO_BODY;
         HttpMethod method =
                 op.verb() == Verb.GET ? HttpMethod.GET : op.verb() == Verb.DELETE ? HttpMethod.DELETE : HttpMethod.PUT;
-        String path = "/v1/tables/" + name(op) + "/docs/" + escape(Reviews.key(op.key()));
+        String path = "/v1/tables/" + name(op) + "/docs/" + escape(ReviewDocuments.key(op.key()));
         long start = recorder.now();
         return site.call(server, method, path, op.verb() == Verb.BAD_PUT ? Arrays.copyOf(body, body.length - 1) : body)
                 .thenApply(answer -> {
                     long end = recorder.now();
                     boolean found = op.verb() == Verb.GET && answer.ok();
-                    long seen = found ? Reviews.identify(name(op), op.key(), answer.body()) : write;
+                    long seen = found ? ReviewDocuments.identify(name(op), op.key(), answer.body()) : write;
                     String version = found
                             ? answer.etag().replace("\"", "")
                             : answer.ok() ? answer.json().path("version").asText() : "";
@@ -94,7 +94,7 @@ public final class Client {
                 Listing.Item result = results.get(i);
                 Outcome outcome = Outcome.of(result.status(), result.code());
                 boolean found = op.verb() == Verb.GET && outcome == Outcome.DONE;
-                long seen = found ? Reviews.identifyJson(name(op), op.key(), result.doc()) : writes[i];
+                long seen = found ? ReviewDocuments.identifyJson(name(op), op.key(), result.doc()) : writes[i];
                 if (!record(op, request, start, end, outcome, seen, result.version())
                         .succeeded()) {
                     failure = Optional.of(result.status() + " " + result.code());
@@ -125,9 +125,10 @@ public final class Client {
             Op op = ops.get(i);
             String verb = op.verb() == Verb.GET ? "get" : op.verb() == Verb.DELETE ? "delete" : "put";
             body.writeBytes(((i == 0 ? "{\"ops\":[" : ",") + "{\"op\":\"" + verb + "\",\"table\":\"" + name(op)
-                            + "\",\"key\":\"" + Reviews.key(op.key()) + (carriesDocument(op) ? "\",\"doc\":" : "\""))
+                            + "\",\"key\":\"" + ReviewDocuments.key(op.key())
+                            + (carriesDocument(op) ? "\",\"doc\":" : "\""))
                     .getBytes(UTF_8));
-            body.writeBytes(carriesDocument(op) ? Reviews.document(name(op), op.key(), writes[i]) : NO_BODY);
+            body.writeBytes(carriesDocument(op) ? ReviewDocuments.document(name(op), op.key(), writes[i]) : NO_BODY);
             body.write('}');
         }
         body.writeBytes("]}".getBytes(UTF_8));

@@ -3,10 +3,10 @@ package dev.decant.lab.load;
 import dev.decant.lab.check.Checker;
 import dev.decant.lab.check.Rule;
 import dev.decant.lab.check.Verdict;
-import dev.decant.lab.history.Cast;
 import dev.decant.lab.history.Entry.Access;
 import dev.decant.lab.history.Entry.Settled;
 import dev.decant.lab.history.Entry.Sighting;
+import dev.decant.lab.history.HistoryHeader;
 import dev.decant.lab.history.Recorder;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.history.Verb;
@@ -71,7 +71,7 @@ public final class Load implements AutoCloseable {
     public Load(Target target, List<Table> tables, Path history, boolean preloaded) {
         this.tables = List.copyOf(tables);
         this.preloaded = preloaded;
-        this.recorder = new Recorder(history, new Cast(target.sites(), this.tables, preloaded));
+        this.recorder = new Recorder(history, new HistoryHeader(target.sites(), this.tables, preloaded));
         this.moves = IntStream.range(0, tables.size())
                 .mapToObj(i -> new Moves(i, tables.get(i).name(), recorder))
                 .toList();
@@ -105,19 +105,19 @@ public final class Load implements AutoCloseable {
 
     /** Returns when every site can use every table. */
     public void createTables() {
-        Persist.forEach(shared(), CREATIONS_AT_ONCE, index -> {
+        RetryingCalls.forEach(shared(), CREATIONS_AT_ONCE, index -> {
             Table table = tables.get(index);
             String shape = "{\"placement\":\"%s\",\"shards\":%d}".formatted(table.placement(), table.shards());
-            return Persist.until(() -> inTurn(index)
+            return RetryingCalls.until(() -> inTurn(index)
                     .site()
                     .call("PUT", path(index), shape)
                     .thenApply(answer -> unless(answer.ok(), answer)));
         });
         for (Client client : clients) {
-            Persist.forEach(
+            RetryingCalls.forEach(
                     shared(),
                     64,
-                    index -> Persist.until(() -> client.site()
+                    index -> RetryingCalls.until(() -> client.site()
                             .call("GET", path(index), "")
                             .thenApply(answer -> unless(answer.json().hasNonNull("primary"), answer))));
         }
@@ -148,9 +148,9 @@ public final class Load implements AutoCloseable {
     }
 
     private static void preload(Stream<List<Op>> batches, List<Client> where, int atOnce) {
-        Persist.forEach(batches, atOnce, ops -> {
+        RetryingCalls.forEach(batches, atOnce, ops -> {
             int turn = ops.get(0).table() + ops.get(0).key() / PRELOAD_BATCH;
-            return Persist.until(() -> where.get(turn % where.size()).send(ops));
+            return RetryingCalls.until(() -> where.get(turn % where.size()).send(ops));
         });
     }
 
@@ -185,7 +185,7 @@ public final class Load implements AutoCloseable {
         for (Client client : clients) {
             Stream<List<Op>> batches = IntStream.iterate(0, from -> from < count, from -> from + READ_BACK_BATCH)
                     .mapToObj(from -> written.subList(from, Math.min(from + READ_BACK_BATCH, count)));
-            Persist.forEach(batches, 8, ops -> Persist.until(() -> client.send(ops)));
+            RetryingCalls.forEach(batches, 8, ops -> RetryingCalls.until(() -> client.send(ops)));
         }
     }
 
@@ -207,7 +207,7 @@ public final class Load implements AutoCloseable {
         Settled claim = new Settled(began, began);
         audit.run();
         while (claim.end() - began < patience.toNanos() && refutes(claim)) {
-            Persist.sleep(BETWEEN_AUDITS);
+            RetryingCalls.sleep(BETWEEN_AUDITS);
             claim = new Settled(began, recorder.now());
             audit.run();
         }
@@ -223,7 +223,7 @@ public final class Load implements AutoCloseable {
 
     /** "Sites agree up to", as the first site shows it half a second from now. The epoch if it shows none. */
     public Instant agreedUpTo(String placement) {
-        Persist.sleep(Duration.ofMillis(500));
+        RetryingCalls.sleep(Duration.ofMillis(500));
         var status = clients.get(0).site().call("GET", "/v1/status", "").join().json();
         for (var each : status.path("placements")) {
             if (each.path("name").asText().equals(placement) && each.hasNonNull("agreedUpTo")) {
@@ -243,7 +243,7 @@ public final class Load implements AutoCloseable {
         if (!started.ok()) {
             throw new IllegalStateException("the repair was not accepted: " + started);
         }
-        Persist.until(() -> site.call(
+        RetryingCalls.until(() -> site.call(
                                 "GET",
                                 "/v1/repairs/" + started.json().path("id").asText(),
                                 "")
@@ -255,7 +255,7 @@ public final class Load implements AutoCloseable {
 
     /** Lets held and paused moves go on, and waits until all are purged. Returns whether that happened in time. */
     public boolean finishMoves(Duration patience) {
-        return Persist.await(patience, () -> {
+        return RetryingCalls.await(patience, () -> {
             List<Sighting> seen = sightings();
             Map<Integer, String> primaries = new HashMap<>();
             List<Integer> restless = seen.stream()
@@ -269,7 +269,7 @@ public final class Load implements AutoCloseable {
                         .site();
                 moves(table).latest(site).ifPresent(move -> moves(table).release(site, move));
             }
-            Persist.sleep(restless.isEmpty() ? Duration.ZERO : Duration.ofMillis(300));
+            RetryingCalls.sleep(restless.isEmpty() ? Duration.ZERO : Duration.ofMillis(300));
             return restless.isEmpty();
         });
     }
@@ -292,7 +292,7 @@ public final class Load implements AutoCloseable {
             forEachTable(
                     turns,
                     32,
-                    (turn, table) -> Persist.until(() -> moves(table)
+                    (turn, table) -> RetryingCalls.until(() -> moves(table)
                             .sight(client.site(), servers.get((table + turn) % servers.size()))
                             .thenApply(sighting -> {
                                 sighting.ifPresent(seen::add);
@@ -316,14 +316,14 @@ public final class Load implements AutoCloseable {
     }
 
     private static CompletableFuture<Void> finish(Scan scan) {
-        return Persist.until(scan::nextPage)
+        return RetryingCalls.until(scan::nextPage)
                 .thenCompose(ignored -> scan.isDone() ? CompletableFuture.completedFuture(null) : finish(scan));
     }
 
     private <T> void forEachTable(List<T> places, int width, BiFunction<T, Integer, CompletableFuture<Void>> job) {
         record Visit<P>(P place, int table) {}
         Stream<Visit<T>> visits = shared().flatMap(table -> places.stream().map(place -> new Visit<>(place, table)));
-        Persist.forEach(visits, width, visit -> job.apply(visit.place(), visit.table()));
+        RetryingCalls.forEach(visits, width, visit -> job.apply(visit.place(), visit.table()));
     }
 
     private Stream<Integer> shared() {

@@ -167,10 +167,10 @@ public final class LoadCommand implements Callable<Integer> {
                 if (end >= stop) {
                     traffic.close();
                 }
-                Stats lap = traffic.lap();
-                total = total.plus(lap);
-                out.append(Window.of(end, lap).line()).append('\n').flush();
-                System.err.println(Instant.ofEpochSecond(end) + " " + lap);
+                Stats sample = traffic.sample();
+                total = total.plus(sample);
+                out.append(Window.of(end, sample).line()).append('\n').flush();
+                System.err.println(Instant.ofEpochSecond(end) + " " + sample);
             }
             if (operate > 0) {
                 System.out.println("promoted: " + operators.promotedByKind());

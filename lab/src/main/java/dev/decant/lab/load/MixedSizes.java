@@ -1,6 +1,6 @@
 package dev.decant.lab.load;
 
-import dev.decant.core.row.Key;
+import dev.decant.protocol.row.Key;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
@@ -66,6 +66,6 @@ public final class MixedSizes {
     }
 
     private static int run(int key) {
-        return (int) (Key.of(Reviews.key(key)).hash() / ((1L << Key.HASH_BITS) / RUNS));
+        return (int) (Key.of(ReviewDocuments.key(key)).hash() / ((1L << Key.HASH_BITS) / RUNS));
     }
 }

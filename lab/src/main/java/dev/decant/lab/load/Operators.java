@@ -93,7 +93,7 @@ public final class Operators implements AutoCloseable {
     @Override
     public void close() {
         stopped = true;
-        Persist.await(Duration.ofMinutes(1), () -> threads.stream().noneMatch(Thread::isAlive));
+        RetryingCalls.await(Duration.ofMinutes(1), () -> threads.stream().noneMatch(Thread::isAlive));
     }
 
     private final class Operator implements Runnable {
@@ -120,7 +120,7 @@ public final class Operators implements AutoCloseable {
                 if (System.nanoTime() - lastProgress > IMPATIENCE.toNanos()) {
                     changeSite();
                 }
-                Persist.sleep(tick);
+                RetryingCalls.sleep(tick);
             }
         }
 

@@ -62,8 +62,8 @@ public final class Scan {
     }
 
     private void recordRow(Listing.Item row, long start, long end) {
-        int key = Reviews.number(row.key());
-        long write = key < 0 ? 0 : Reviews.identifyJson(table.name(), key, row.doc());
+        int key = ReviewDocuments.number(row.key());
+        long write = key < 0 ? 0 : ReviewDocuments.identifyJson(table.name(), key, row.doc());
         seen.set(Math.max(0, key));
         client.record(new Op(Verb.SCAN, index, Math.max(0, key)), id, start, end, Outcome.DONE, write, row.version());
     }

@@ -40,7 +40,7 @@ public final class Traffic implements AutoCloseable {
     private volatile double perSecond;
     private volatile Predicate<String> moving = table -> false;
     private volatile boolean stopped;
-    private Stats lap = new Stats();
+    private Stats sample = new Stats();
 
     Traffic(List<Client> clients, List<Table> tables, Mix mix, double perSecond, Sender sender) {
         this.sender = sender;
@@ -68,9 +68,9 @@ public final class Traffic implements AutoCloseable {
     }
 
     /** What has ended since the last lap. */
-    public synchronized Stats lap() {
-        Stats ended = lap;
-        lap = new Stats();
+    public synchronized Stats sample() {
+        Stats ended = sample;
+        sample = new Stats();
         return ended;
     }
 
@@ -84,7 +84,7 @@ public final class Traffic implements AutoCloseable {
     }
 
     private synchronized void count(Group group, long due, Optional<String> failure) {
-        lap.add(group, System.nanoTime() - due, failure);
+        sample.add(group, System.nanoTime() - due, failure);
     }
 
     /** One site's clients. A thread of its own keeps time to tens of microseconds, where a loop's timers round to 1 ms. */

@@ -2,8 +2,8 @@ package dev.decant.lab.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.decant.cluster.ClusterShape;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Shape;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -20,7 +20,7 @@ class ApiIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         cluster = LocalCluster.up(
                 dir,
-                new Shape()
+                new ClusterShape()
                         .frugal(true)
                         .sites(4)
                         .nodes(1)

@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
@@ -38,8 +38,8 @@ abstract class BatchCases {
         apply(api, plan).expect(202);
         apply(sites.last(), plan).expect(202);
         sites.last().post("/v1/batches/in/pause", "").expect(202);
-        List<Member> movers =
-                cluster.processes(Member.Role.MOVER, cluster.sites().get(0));
+        List<ClusterProcess> movers =
+                cluster.processes(ClusterProcess.Role.MOVER, cluster.sites().get(0));
         movers.forEach(mover -> cluster.kill(mover.name()));
         api.put("/v1/pace", "{'maxBytesPerSecond':null}").expect(200);
         api.post("/v1/batches/in/resume", "").expect(202);

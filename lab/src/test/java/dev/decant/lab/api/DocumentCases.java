@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.decant.lab.load.Reviews;
+import dev.decant.lab.load.ReviewDocuments;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -242,8 +242,8 @@ abstract class DocumentCases {
         String table = sites.create("segments", 16);
         Map<String, String> versions = sites.fill(table, 200);
         IntStream.range(0, 20).forEach(n -> {
-            api.delete(doc(table, Reviews.key(n))).expect(200);
-            versions.remove(Reviews.key(n));
+            api.delete(doc(table, ReviewDocuments.key(n))).expect(200);
+            versions.remove(ReviewDocuments.key(n));
         });
         for (int segments : new int[] {1, 3, 16, 37}) {
             List<JsonNode> docs = new ArrayList<>();
@@ -269,9 +269,9 @@ abstract class DocumentCases {
         List<String> gets = new ArrayList<>();
         for (int n = 0; n < 400; n++) {
             if (n >= 336) {
-                api.put(doc(table, Reviews.key(n)), large).expect(200);
+                api.put(doc(table, ReviewDocuments.key(n)), large).expect(200);
             }
-            gets.add(op("get", table, Reviews.key(n), "null").replace(",'doc':null", ""));
+            gets.add(op("get", table, ReviewDocuments.key(n), "null").replace(",'doc':null", ""));
         }
         api.batch(gets.subList(0, 336));
 

@@ -8,18 +8,18 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.decant.cassandra.Sessions;
+import dev.decant.cassandra.DriverNetwork;
+import dev.decant.cassandra.DriverSettings;
 import dev.decant.cassandra.StoreConfig;
-import dev.decant.cassandra.Wiring;
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
-import dev.decant.cluster.Member.Role;
 import dev.decant.cluster.layout.Service;
-import dev.decant.core.catalog.Catalog;
-import dev.decant.core.catalog.Rank;
-import dev.decant.core.flow.Wire;
-import dev.decant.core.port.Sheet;
-import dev.decant.core.row.Key;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.support.RecordCodec;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -72,11 +72,13 @@ abstract class OperationCases {
                 it -> it.get("waitingFor").asText().contains(last.text()));
         assertThat(stuck.get("state").asText()).isEqualTo("created");
 
-        List<Member> movers = cluster.processes(Role.MOVER, cluster.sites().get(0));
-        Member driver = await(() -> moversThatLogged(movers, "corrupt-row", move), it -> !it.isEmpty())
+        List<ClusterProcess> movers =
+                cluster.processes(Role.MOVER, cluster.sites().get(0));
+        ClusterProcess driver = await(() -> moversThatLogged(movers, "corrupt-row", move), it -> !it.isEmpty())
                 .get(0);
         cluster.kill(driver.name());
-        List<Member> others = movers.stream().filter(it -> !it.equals(driver)).toList();
+        List<ClusterProcess> others =
+                movers.stream().filter(it -> !it.equals(driver)).toList();
         await(() -> moversThatLogged(others, "pass-resumed", move), it -> !it.isEmpty());
         cluster.start(driver.name());
 
@@ -103,15 +105,15 @@ abstract class OperationCases {
         String table = sites.create("from-the-future", 1);
         String other = sites.create("of-the-present", 1);
         api.put(doc(table, "k"), "{}").expect(200);
-        Sheet facts = Catalog.sheetOf(table);
+        MetadataPartition facts = Catalog.partitionOf(table);
         Object[] line = {
-            facts.shelf(), facts.name(), Rank.of(1, 2, "0".repeat(24)).key() + "x"
+            facts.group(), facts.name(), OrderRank.of(1, 2, "0".repeat(24)).key() + "x"
         };
         String where = " WHERE shelf = ? AND sheet = ? AND key = ?";
 
         runCql(
                 "UPDATE decant_catalog.lines SET value = 0x"
-                        + HexFormat.of().formatHex(Wire.out().seal()) + where,
+                        + HexFormat.of().formatHex(RecordCodec.out().seal()) + where,
                 line);
         try {
             api.get("/v1/tables/" + table).expect(503, "unavailable");
@@ -137,13 +139,14 @@ abstract class OperationCases {
 
     private void runCql(String statement, Object... values) {
         StoreConfig config = cluster.storage(cluster.sites().get(0));
-        try (CqlSession cql = Sessions.builder(config.site(), config.rings().get("hot"), Wiring.OWN)
+        try (CqlSession cql = DriverSettings.builder(
+                        config.site(), config.rings().get("hot"), DriverNetwork.OWN)
                 .build()) {
             cql.execute(statement, values);
         }
     }
 
-    private List<Member> moversThatLogged(List<Member> movers, String event, JsonNode move) {
+    private List<ClusterProcess> moversThatLogged(List<ClusterProcess> movers, String event, JsonNode move) {
         return movers.stream()
                 .filter(mover -> sites.logOf(mover).stream()
                         .anyMatch(line -> line.contains(event)
@@ -169,7 +172,8 @@ abstract class OperationCases {
     @Test
     void onSigtermEveryRequestSucceedsUntilConnectionsAreRefused() {
         String table = sites.create("restarted", 2);
-        Member server = cluster.processes(Role.SERVER).get(cluster.sites().size() - 1);
+        ClusterProcess server =
+                cluster.processes(Role.SERVER).get(cluster.sites().size() - 1);
         List<CompletableFuture<Throwable>> clients = IntStream.range(0, 4)
                 .mapToObj(n -> CompletableFuture.supplyAsync(
                         () -> putUntilFailure(doc(table, "k" + n)), task -> new Thread(task).start()))
@@ -243,7 +247,7 @@ abstract class OperationCases {
     }
 
     private List<String> scrapes() {
-        Member mover =
+        ClusterProcess mover =
                 cluster.processes(Role.MOVER).get(cluster.processes(Role.MOVER).size() - 1);
         Api ofMover = new Api(
                 api.http(),

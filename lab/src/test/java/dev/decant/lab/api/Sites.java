@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
-import dev.decant.lab.load.Reviews;
+import dev.decant.lab.load.ReviewDocuments;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -39,7 +39,7 @@ final class Sites {
                 .version(HttpClient.Version.HTTP_1_1)
                 .sslContext(cluster.file().tls().orElseThrow())
                 .build();
-        List<Member> members = cluster.processes(Member.Role.SERVER);
+        List<ClusterProcess> members = cluster.processes(ClusterProcess.Role.SERVER);
         HttpRequest file = HttpRequest.newBuilder(URI.create(members.get(0).url() + "/openapi.json"))
                 .build();
         OpenApi reference = new OpenApi(
@@ -88,7 +88,7 @@ final class Sites {
                     .get("results");
             for (int i = 0; i < keys.size(); i++) {
                 versions.put(
-                        Reviews.key(keys.get(i)),
+                        ReviewDocuments.key(keys.get(i)),
                         results.get(i).required("version").asText());
             }
         }
@@ -97,7 +97,7 @@ final class Sites {
 
     private static String review(String table, int n) {
         return "{\"op\":\"put\",\"table\":\"%s\",\"key\":\"%s\",\"doc\":%s}"
-                .formatted(table, Reviews.key(n), new String(Reviews.document(table, n, 1), UTF_8));
+                .formatted(table, ReviewDocuments.key(n), new String(ReviewDocuments.document(table, n, 1), UTF_8));
     }
 
     static String pathOf(JsonNode move) {
@@ -121,7 +121,7 @@ final class Sites {
                 it -> it.get("state").asText().equals("done"));
     }
 
-    List<String> logOf(Member process) {
+    List<String> logOf(ClusterProcess process) {
         try {
             return Files.readAllLines(cluster.log(process.name()), ISO_8859_1);
         } catch (IOException e) {

@@ -2,18 +2,18 @@ package dev.decant.lab.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.decant.core.Limits;
-import dev.decant.core.port.Ports;
+import dev.decant.mover.config.Limits;
+import dev.decant.protocol.port.Ports;
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
 import dev.decant.server.access.Tokens;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.Member;
 import dev.decant.sim.World;
-import dev.decant.sim.machine.Dice;
 import dev.decant.sim.machine.Machine;
+import dev.decant.sim.machine.SeededRandom;
+import dev.decant.sim.store.FaultRates;
 import dev.decant.sim.store.Store;
-import dev.decant.sim.store.Weather;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,7 +66,7 @@ class TokenRunsTest {
     private final class Run {
         final long seed;
         final World world;
-        final Dice dice;
+        final SeededRandom random;
         final Server[] servers = new Server[2 * SITES.size()];
         final List<Held> held = new ArrayList<>();
         int names;
@@ -74,21 +74,21 @@ class TokenRunsTest {
         Run(long seed) {
             this.seed = seed;
             world = new World(seed, SITES, Map.of("hot", false));
-            dice = world.dice();
+            random = world.random();
             Arrays.setAll(servers, this::boot);
             new Deployment(world, new Deployment.Shape(0, 1, Duration.ofSeconds(10), Limits.STANDARD))
                     .movers().stream()
                             .map(Member::role)
-                            .forEach(mover -> mover.keepSettled(() -> List.of(Tokens.SHEET)));
+                            .forEach(mover -> mover.keepSettled(() -> List.of(Tokens.PARTITION)));
         }
 
         void play() {
-            world.store().setWeather(Weather.draw(dice).withPageBytes(Long.MAX_VALUE));
+            world.store().setFaultRates(FaultRates.draw(random).withPageBytes(Long.MAX_VALUE));
             for (int step = 0; step < 600; step++) {
-                act(dice.nextInt(servers.length));
-                world.runFor(Duration.ofMillis(dice.nextInt(400)));
+                act(random.nextInt(servers.length));
+                world.runFor(Duration.ofMillis(random.nextInt(400)));
             }
-            world.store().setWeather(Weather.CALM);
+            world.store().setFaultRates(FaultRates.CALM);
             world.store().heal();
             world.runFor(Duration.ofMinutes(12));
             for (Server server : servers) {
@@ -98,16 +98,16 @@ class TokenRunsTest {
 
         void act(int number) {
             Server server = servers[number];
-            if (held.isEmpty() || dice.chance(0.05)) {
+            if (held.isEmpty() || random.chance(0.05)) {
                 String name = "token-" + names++;
                 issue(server, name);
-                if (dice.chance(0.3)) {
-                    issue(dice.oneOf(servers), name);
+                if (random.chance(0.3)) {
+                    issue(random.oneOf(servers), name);
                 }
-            } else if (dice.chance(0.04)) {
+            } else if (random.chance(0.04)) {
                 revoke(server, recent());
-            } else if (dice.chance(0.03)) {
-                dice.<Runnable>oneOf(
+            } else if (random.chance(0.03)) {
+                random.<Runnable>oneOf(
                                 () -> world.store()
                                         .replication()
                                         .cutOff(server.machine().site(), true, true),
@@ -117,7 +117,7 @@ class TokenRunsTest {
                                         .turnReads(server.machine().site()),
                                 () -> server.machine()
                                         .clocks()
-                                        .stepWall(dice.oneOf(-1, 1)
+                                        .stepWall(random.oneOf(-1, 1)
                                                 * Duration.ofHours(1).toNanos()),
                                 () -> {
                                     server.machine().crash();
@@ -130,7 +130,7 @@ class TokenRunsTest {
         }
 
         Held recent() {
-            return dice.pick(held.subList(Math.max(0, held.size() - 6), held.size()));
+            return random.pick(held.subList(Math.max(0, held.size() - 6), held.size()));
         }
 
         void issue(Server server, String name) {
@@ -198,7 +198,7 @@ class TokenRunsTest {
         Server boot(int number) {
             Machine machine = world.boot("server-" + number, SITES.get(number % SITES.size()));
             Ports ports = world.ports(machine, (event, subject, detail) -> {});
-            return new Server(machine, new Tokens(machine, ports.ledger(), machine.random(), null));
+            return new Server(machine, new Tokens(machine, ports.metadata(), machine.random(), null));
         }
     }
 }

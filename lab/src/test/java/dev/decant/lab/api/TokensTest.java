@@ -3,9 +3,9 @@ package dev.decant.lab.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.decant.core.port.Line;
-import dev.decant.core.port.Ports;
-import dev.decant.core.port.Sheet;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
 import dev.decant.server.access.Tokens;
@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /** Tokens on the simulator's store, where time and faults are ours to choose. */
 class TokensTest {
-    private static final Sheet SHEET = Sheet.everywhere("tokens");
+    private static final MetadataPartition PARTITION = MetadataPartition.everywhere("tokens");
 
     private static final Grant ALICE = new Grant("alice", Role.OPERATOR, "");
 
@@ -29,10 +29,10 @@ class TokensTest {
     private final World world = new World(1, List.of("a"), Map.of("hot", false));
     private final Ports ports = boot("one");
     private final Tokens one =
-            new Tokens(ports.loop(), ports.ledger(), ports.loop().random(), null);
+            new Tokens(ports.loop(), ports.metadata(), ports.loop().random(), null);
     private final Ports others = boot("two");
     private final Tokens two =
-            new Tokens(others.loop(), others.ledger(), others.loop().random(), null);
+            new Tokens(others.loop(), others.metadata(), others.loop().random(), null);
     private final Tokens.Issued issued = issue();
 
     private Ports boot(String name) {
@@ -88,9 +88,9 @@ class TokensTest {
 
     @Test
     void aLateCopyOfTheIssueDoesNotUndoARevocation() {
-        List<Line> asIssued = world.await(ports.ledger().read(SHEET, "", 10));
+        List<MetadataRow> asIssued = world.await(ports.metadata().read(PARTITION, "", 10));
         world.await(one.revoke(issued.token().id()));
-        world.await(ports.ledger().write(SHEET, asIssued));
+        world.await(ports.metadata().write(PARTITION, asIssued));
 
         assertThat(world.await(two.check(issued.secret()))).isEmpty();
     }
@@ -109,13 +109,13 @@ class TokensTest {
 
     @Test
     void aDamagedLineGrantsNoMoreAndHarmsNoOtherToken() {
-        Line line = world.await(ports.ledger().read(SHEET, "", 1)).get(0);
+        MetadataRow line = world.await(ports.metadata().read(PARTITION, "", 1)).get(0);
         Tokens.Issued other = issue();
         Random random = new Random(1);
         for (int stamp = 10; stamp < 1000; stamp++) {
             byte[] damaged = line.value().clone();
             damaged[random.nextInt(damaged.length)] = (byte) random.nextInt(256);
-            world.await(ports.ledger().write(SHEET, List.of(new Line(line.key(), stamp, damaged))));
+            world.await(ports.metadata().write(PARTITION, List.of(new MetadataRow(line.key(), stamp, damaged))));
             world.await(two.list());
 
             assertThat(world.await(two.check(other.secret()))).isPresent();

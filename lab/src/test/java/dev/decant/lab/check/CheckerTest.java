@@ -7,13 +7,13 @@ import static dev.decant.lab.history.Outcome.SHED;
 import static dev.decant.lab.history.Outcome.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.decant.lab.history.Cast;
 import dev.decant.lab.history.Entry;
 import dev.decant.lab.history.Entry.Access;
 import dev.decant.lab.history.Entry.Order;
 import dev.decant.lab.history.Entry.Settled;
 import dev.decant.lab.history.Entry.Sighting;
 import dev.decant.lab.history.History;
+import dev.decant.lab.history.HistoryHeader;
 import dev.decant.lab.history.Outcome;
 import dev.decant.lab.history.Recorder;
 import dev.decant.lab.history.Table;
@@ -30,7 +30,8 @@ class CheckerTest {
     private static final int EAST = 0;
     private static final int WEST = 1;
     private static final int KEY = Table.deletableNear(0);
-    private static final Cast CAST = new Cast(List.of("east", "west"), List.of(new Table("t", "hot", 1, 10)), false);
+    private static final HistoryHeader CAST =
+            new HistoryHeader(List.of("east", "west"), List.of(new Table("t", "hot", 1, 10)), false);
 
     @Test
     void aWriteMayReachAnotherSiteLateButMustBeThereOnceSettled() {
@@ -211,7 +212,7 @@ class CheckerTest {
 
     @Test
     void onePartAloneStillShowsALostPreload() {
-        Cast preloaded = new Cast(CAST.sites(), CAST.tables(), true);
+        HistoryHeader preloaded = new HistoryHeader(CAST.sites(), CAST.tables(), true);
         Checker part = new Checker(false, 0);
         assertThat(part.check(new History(preloaded, List.of(get(EAST, 0, "a"), miss(EAST, 10))))
                         .broken())

@@ -14,9 +14,11 @@ class FaultsIT {
 
     @TestFactory
     Stream<DynamicTest> thePromisesHold() {
-        Programme programme = new Programme(
-                Form.SHORT, Path.of("target", "faults").toAbsolutePath(), 1, 0, OptionalInt.empty(), false);
-        return programme.run(Scenario.all(Form.SHORT), Form.lanesOnThisMachine(), System.out::println).stream()
+        ScenarioRunner programme = new ScenarioRunner(
+                ScenarioLength.SHORT, Path.of("target", "faults").toAbsolutePath(), 1, 0, OptionalInt.empty(), false);
+        return programme
+                .run(Scenario.all(ScenarioLength.SHORT), ScenarioLength.lanesOnThisMachine(), System.out::println)
+                .stream()
                 .map(result -> DynamicTest.dynamicTest(result.scenario().toString(), () -> {
                     assumeFalse(result.status() == Result.Status.SKIPPED, result.summary());
                     assertThat(result.failures())

@@ -6,19 +6,19 @@ import static dev.decant.lab.store.Samples.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.decant.core.port.Bulk;
-import dev.decant.core.port.Bulk.Stretch;
-import dev.decant.core.row.CorruptRow;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
+import dev.decant.protocol.port.BulkTransfer;
+import dev.decant.protocol.port.BulkTransfer.Chunk;
+import dev.decant.protocol.row.CorruptRow;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 
-/** What {@link Bulk} promises, of any store. */
+/** What {@link BulkTransfer} promises, of any store. */
 abstract class BulkContract {
     private static final long STEP_BYTES = 16 << 10;
 
@@ -58,9 +58,9 @@ abstract class BulkContract {
         write(to, rows);
         write(from, behind);
 
-        List<Span> doubts = new ArrayList<>();
-        whole((bulk, span) -> bulk.compare(from, to, span, STEP_BYTES))
-                .forEach(stretch -> doubts.addAll(stretch.doubts()));
+        List<HashRange> doubts = new ArrayList<>();
+        whole((bulk, range) -> bulk.compare(from, to, range, STEP_BYTES))
+                .forEach(chunk -> doubts.addAll(chunk.doubts()));
         assertThat(behind)
                 .allMatch(row -> doubts.stream()
                         .anyMatch(doubt -> doubt.contains(row.key().hash())));
@@ -72,15 +72,15 @@ abstract class BulkContract {
         write(to, rows);
         write(to, List.of(row(rows.get(0).key().text(), 11, 1)));
 
-        List<Stretch> stretches = whole((bulk, span) -> bulk.compare(from, to, span, STEP_BYTES / 4));
+        List<Chunk> chunks = whole((bulk, range) -> bulk.compare(from, to, range, STEP_BYTES / 4));
 
-        List<Span> doubts =
-                stretches.stream().flatMap(stretch -> stretch.doubts().stream()).toList();
+        List<HashRange> doubts =
+                chunks.stream().flatMap(chunk -> chunk.doubts().stream()).toList();
         assertThat(rows)
                 .filteredOn(row -> !row.equals(rows.get(1)))
                 .allMatch(row -> doubts.stream()
                         .anyMatch(doubt -> doubt.contains(row.key().hash())));
-        assertThat(stretches).allMatch(stretch -> stretch.lacking().size() < rows.size() / 2);
+        assertThat(chunks).allMatch(chunk -> chunk.lacking().size() < rows.size() / 2);
     }
 
     @Test
@@ -88,7 +88,7 @@ abstract class BulkContract {
         Row good = row("damaged", 10, 1);
         write(from, List.of(new Row(good.key(), good.micros() + 1, good.cell())));
 
-        assertThatThrownBy(() -> whole((bulk, span) -> bulk.compare(from, to, span, STEP_BYTES)))
+        assertThatThrownBy(() -> whole((bulk, range) -> bulk.compare(from, to, range, STEP_BYTES)))
                 .hasCauseInstanceOf(CorruptRow.class);
     }
 
@@ -100,7 +100,9 @@ abstract class BulkContract {
         List<Row> loaded = Samples.scan(subject, 0, to);
 
         subject.whileFarApart(() -> {
-            Samples.all(Span.ALL, span -> subject.call(0, ports -> ports.rows().settle(to, span, 1000)));
+            Samples.all(
+                    HashRange.ALL,
+                    range -> subject.call(0, ports -> ports.rows().settle(to, range, 1000)));
             subject.whileCut(() -> assertThat(Samples.scan(subject, 1, to)).containsAll(loaded));
         });
     }
@@ -110,18 +112,18 @@ abstract class BulkContract {
     }
 
     private void load() {
-        whole((bulk, span) -> bulk.load(from, to, span, STEP_BYTES));
+        whole((bulk, range) -> bulk.load(from, to, range, STEP_BYTES));
     }
 
-    private List<Stretch> whole(BiFunction<Bulk, Span, CompletableFuture<Stretch>> step) {
-        List<Stretch> stretches = new ArrayList<>();
-        for (Span rest = Span.ALL; !rest.isEmpty(); ) {
-            Span span = rest;
-            Stretch stretch = subject.call(0, ports -> step.apply(ports.bulk(), span));
-            assertThat(stretch.end()).isGreaterThan(span.from());
-            stretches.add(stretch);
-            rest = span.startingAt(stretch.end());
+    private List<Chunk> whole(BiFunction<BulkTransfer, HashRange, CompletableFuture<Chunk>> step) {
+        List<Chunk> chunks = new ArrayList<>();
+        for (HashRange rest = HashRange.ALL; !rest.isEmpty(); ) {
+            HashRange range = rest;
+            Chunk chunk = subject.call(0, ports -> step.apply(ports.bulk(), range));
+            assertThat(chunk.end()).isGreaterThan(range.from());
+            chunks.add(chunk);
+            rest = range.startingAt(chunk.end());
         }
-        return stretches;
+        return chunks;
     }
 }

@@ -11,27 +11,27 @@ import dev.decant.bulk.BulkNode.ChangePage;
 import dev.decant.bulk.BulkNode.Load;
 import dev.decant.bulk.BulkNode.Shelf;
 import dev.decant.bulk.BulkNode.Stamp;
-import dev.decant.bulk.Holders;
-import dev.decant.bulk.Layout;
-import dev.decant.bulk.wire.Access;
-import dev.decant.bulk.wire.Address;
-import dev.decant.bulk.wire.Dialer;
+import dev.decant.bulk.RangeOwnership;
+import dev.decant.bulk.ShardOwners;
+import dev.decant.bulk.wire.RpcAddress;
+import dev.decant.bulk.wire.RpcClient;
+import dev.decant.bulk.wire.RpcCredentials;
 import dev.decant.cassandra.RingConfig;
 import dev.decant.cassandra.Schema;
-import dev.decant.cluster.Member;
-import dev.decant.core.Limits;
-import dev.decant.core.plan.Gauge;
-import dev.decant.core.port.Bulk;
-import dev.decant.core.port.Bulk.Stretch;
-import dev.decant.core.port.ChangeLog.Mark;
-import dev.decant.core.port.Unavailable;
-import dev.decant.core.row.CorruptRow;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
-import dev.decant.core.row.Version;
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.lab.faults.Disk;
+import dev.decant.mover.capacity.StorageSizer;
+import dev.decant.mover.config.Limits;
+import dev.decant.protocol.port.BulkTransfer;
+import dev.decant.protocol.port.BulkTransfer.Chunk;
+import dev.decant.protocol.port.ChangeLog.Mark;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.CorruptRow;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.row.Version;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -68,13 +68,13 @@ class BulkOnNodesIT {
 
     private static RealStore store;
     private static RingConfig ring;
-    private static Dialer dialer;
+    private static RpcClient dialer;
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         store = new RealStore(dir, 1, 4);
         ring = store.config(0).rings().values().iterator().next();
-        dialer = new Dialer(new Access(ring.bulk().secret(), Optional.empty()), () -> {});
+        dialer = new RpcClient(new RpcCredentials(ring.bulk().secret(), Optional.empty()), () -> {});
     }
 
     @AfterAll
@@ -122,7 +122,7 @@ class BulkOnNodesIT {
         List<Row> rows = Samples.rows(300, 1);
         Storage from = filled("hot", 16, rows);
         Storage to = storage("hot", 8);
-        Member paused = store.nodes(0).get(1);
+        ClusterProcess paused = store.nodes(0).get(1);
 
         store.cluster.pause(paused.name());
         try {
@@ -146,7 +146,7 @@ class BulkOnNodesIT {
             loadOnto(origin, from, lagging + 2);
 
             loadOnto(origin, to, lagging + 1);
-            List<Span> doubts = doubts(from, to);
+            List<HashRange> doubts = doubts(from, to);
             assertThat(rows)
                     .allMatch(row ->
                             doubts.stream().anyMatch(it -> it.contains(row.key().hash())));
@@ -164,32 +164,33 @@ class BulkOnNodesIT {
         Storage intact = filled("hot", 1, List.of(good));
         Storage damaged = filled("hot", 1, List.of(new Row(good.key(), good.micros(), cell)));
 
-        assertThatThrownBy(() ->
-                        store.call(0, ports -> ports.bulk().load(damaged, storage("hot", 1), Span.ALL, ALL_AT_ONCE)))
+        assertThatThrownBy(() -> store.call(
+                        0, ports -> ports.bulk().load(damaged, storage("hot", 1), HashRange.ALL, ALL_AT_ONCE)))
                 .hasCauseInstanceOf(CorruptRow.class)
                 .hasMessageContaining("\"damaged\"");
-        assertThatThrownBy(() -> store.call(0, ports -> ports.bulk().compare(intact, damaged, Span.ALL, ALL_AT_ONCE)))
+        assertThatThrownBy(() ->
+                        store.call(0, ports -> ports.bulk().compare(intact, damaged, HashRange.ALL, ALL_AT_ONCE)))
                 .hasCauseInstanceOf(CorruptRow.class)
                 .hasMessageContaining(damaged.id());
     }
 
     @Test
     void aNodeSaysNothingOfAShardThatItDoesNotHold() {
-        Shelf shelf = shelf(storage("hot", 1));
-        List<Address> others = new ArrayList<>(ring.bulkAddresses());
-        others.removeAll(layout(shelf).at(0).holders().replicas());
+        Shelf group = group(storage("hot", 1));
+        List<RpcAddress> others = new ArrayList<>(ring.bulkAddresses());
+        others.removeAll(layout(group).at(0).holders().replicas());
 
         assertThat(others).hasSize(1);
-        assertThatThrownBy(() -> node(others.get(0)).digest(shelf, List.of(Span.ALL)))
+        assertThatThrownBy(() -> node(others.get(0)).digest(group, List.of(HashRange.ALL)))
                 .hasMessageContaining("not a replica");
     }
 
     @Test
     void aLoadThatWouldFillTheDiskIsRefused() {
-        Shelf from = shelf(storage("hot", 1));
-        Shelf to = shelf(storage("hot", 1));
-        Holders holders = layout(to).at(0).holders();
-        Load petabyte = new Load(from, layout(from), to, List.of(Span.ALL), holders, 1L << 50);
+        Shelf from = group(storage("hot", 1));
+        Shelf to = group(storage("hot", 1));
+        ShardOwners holders = layout(to).at(0).holders();
+        Load petabyte = new Load(from, layout(from), to, List.of(HashRange.ALL), holders, 1L << 50);
 
         assertThatThrownBy(() -> node(holders.replicas().get(0)).load(petabyte))
                 .isInstanceOf(Unavailable.class)
@@ -204,7 +205,7 @@ class BulkOnNodesIT {
 
         ring.bulkAddresses().forEach(node -> node(node).quiesce("decant_hot"));
         assertThat(size(from)).as("in files").isCloseTo(bytes, withinPercentage(5));
-        Stretch first = store.call(0, ports -> ports.bulk().load(from, storage("hot", 1), Span.ALL, bytes / 10));
+        Chunk first = store.call(0, ports -> ports.bulk().load(from, storage("hot", 1), HashRange.ALL, bytes / 10));
         assertThat(first.bytes()).isLessThan(bytes / 3);
     }
 
@@ -227,8 +228,8 @@ class BulkOnNodesIT {
         private static final long MIB = 1 << 20;
         private static final int ROWS = 25_000;
 
-        private Member member;
-        private Address small;
+        private ClusterProcess member;
+        private RpcAddress small;
         private Disk disk;
         private Storage from;
 
@@ -247,7 +248,7 @@ class BulkOnNodesIT {
         }
 
         @AfterEach
-        void theNodeLives() {
+        void theNodeIncarnations() {
             disk.makeRoom();
             assertThat(store.cluster.isRunning(member.name())).isTrue();
         }
@@ -262,8 +263,8 @@ class BulkOnNodesIT {
         @Test
         void aLoadThatOutgrowsItsEstimateStopsBeforeTheDiskIsFull() {
             Storage to = onTheSmallDisk();
-            Holders alone = new Holders(List.of(small), 1, List.of());
-            Load load = new Load(shelf(from), layout(shelf(from)), shelf(to), List.of(Span.ALL), alone, 0);
+            ShardOwners alone = new ShardOwners(List.of(small), 1, List.of());
+            Load load = new Load(group(from), layout(group(from)), group(to), List.of(HashRange.ALL), alone, 0);
             disk.leaveFree(200 * MIB);
 
             assertThatThrownBy(() -> node(small).load(load)).hasMessageContaining("nearly full");
@@ -273,21 +274,22 @@ class BulkOnNodesIT {
         void aCopyWaitsForAFullReplicaThoughAQuorumHasRoom() {
             Storage to = onTheSmallDisk();
             disk.leaveFree(100 * MIB);
-            for (Address replica : ring.bulkAddresses()) {
-                until(() -> !node(replica).lackOfRoom(shelf(to), Span.ALL, 1).isEmpty());
+            for (RpcAddress replica : ring.bulkAddresses()) {
+                until(() ->
+                        !node(replica).lackOfRoom(group(to), HashRange.ALL, 1).isEmpty());
             }
 
-            assertThatThrownBy(() -> store.call(0, ports -> ports.bulk().requireRoom(to, Span.ALL, 1)))
+            assertThatThrownBy(() -> store.call(0, ports -> ports.bulk().requireRoom(to, HashRange.ALL, 1)))
                     .hasMessageContaining("disk space on storage node " + small.host());
-            for (Address replica : layout(shelf(to)).at(0).holders().replicas()) {
-                Holders holders = layout(shelf(to)).at(0).holders();
-                Load load =
-                        new Load(shelf(from), layout(shelf(from)), shelf(to), List.of(Span.slice(0, 64)), holders, MIB);
+            for (RpcAddress replica : layout(group(to)).at(0).holders().replicas()) {
+                ShardOwners holders = layout(group(to)).at(0).holders();
+                Load load = new Load(
+                        group(from), layout(group(from)), group(to), List.of(HashRange.slice(0, 64)), holders, MIB);
                 assertThatThrownBy(() -> node(replica).load(load)).hasMessageContaining("nearly full");
             }
 
             disk.makeRoom();
-            store.callUntilAnswered(0, ports -> ports.bulk().load(from, to, Span.slice(0, 64), MIB));
+            store.callUntilAnswered(0, ports -> ports.bulk().load(from, to, HashRange.slice(0, 64), MIB));
         }
 
         @Test
@@ -316,7 +318,7 @@ class BulkOnNodesIT {
 
         private Storage onTheSmallDisk() {
             return Stream.generate(() -> storage("cold", 1))
-                    .filter(it -> layout(shelf(it)).at(0).holders().replicas().contains(small))
+                    .filter(it -> layout(group(it)).at(0).holders().replicas().contains(small))
                     .findFirst()
                     .orElseThrow();
         }
@@ -327,12 +329,12 @@ class BulkOnNodesIT {
         store.callUntilAnswered(0, ports -> ports.bulk().reclaim(storage));
     }
 
-    private static Bulk.Footprint footprint(Storage storage) {
+    private static BulkTransfer.Footprint footprint(Storage storage) {
         return store.call(0, ports -> ports.bulk().footprint(storage));
     }
 
     private static long size(Storage storage) {
-        return store.call(0, ports -> new Gauge(ports, new Limits() {}, null).size(storage));
+        return store.call(0, ports -> new StorageSizer(ports, new Limits() {}, null).size(storage));
     }
 
     /** With a hundred deletion markers in place of the first rows. */
@@ -349,9 +351,9 @@ class BulkOnNodesIT {
     void whatAReplicaNewlyShowsIsInItsLogAmidWritesLoadsFlushesAndKills() throws Exception {
         Storage storage = storage("hot", 1);
         Storage origin = storage("hot", 1);
-        Shelf shelf = shelf(storage);
-        Address replica = layout(shelf).at(0).holders().replicas().get(0);
-        Member member = store.nodes(0).stream()
+        Shelf group = group(storage);
+        RpcAddress replica = layout(group).at(0).holders().replicas().get(0);
+        ClusterProcess member = store.nodes(0).stream()
                 .filter(node -> node.address().equals(replica.host()))
                 .findAny()
                 .orElseThrow();
@@ -367,11 +369,11 @@ class BulkOnNodesIT {
             long hash = row.get(0).key().hash();
             store.callUntilAnswered(0, ports -> ports.rows().write(origin, row));
             store.callUntilAnswered(
-                    0, ports -> ports.bulk().load(origin, storage, new Span(hash, hash + 1), ALL_AT_ONCE));
+                    0, ports -> ports.bulk().load(origin, storage, new HashRange(hash, hash + 1), ALL_AT_ONCE));
         };
         Runnable flush = () -> {
             until(() -> {
-                node(replica).quiesce(shelf.keyspace());
+                node(replica).quiesce(group.keyspace());
                 return true;
             });
             LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
@@ -389,20 +391,20 @@ class BulkOnNodesIT {
         int checked = 0;
         try {
             for (int round = 1; round <= Integer.getInteger("rounds", 40); round++) {
-                Mark mark = node(replica).mark(shelf.keyspace());
-                Set<Stamp> before = shown(replica, shelf);
+                Mark mark = node(replica).mark(group.keyspace());
+                Set<Stamp> before = shown(replica, group);
                 LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
                 if (round % 20 == 0) {
                     store.cluster.kill(member.name());
                     store.cluster.start(member.name());
                     store.cluster.awaitReady(member.name());
                 }
-                Set<Stamp> fresh = shown(replica, shelf);
+                Set<Stamp> fresh = shown(replica, group);
                 fresh.removeAll(before);
-                List<Span> logged = logged(replica, shelf, mark);
+                List<HashRange> logged = logged(replica, group, mark);
                 assertThat(fresh)
                         .allMatch(stamp -> logged.stream()
-                                .anyMatch(span -> span.contains(stamp.key().hash())));
+                                .anyMatch(range -> range.contains(stamp.key().hash())));
                 checked += fresh.size();
             }
         } finally {
@@ -410,23 +412,23 @@ class BulkOnNodesIT {
             traffic.forEach(CompletableFuture::join);
         }
         assertThat(checked).isPositive();
-        assertThat(logged(replica, shelf, Mark.BEGINNING)).isNotEmpty();
+        assertThat(logged(replica, group, Mark.BEGINNING)).isNotEmpty();
     }
 
-    private static Set<Stamp> shown(Address replica, Shelf shelf) {
-        return new HashSet<>(node(replica).stamps(shelf, List.of(Span.ALL)).get(0));
+    private static Set<Stamp> shown(RpcAddress replica, Shelf group) {
+        return new HashSet<>(node(replica).stamps(group, List.of(HashRange.ALL)).get(0));
     }
 
-    private static List<Span> logged(Address replica, Shelf shelf, Mark from) {
-        List<Span> spans = new ArrayList<>();
+    private static List<HashRange> logged(RpcAddress replica, Shelf group, Mark from) {
+        List<HashRange> ranges = new ArrayList<>();
         for (ChangePage page = new ChangePage(List.of(), from, 1); page.unread() > 0; ) {
             List<ChangePage> known =
-                    node(replica).changes(shelf.keyspace(), shelf.storage().id(), page.next(), 5_000);
+                    node(replica).changes(group.keyspace(), group.storage().id(), page.next(), 5_000);
             assertThat(known).as("the mark is known").isNotEmpty();
             page = known.get(0);
-            page.changes().forEach(change -> spans.add(change.span()));
+            page.changes().forEach(change -> ranges.add(change.range()));
         }
-        return spans;
+        return ranges;
     }
 
     /** With a deletion marker among them, in key order. */
@@ -456,27 +458,27 @@ class BulkOnNodesIT {
     }
 
     private static void load(Storage from, Storage to) {
-        whole((bulk, span) -> bulk.load(from, to, span, ALL_AT_ONCE));
+        whole((bulk, range) -> bulk.load(from, to, range, ALL_AT_ONCE));
     }
 
     /** Onto just one of the replicas of a storage of one shard. */
     private static void loadOnto(Storage from, Storage to, int replica) {
-        Address only = layout(shelf(to)).at(0).holders().replicas().get(replica % 3);
-        Holders alone = new Holders(List.of(only), 1, List.of());
-        node(only).load(new Load(shelf(from), layout(shelf(from)), shelf(to), List.of(Span.ALL), alone, 0));
+        RpcAddress only = layout(group(to)).at(0).holders().replicas().get(replica % 3);
+        ShardOwners alone = new ShardOwners(List.of(only), 1, List.of());
+        node(only).load(new Load(group(from), layout(group(from)), group(to), List.of(HashRange.ALL), alone, 0));
     }
 
-    private static List<Span> doubts(Storage from, Storage to) {
-        return whole((bulk, span) -> bulk.compare(from, to, span, ALL_AT_ONCE));
+    private static List<HashRange> doubts(Storage from, Storage to) {
+        return whole((bulk, range) -> bulk.compare(from, to, range, ALL_AT_ONCE));
     }
 
-    private static List<Span> whole(BiFunction<Bulk, Span, CompletableFuture<Stretch>> step) {
-        List<Span> doubts = new ArrayList<>();
-        for (Span rest = Span.ALL; !rest.isEmpty(); ) {
-            Span span = rest;
-            Stretch stretch = store.callUntilAnswered(0, ports -> step.apply(ports.bulk(), span));
-            doubts.addAll(stretch.doubts());
-            rest = span.startingAt(stretch.end());
+    private static List<HashRange> whole(BiFunction<BulkTransfer, HashRange, CompletableFuture<Chunk>> step) {
+        List<HashRange> doubts = new ArrayList<>();
+        for (HashRange rest = HashRange.ALL; !rest.isEmpty(); ) {
+            HashRange range = rest;
+            Chunk chunk = store.callUntilAnswered(0, ports -> step.apply(ports.bulk(), range));
+            doubts.addAll(chunk.doubts());
+            rest = range.startingAt(chunk.end());
         }
         return doubts;
     }
@@ -484,10 +486,10 @@ class BulkOnNodesIT {
     /** Counted on each replica by itself. */
     private static long copiesOfRows(Storage storage) {
         long copies = 0;
-        for (Layout.Run run : layout(shelf(storage)).runs()) {
-            for (Address replica : run.holders().replicas()) {
-                for (Span rest = run.span(); !rest.isEmpty(); ) {
-                    BulkNode.Sample some = node(replica).sample(shelf(storage), rest);
+        for (RangeOwnership.Run run : layout(group(storage)).runs()) {
+            for (RpcAddress replica : run.holders().replicas()) {
+                for (HashRange rest = run.range(); !rest.isEmpty(); ) {
+                    BulkNode.Sample some = node(replica).sample(group(storage), rest);
                     copies += some.tally().rows();
                     rest = rest.startingAt(some.end());
                 }
@@ -518,15 +520,15 @@ class BulkOnNodesIT {
         }
     }
 
-    private static Layout layout(Shelf shelf) {
-        return node(ring.bulkAddresses().get(0)).locate(shelf, Span.ALL);
+    private static RangeOwnership layout(Shelf group) {
+        return node(ring.bulkAddresses().get(0)).locate(group, HashRange.ALL);
     }
 
-    private static Shelf shelf(Storage storage) {
+    private static Shelf group(Storage storage) {
         return new Shelf(Schema.keyspaceOf(storage.placement()), storage);
     }
 
-    private static BulkNode node(Address address) {
+    private static BulkNode node(RpcAddress address) {
         return dialer.dial(BulkNode.class, address);
     }
 }

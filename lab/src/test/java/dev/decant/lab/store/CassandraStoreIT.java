@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import dev.decant.cassandra.CassandraStore;
 import dev.decant.cassandra.Doctor;
-import dev.decant.cassandra.Finding;
-import dev.decant.cassandra.Placement;
+import dev.decant.cassandra.DoctorFinding;
+import dev.decant.cassandra.DriverNetwork;
+import dev.decant.cassandra.PlacementConfig;
 import dev.decant.cassandra.Schema;
-import dev.decant.cassandra.Store;
 import dev.decant.cassandra.StoreConfig;
-import dev.decant.cassandra.Wiring;
-import dev.decant.core.flow.Wire;
-import dev.decant.core.port.Sheet;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.support.RecordCodec;
 import dev.decant.server.port.NettyLoop;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -47,8 +47,9 @@ class CassandraStoreIT {
         assertThat(Doctor.examine(config)).isEmpty();
 
         String ring = config.catalogRing();
-        StoreConfig grown = config.withPlacements(Map.of("added", new Placement(ring, Placement.Profile.HOT)));
-        assertThat(Doctor.examine(grown)).extracting(Finding::value).containsExactly("missing");
+        StoreConfig grown =
+                config.withPlacements(Map.of("added", new PlacementConfig(ring, PlacementConfig.Profile.HOT)));
+        assertThat(Doctor.examine(grown)).extracting(DoctorFinding::value).containsExactly("missing");
         Schema.create(grown);
         assertThat(Doctor.examine(grown)).isEmpty();
 
@@ -60,21 +61,22 @@ class CassandraStoreIT {
         // It leaves an existing table as it is, and returns once every node has the change.
         Schema.create(grown);
         assertThat(Doctor.examine(grown))
-                .extracting(Finding::setting)
+                .extracting(DoctorFinding::setting)
                 .containsExactly("read_repair", "additional_write_policy");
     }
 
     @Test
     void aCatalogOfTheFirstReleaseIsNeitherUsedNorBuiltOn() {
         String catalog = Schema.CATALOG + ".lines";
-        String ours = "Decant catalog, format " + Wire.VERSION;
+        String ours = "Decant catalog, format " + RecordCodec.VERSION;
         comment(catalog, "");
         try (NettyLoop loop = new NettyLoop(Clock.systemUTC())) {
             assertThatThrownBy(() -> Schema.create(store.config(0))).hasMessageContaining("made by Decant 0.1");
 
-            Store fresh = Store.open(store.config(0), loop, new Wiring(loop.netty(), channel -> {}));
+            CassandraStore fresh =
+                    CassandraStore.open(store.config(0), loop, new DriverNetwork(loop.netty(), channel -> {}));
             assertThatThrownBy(() -> CompletableFuture.supplyAsync(
-                                    () -> fresh.ledger().read(Sheet.ofSite("roster"), "", 1), loop)
+                                    () -> fresh.metadata().read(MetadataPartition.ofSite("roster"), "", 1), loop)
                             .join()
                             .join())
                     .hasMessageContaining("made by Decant 0.1");

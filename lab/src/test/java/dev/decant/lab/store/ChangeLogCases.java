@@ -4,18 +4,18 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
-import dev.decant.core.port.ChangeLog.Change;
-import dev.decant.core.port.ChangeLog.Mark;
-import dev.decant.core.port.ChangeLog.Source;
-import dev.decant.core.port.Unavailable;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.ShardId;
-import dev.decant.core.row.Storage;
-import dev.decant.core.row.Version;
 import dev.decant.lab.faults.Disk;
+import dev.decant.protocol.port.ChangeLog.Change;
+import dev.decant.protocol.port.ChangeLog.Mark;
+import dev.decant.protocol.port.ChangeLog.Source;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.ShardId;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.row.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,9 +37,9 @@ abstract class ChangeLogCases extends ChangeLogContract {
 
     private final RealStore store;
     private final LocalCluster cluster;
-    private final Member a;
-    private final Member b;
-    private final Member c;
+    private final ClusterProcess a;
+    private final ClusterProcess b;
+    private final ClusterProcess c;
 
     ChangeLogCases(RealStore store) {
         super(store);
@@ -52,7 +52,7 @@ abstract class ChangeLogCases extends ChangeLogContract {
 
     @AfterEach
     void awaitTheSite() {
-        start(Stream.of(a, b, c).filter(node -> !cluster.isRunning(node.name())).toArray(Member[]::new));
+        start(Stream.of(a, b, c).filter(node -> !cluster.isRunning(node.name())).toArray(ClusterProcess[]::new));
     }
 
     @Test
@@ -182,11 +182,11 @@ abstract class ChangeLogCases extends ChangeLogContract {
         assertThat(sent.min().orElseThrow()).isLessThan(documents.size() * DOCUMENT_BYTES / 10);
     }
 
-    private List<Change> changesOf(Member node, Map<String, Mark> marks) {
+    private List<Change> changesOf(ClusterProcess node, Map<String, Mark> marks) {
         return read(0, name(node), marks.get(name(node))).orElseThrow();
     }
 
-    private String name(Member node) {
+    private String name(ClusterProcess node) {
         return store
                 .<List<String>>callUntilAnswered(0, ports -> ports.changeLog().nodes("hot"))
                 .stream()
@@ -196,13 +196,13 @@ abstract class ChangeLogCases extends ChangeLogContract {
     }
 
     /** Whoever stops a node may not wait that out, and a kill before a reboot costs the log. */
-    private void stop(Member node) throws IOException {
+    private void stop(ClusterProcess node) throws IOException {
         cluster.terminate(node.name());
         assertThat(Files.readAllLines(cluster.log(node.name())))
                 .noneMatch(line -> line.contains("timed out shutting down"));
     }
 
-    private void start(Member... nodes) {
+    private void start(ClusterProcess... nodes) {
         List.of(nodes).forEach(node -> cluster.start(node.name()));
         List.of(nodes).forEach(node -> cluster.awaitReady(node.name()));
         store.awaitSettling();

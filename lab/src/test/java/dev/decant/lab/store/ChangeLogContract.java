@@ -4,15 +4,15 @@ import static dev.decant.lab.store.Samples.row;
 import static dev.decant.lab.store.Samples.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.decant.core.port.ChangeLog;
-import dev.decant.core.port.ChangeLog.Change;
-import dev.decant.core.port.ChangeLog.Excerpt;
-import dev.decant.core.port.ChangeLog.Mark;
-import dev.decant.core.port.ChangeLog.Source;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.ShardId;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
+import dev.decant.protocol.port.ChangeLog;
+import dev.decant.protocol.port.ChangeLog.Change;
+import dev.decant.protocol.port.ChangeLog.Excerpt;
+import dev.decant.protocol.port.ChangeLog.Mark;
+import dev.decant.protocol.port.ChangeLog.Source;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.ShardId;
+import dev.decant.protocol.row.Storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -207,13 +207,13 @@ abstract class ChangeLogContract {
         long hash = row.key().hash();
         return changes.stream()
                 .anyMatch(change -> change.shard().equals(ShardId.of(storage, hash))
-                        && change.span().contains(hash));
+                        && change.range().contains(hash));
     }
 
     private List<Change> writes(List<Row> written, Source source) {
         return written.stream()
                 .map(row -> row.key().hash())
-                .map(hash -> new Change(ShardId.of(storage, hash), new Span(hash, hash + 1), source))
+                .map(hash -> new Change(ShardId.of(storage, hash), new HashRange(hash, hash + 1), source))
                 .toList();
     }
 
@@ -222,9 +222,9 @@ abstract class ChangeLogContract {
     }
 
     void load(Storage from, Storage to) {
-        for (Span rest = Span.ALL; !rest.isEmpty(); ) {
-            Span span = rest;
-            rest = span.startingAt(subject.call(0, ports -> ports.bulk().load(from, to, span, 1 << 20))
+        for (HashRange rest = HashRange.ALL; !rest.isEmpty(); ) {
+            HashRange range = rest;
+            rest = range.startingAt(subject.call(0, ports -> ports.bulk().load(from, to, range, 1 << 20))
                     .end());
         }
     }

@@ -9,19 +9,19 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import dev.decant.bulk.BulkNode;
-import dev.decant.bulk.wire.Access;
-import dev.decant.bulk.wire.Address;
-import dev.decant.bulk.wire.Dialer;
+import dev.decant.bulk.wire.RpcAddress;
+import dev.decant.bulk.wire.RpcClient;
+import dev.decant.bulk.wire.RpcCredentials;
 import dev.decant.cassandra.RingConfig;
 import dev.decant.cluster.ClusterException;
-import dev.decant.cluster.Member;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.lab.faults.Disk;
 import dev.decant.lab.faults.Logs;
-import dev.decant.lab.load.Persist;
+import dev.decant.lab.load.RetryingCalls;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -94,9 +94,9 @@ abstract class DamageCases extends SiteCases {
         Storage loaded = Samples.storage("hot", 1);
         int setAside = filesSetAside(c);
         kill(c);
-        store.callUntilAnswered(0, ports -> ports.bulk().load(storage, loaded, Span.ALL, 1L << 30));
+        store.callUntilAnswered(0, ports -> ports.bulk().load(storage, loaded, HashRange.ALL, 1L << 30));
         String kept = ROWS + "tmp/.*Data.db";
-        Member writer = new Disk(a).files(kept).isEmpty() ? b : a;
+        ClusterProcess writer = new Disk(a).files(kept).isEmpty() ? b : a;
         assertThat(new Disk(writer).files(kept)).isNotEmpty().allMatch(DamageCases::flipInTheMiddle);
         start(c);
         // The writer lets go of the file when it is taken, or when it finds the damage itself.
@@ -195,7 +195,7 @@ abstract class DamageCases extends SiteCases {
     }
 
     /** That node alone keeps the hints. */
-    private void writeThrough(Member coordinator) {
+    private void writeThrough(ClusterProcess coordinator) {
         String insert = "INSERT INTO decant_hot.rows (storage, shard, hash, key, cell) VALUES (0x" + storage.id()
                 + ", 0, ?, ?, ?) USING TIMESTAMP ?";
         try (CqlSession session = store.connect()) {
@@ -209,7 +209,7 @@ abstract class DamageCases extends SiteCases {
         }
     }
 
-    private void emptyAndStart(Member node) {
+    private void emptyAndStart(ClusterProcess node) {
         kill(node);
         cluster.emptyDisk(node.name());
         start(node);
@@ -222,8 +222,8 @@ abstract class DamageCases extends SiteCases {
                 Stream.of(a, b, c).allMatch(node -> countOn(node, "decant_hot.rows", rowsOfStorage()) == rows.size()));
     }
 
-    private void assertEveryRowIsOn(Member... nodes) {
-        for (Member node : nodes) {
+    private void assertEveryRowIsOn(ClusterProcess... nodes) {
+        for (ClusterProcess node : nodes) {
             assertThat(countOn(node, "decant_hot.rows", rowsOfStorage()))
                     .as(node.name())
                     .isEqualTo(rows.size());
@@ -231,7 +231,7 @@ abstract class DamageCases extends SiteCases {
     }
 
     /** It may refuse for a while, but its first answer counts. */
-    private long firstCountOn(Member node, Storage of) {
+    private long firstCountOn(ClusterProcess node, Storage of) {
         AtomicLong count = new AtomicLong();
         await(() -> {
             try {
@@ -244,16 +244,16 @@ abstract class DamageCases extends SiteCases {
         return count.get();
     }
 
-    private void flush(Member node) {
+    private void flush(ClusterProcess node) {
         RingConfig.BulkPort port =
                 store.config(0).rings().values().iterator().next().bulk();
-        try (Dialer dialer = new Dialer(new Access(port.secret(), Optional.empty()), () -> {})) {
-            dialer.dial(BulkNode.class, new Address(node.address(), port.port()))
+        try (RpcClient dialer = new RpcClient(new RpcCredentials(port.secret(), Optional.empty()), () -> {})) {
+            dialer.dial(BulkNode.class, new RpcAddress(node.address(), port.port()))
                     .quiesce("decant_hot");
         }
     }
 
-    private int filesSetAside(Member node) {
+    private int filesSetAside(ClusterProcess node) {
         try (CqlSession session = store.connect()) {
             return session.execute("SELECT files_set_aside FROM decant_views.nodes WHERE address = ?", node.address())
                     .one()
@@ -266,6 +266,6 @@ abstract class DamageCases extends SiteCases {
     }
 
     private static void await(BooleanSupplier condition) {
-        assertThat(Persist.await(PATIENCE, condition)).as("in time").isTrue();
+        assertThat(RetryingCalls.await(PATIENCE, condition)).as("in time").isTrue();
     }
 }

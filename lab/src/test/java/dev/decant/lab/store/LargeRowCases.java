@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.datastax.oss.driver.api.core.servererrors.ReadFailureException;
-import dev.decant.core.flow.Async;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Page;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.ShardId;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
-import dev.decant.core.row.Version;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowPage;
+import dev.decant.protocol.row.ShardId;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.row.Version;
+import dev.decant.protocol.support.Async;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -97,17 +97,17 @@ abstract class LargeRowCases {
     }
 
     private List<Row> scan(int site, Storage storage) {
-        return pages(span -> store.call(site, ports -> ports.rows().scan(storage, span, 1000)));
+        return pages(range -> store.call(site, ports -> ports.rows().scan(storage, range, 1000)));
     }
 
     private List<Row> settle(Storage storage) {
-        return pages(span -> store.callUntilAnswered(1, ports -> ports.rows().settle(storage, span, 1000)));
+        return pages(range -> store.callUntilAnswered(1, ports -> ports.rows().settle(storage, range, 1000)));
     }
 
     /** A page takes in no statement after its first MiB, and a statement brings at most four. */
-    private static List<Row> pages(Function<Span, Page> next) {
-        return Samples.all(Span.ALL, span -> {
-            Page page = next.apply(span);
+    private static List<Row> pages(Function<HashRange, RowPage> next) {
+        return Samples.all(HashRange.ALL, range -> {
+            RowPage page = next.apply(range);
             assertThat(page.bytes()).isLessThanOrEqualTo(5 << 20);
             return page;
         });

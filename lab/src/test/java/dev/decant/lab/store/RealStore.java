@@ -4,18 +4,18 @@ import static org.assertj.core.api.Assertions.fail;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import dev.decant.bulk.BulkClient;
-import dev.decant.cassandra.Placement;
-import dev.decant.cassandra.Placement.Profile;
+import dev.decant.cassandra.CassandraStore;
+import dev.decant.cassandra.DriverNetwork;
+import dev.decant.cassandra.DriverSettings;
+import dev.decant.cassandra.PlacementConfig;
+import dev.decant.cassandra.PlacementConfig.Profile;
 import dev.decant.cassandra.RingConfig;
-import dev.decant.cassandra.Sessions;
-import dev.decant.cassandra.Store;
 import dev.decant.cassandra.StoreConfig;
-import dev.decant.cassandra.Wiring;
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.ClusterShape;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
-import dev.decant.cluster.Shape;
-import dev.decant.core.port.Ports;
-import dev.decant.core.port.Sheet;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.Ports;
 import dev.decant.server.port.NettyLoop;
 import java.io.IOException;
 import java.io.Reader;
@@ -41,14 +41,14 @@ final class RealStore implements Subject, AutoCloseable {
     final LocalCluster cluster;
 
     private final NettyLoop loop = new NettyLoop(Clock.systemUTC());
-    private final List<Store> stores = new ArrayList<>();
+    private final List<CassandraStore> stores = new ArrayList<>();
     private final List<BulkClient> bulks = new ArrayList<>();
     private final List<Ports> ports = new ArrayList<>();
 
     RealStore(Path dir, int sites, int nodes) {
         cluster = LocalCluster.up(
                 dir,
-                new Shape()
+                new ClusterShape()
                         .frugal(true)
                         .sites(sites)
                         .nodes(nodes)
@@ -57,29 +57,31 @@ final class RealStore implements Subject, AutoCloseable {
                         .movers(0)
                         .nodeHeapMiB(512));
         for (int site = 0; site < cluster.sites().size(); site++) {
-            Store store = Store.open(config(site), loop, new Wiring(loop.netty(), channel -> {}));
+            CassandraStore store =
+                    CassandraStore.open(config(site), loop, new DriverNetwork(loop.netty(), channel -> {}));
             stores.add(store);
             BulkClient bulk = new BulkClient(loop, store::bulkRing, () -> {});
             bulks.add(bulk);
-            ports.add(new Ports(loop, store.ledger(), store.rows(), bulk, bulk.changeLog(), null, null));
+            ports.add(new Ports(loop, store.metadata(), store.rows(), bulk, bulk.changeLog(), null, null));
         }
         awaitSettling();
     }
 
-    List<Member> nodes(int site) {
-        return cluster.processes(Member.Role.STORAGE, cluster.sites().get(site));
+    List<ClusterProcess> nodes(int site) {
+        return cluster.processes(ClusterProcess.Role.STORAGE, cluster.sites().get(site));
     }
 
     StoreConfig config(int site) {
         String ring = nodes(site).get(0).ring();
-        List<String> contactPoints = nodes(site).stream().map(Member::cql).toList();
+        List<String> contactPoints =
+                nodes(site).stream().map(ClusterProcess::cql).toList();
         return new StoreConfig(
                 cluster.sites().get(site),
                 Map.of(ring, new RingConfig(contactPoints, null, null, null, bulkPort())),
                 ring,
                 Map.of(
-                        "hot", new Placement(ring, Profile.HOT),
-                        "cold", new Placement(ring, Profile.COLD)));
+                        "hot", new PlacementConfig(ring, Profile.HOT),
+                        "cold", new PlacementConfig(ring, Profile.COLD)));
     }
 
     private RingConfig.BulkPort bulkPort() {
@@ -96,7 +98,7 @@ final class RealStore implements Subject, AutoCloseable {
     /** The bare driver, in the first site. */
     CqlSession connect() {
         StoreConfig config = config(0);
-        return Sessions.builder(config.site(), config.rings().get(config.catalogRing()), Wiring.OWN)
+        return DriverSettings.builder(config.site(), config.rings().get(config.catalogRing()), DriverNetwork.OWN)
                 .build();
     }
 
@@ -139,20 +141,20 @@ final class RealStore implements Subject, AutoCloseable {
         try {
             steps.run();
         } finally {
-            cluster.delay(new Shape().delay());
+            cluster.delay(new ClusterShape().delay());
         }
     }
 
     /** Nothing on the machine vouches for the disk any more. */
-    void reboot(Member... nodes) throws IOException {
-        for (Member node : nodes) {
+    void reboot(ClusterProcess... nodes) throws IOException {
+        for (ClusterProcess node : nodes) {
             Files.delete(cluster.dir().resolve("run").resolve(node.name()).resolve("pulse"));
         }
     }
 
     void awaitSettling() {
         for (int site = 0; site < cluster.sites().size(); site++) {
-            callUntilAnswered(site, each -> each.ledger().settle(Sheet.everywhere("probe"), "", 1));
+            callUntilAnswered(site, each -> each.metadata().settle(MetadataPartition.everywhere("probe"), "", 1));
         }
     }
 

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.cassandra.Schema;
-import dev.decant.cluster.Member;
-import dev.decant.core.port.Unavailable;
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.lab.faults.Disk;
-import dev.decant.lab.load.Persist;
+import dev.decant.lab.load.RetryingCalls;
+import dev.decant.protocol.port.Unavailable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,7 +43,7 @@ abstract class RestartCases extends SiteCases {
         start(b);
         awaitReady(a);
         assertThat(countOn(a, "decant_hot.rows", rowsOfStorage())).isEqualTo(rows.size());
-        assertThat(countOn(a, Schema.catalogOf(a.site()) + ".lines", "shelf = '" + sheet.shelf() + "'"))
+        assertThat(countOn(a, Schema.catalogOf(a.site()) + ".lines", "shelf = '" + partition.group() + "'"))
                 .isOne();
     }
 
@@ -94,7 +94,7 @@ abstract class RestartCases extends SiteCases {
     @Test
     void twoOldDisksAfterARebootAreFoundOutByTheirNeighbourInACut() throws IOException {
         List<Path> old = snapshots(a, b);
-        Persist.sleep(UNTIL_WITNESSED);
+        RetryingCalls.sleep(UNTIL_WITNESSED);
         kill(c);
         writeAndPutBack(old);
         cluster.cut(a.site());
@@ -111,7 +111,7 @@ abstract class RestartCases extends SiteCases {
         assertEveryRowIsRead();
     }
 
-    private List<Path> snapshots(Member... nodes) {
+    private List<Path> snapshots(ClusterProcess... nodes) {
         return Stream.of(nodes)
                 .map(node -> {
                     cluster.pause(node.name());
@@ -126,7 +126,7 @@ abstract class RestartCases extends SiteCases {
     private void writeAndPutBack(List<Path> old) throws IOException {
         write();
         settle();
-        Persist.sleep(UNTIL_WITNESSED);
+        RetryingCalls.sleep(UNTIL_WITNESSED);
         kill(a, b);
         new Disk(a).putBack(old.get(0));
         new Disk(b).putBack(old.get(1));

@@ -5,13 +5,13 @@ import static dev.decant.lab.store.Samples.rows;
 import static dev.decant.lab.store.Samples.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Page;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.ShardId;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
-import dev.decant.core.row.Version;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowPage;
+import dev.decant.protocol.row.ShardId;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.row.Version;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** What {@link dev.decant.core.port.Rows} promises, of any store. */
+/** What {@link dev.decant.protocol.port.RowStore} promises, of any store. */
 abstract class RowsContract {
     private final Subject subject;
     private final Storage storage = storage("hot", 4);
@@ -89,8 +89,8 @@ abstract class RowsContract {
         List<Row> rows = rows(count, 1);
         write(sharded, rows);
 
-        assertThat(Samples.all(Span.ALL, span -> {
-                    Page page = scan(sharded, span, limit);
+        assertThat(Samples.all(HashRange.ALL, range -> {
+                    RowPage page = scan(sharded, range, limit);
                     assertThat(page.rows()).hasSizeLessThanOrEqualTo(limit);
                     return page;
                 }))
@@ -98,12 +98,13 @@ abstract class RowsContract {
     }
 
     @Test
-    void aSpanIncludesItsStartAndNotItsEnd() {
+    void aRangeIncludesItsStartAndNotItsEnd() {
         List<Row> rows = rows(60, 1);
         write(storage, rows);
-        Span span = new Span(rows.get(10).key().hash(), rows.get(50).key().hash());
+        HashRange range =
+                new HashRange(rows.get(10).key().hash(), rows.get(50).key().hash());
 
-        assertThat(Samples.all(span, rest -> scan(storage, rest, 25))).isEqualTo(rows.subList(10, 50));
+        assertThat(Samples.all(range, rest -> scan(storage, rest, 25))).isEqualTo(rows.subList(10, 50));
     }
 
     @Test
@@ -113,7 +114,7 @@ abstract class RowsContract {
                 .toList();
         write(storage, rows);
 
-        assertThat(Samples.all(Span.ALL, span -> scan(storage, span, 2))).isEqualTo(rows);
+        assertThat(Samples.all(HashRange.ALL, range -> scan(storage, range, 2))).isEqualTo(rows);
         assertThat(read(storage, rows.get(13).key())).contains(rows.get(13));
     }
 
@@ -125,7 +126,7 @@ abstract class RowsContract {
                 .toList());
         write(single, rows);
 
-        assertThat(Samples.all(Span.ALL, span -> scan(single, span, 8))).isEqualTo(rows);
+        assertThat(Samples.all(HashRange.ALL, range -> scan(single, range, 8))).isEqualTo(rows);
     }
 
     @Test
@@ -153,7 +154,8 @@ abstract class RowsContract {
         });
 
         assertThat(Samples.all(
-                        Span.ALL, span -> subject.call(0, ports -> ports.rows().settle(storage, span, 90))))
+                        HashRange.ALL,
+                        range -> subject.call(0, ports -> ports.rows().settle(storage, range, 90))))
                 .isEqualTo(rows);
         subject.whileCut(() -> {
             assertThat(Samples.scan(subject, 0, storage)).isEqualTo(rows);
@@ -169,8 +171,8 @@ abstract class RowsContract {
         return subject.call(0, ports -> ports.rows().read(from, key));
     }
 
-    private Page scan(Storage from, Span span, int limit) {
-        return subject.call(0, ports -> ports.rows().scan(from, span, limit));
+    private RowPage scan(Storage from, HashRange range, int limit) {
+        return subject.call(0, ports -> ports.rows().scan(from, range, limit));
     }
 
     private static <T> CompletableFuture<List<T>> all(Stream<CompletableFuture<T>> calls) {

@@ -3,13 +3,13 @@ package dev.decant.lab.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Page;
-import dev.decant.core.row.PlacementName;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
-import dev.decant.core.row.Version;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.PlacementName;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowPage;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.row.Version;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -45,12 +45,12 @@ final class Samples {
     }
 
     /** Pages through a span, and holds each page to the contract. */
-    static List<Row> all(Span span, Function<Span, Page> next) {
+    static List<Row> all(HashRange range, Function<HashRange, RowPage> next) {
         List<Row> rows = new ArrayList<>();
-        for (Span rest = span; !rest.isEmpty(); ) {
-            Page page = next.apply(rest);
+        for (HashRange rest = range; !rest.isEmpty(); ) {
+            RowPage page = next.apply(rest);
             assertThat(page.end()).isGreaterThan(rest.from()).isLessThanOrEqualTo(rest.to());
-            Span covered = rest.endingAt(page.end());
+            HashRange covered = rest.endingAt(page.end());
             assertThat(page.rows()).allMatch(row -> covered.contains(row.key().hash()));
             rows.addAll(page.rows());
             rest = rest.startingAt(page.end());
@@ -59,6 +59,7 @@ final class Samples {
     }
 
     static List<Row> scan(Subject subject, int site, Storage storage) {
-        return all(Span.ALL, span -> subject.call(site, ports -> ports.rows().scan(storage, span, 500)));
+        return all(
+                HashRange.ALL, range -> subject.call(site, ports -> ports.rows().scan(storage, range, 500)));
     }
 }

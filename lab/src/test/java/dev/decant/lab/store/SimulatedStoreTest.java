@@ -1,8 +1,8 @@
 package dev.decant.lab.store;
 
-import dev.decant.core.port.Ports;
+import dev.decant.protocol.port.Ports;
 import dev.decant.sim.World;
-import dev.decant.sim.store.Weather;
+import dev.decant.sim.store.FaultRates;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +46,7 @@ class SimulatedStoreTest {
                 .toList();
 
         Simulated() {
-            world.store().setWeather(Weather.CHOPPY);
+            world.store().setFaultRates(FaultRates.CHOPPY);
         }
 
         @Override

@@ -6,13 +6,13 @@ import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
-import dev.decant.core.port.Line;
-import dev.decant.core.port.Sheet;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -24,13 +24,13 @@ import org.junit.jupiter.api.Timeout;
 abstract class SiteCases {
     final RealStore store;
     final LocalCluster cluster;
-    final Member a;
-    final Member b;
-    final Member c;
+    final ClusterProcess a;
+    final ClusterProcess b;
+    final ClusterProcess c;
 
     final Storage storage = Samples.storage("hot", 1);
     final List<Row> rows = Samples.rows(100, 1);
-    final Sheet sheet = Sheet.ofSite(storage.id());
+    final MetadataPartition partition = MetadataPartition.ofSite(storage.id());
 
     SiteCases(RealStore store) {
         this.store = store;
@@ -44,20 +44,21 @@ abstract class SiteCases {
     void awaitTheSite() {
         cluster.heal();
         // A case that failed halfway must not take the next ones with it.
-        start(Stream.of(a, b, c).filter(node -> !cluster.isRunning(node.name())).toArray(Member[]::new));
+        start(Stream.of(a, b, c).filter(node -> !cluster.isRunning(node.name())).toArray(ClusterProcess[]::new));
         awaitReady(a, b, c);
         store.awaitSettling();
     }
 
     void settle() {
         Samples.all(
-                Span.ALL,
-                span -> store.callUntilAnswered(0, ports -> ports.rows().settle(storage, span, 500)));
+                HashRange.ALL,
+                range -> store.callUntilAnswered(0, ports -> ports.rows().settle(storage, range, 500)));
     }
 
     void write() {
         store.callUntilAnswered(0, ports -> ports.rows().write(storage, rows));
-        store.callUntilAnswered(0, ports -> ports.ledger().write(sheet, List.of(new Line("a", 1, new byte[1]))));
+        store.callUntilAnswered(
+                0, ports -> ports.metadata().write(partition, List.of(new MetadataRow("a", 1, new byte[1]))));
     }
 
     /** From the very first answer on. */
@@ -74,7 +75,7 @@ abstract class SiteCases {
     }
 
     /** What that one node holds: at this level, a node reads itself alone. */
-    long countOn(Member member, String table, String where) {
+    long countOn(ClusterProcess member, String table, String where) {
         try (CqlSession session = store.connect()) {
             return session.execute(SimpleStatement.newInstance("SELECT count(*) FROM " + table + " WHERE " + where)
                             .setNode(nodeOf(session, member))
@@ -84,22 +85,22 @@ abstract class SiteCases {
         }
     }
 
-    static Node nodeOf(CqlSession session, Member member) {
+    static Node nodeOf(CqlSession session, ClusterProcess member) {
         return session.getMetadata().getNodes().values().stream()
                 .filter(each -> each.getEndPoint().toString().endsWith(member.cql()))
                 .findAny()
                 .orElseThrow();
     }
 
-    void kill(Member... nodes) {
+    void kill(ClusterProcess... nodes) {
         List.of(nodes).forEach(node -> cluster.kill(node.name()));
     }
 
-    void start(Member... nodes) {
+    void start(ClusterProcess... nodes) {
         List.of(nodes).forEach(node -> cluster.start(node.name()));
     }
 
-    void awaitReady(Member... nodes) {
+    void awaitReady(ClusterProcess... nodes) {
         List.of(nodes).forEach(node -> cluster.awaitReady(node.name()));
     }
 }

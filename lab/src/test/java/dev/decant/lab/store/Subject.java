@@ -1,6 +1,6 @@
 package dev.decant.lab.store;
 
-import dev.decant.core.port.Ports;
+import dev.decant.protocol.port.Ports;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 

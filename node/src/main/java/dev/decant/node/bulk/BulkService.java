@@ -1,18 +1,18 @@
 package dev.decant.node.bulk;
 
 import dev.decant.bulk.BulkNode;
-import dev.decant.bulk.Layout;
-import dev.decant.bulk.Nodes;
-import dev.decant.bulk.wire.Access;
-import dev.decant.bulk.wire.Address;
-import dev.decant.bulk.wire.Dialer;
-import dev.decant.bulk.wire.Listener;
-import dev.decant.bulk.wire.Parcel;
-import dev.decant.core.port.Bulk.Disk;
-import dev.decant.core.port.Bulk.Footprint;
-import dev.decant.core.port.ChangeLog.Mark;
-import dev.decant.core.port.Unavailable;
-import dev.decant.core.row.Span;
+import dev.decant.bulk.NodeConnections;
+import dev.decant.bulk.RangeOwnership;
+import dev.decant.bulk.wire.ReusableBuffer;
+import dev.decant.bulk.wire.RpcAddress;
+import dev.decant.bulk.wire.RpcClient;
+import dev.decant.bulk.wire.RpcCredentials;
+import dev.decant.bulk.wire.RpcServer;
+import dev.decant.protocol.port.BulkTransfer.Disk;
+import dev.decant.protocol.port.BulkTransfer.Footprint;
+import dev.decant.protocol.port.ChangeLog.Mark;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.HashRange;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -37,25 +37,28 @@ public final class BulkService implements BulkNode {
     private static final Duration LONGEST_QUIESCE = Duration.ofSeconds(100);
     private static final Duration POLL = Duration.ofMillis(50);
 
-    private final Site site;
+    private final LocalRingView site;
     private final ChangeRecorder changes;
-    private final Dialer dialer;
-    private final Courier courier;
-    private final Loader loader;
-    private final Map<ColumnFamilyStore, Reclaimer> reclaimers = new ConcurrentHashMap<>();
+    private final RpcClient dialer;
+    private final SSTableReplicator replicator;
+    private final SSTableLoader loader;
+    private final Map<ColumnFamilyStore, SpaceReclaimer> reclaimers = new ConcurrentHashMap<>();
 
     // Apart, because a writer waits for a reader, which may be on the same node.
-    private final Background readers = new Background("bulk-read", FBUtilities.getAvailableProcessors());
-    private final Background writers = new Background("bulk-write", FBUtilities.getAvailableProcessors());
-    private final Background takers = new Background("bulk-take", 2 * FBUtilities.getAvailableProcessors());
+    private final IdlePriorityExecutor readers =
+            new IdlePriorityExecutor("bulk-read", FBUtilities.getAvailableProcessors());
+    private final IdlePriorityExecutor writers =
+            new IdlePriorityExecutor("bulk-write", FBUtilities.getAvailableProcessors());
+    private final IdlePriorityExecutor takers =
+            new IdlePriorityExecutor("bulk-take", 2 * FBUtilities.getAvailableProcessors());
 
-    private BulkService(int port, Access access, ChangeRecorder changes) {
+    private BulkService(int port, RpcCredentials access, ChangeRecorder changes) {
         this.changes = changes;
-        site = new Site(port);
-        dialer = new Dialer(access, () -> {});
-        Nodes nodes = new Nodes(address -> dialer.dial(BulkNode.class, address));
-        courier = new Courier(site, nodes);
-        loader = new Loader(nodes, courier, writers);
+        site = new LocalRingView(port);
+        dialer = new RpcClient(access, () -> {});
+        NodeConnections nodes = new NodeConnections(address -> dialer.dial(BulkNode.class, address));
+        replicator = new SSTableReplicator(site, nodes);
+        loader = new SSTableLoader(nodes, replicator, writers);
     }
 
     /**
@@ -66,50 +69,50 @@ public final class BulkService implements BulkNode {
         EncryptionOptions encryption = DatabaseDescriptor.getNativeProtocolEncryptionOptions();
         Optional<SSLContext> tls =
                 encryption.getEnabled() ? Optional.of(SSLFactory.createSSLContext(encryption, true)) : Optional.empty();
-        Access access = new Access(secrets, tls);
+        RpcCredentials access = new RpcCredentials(secrets, tls);
         InetSocketAddress address = new InetSocketAddress(DatabaseDescriptor.getRpcAddress(), port);
-        PatientCompaction.useForAll();
-        LogSegments.tend();
-        new RoomGossip().start();
-        new Listener(address, access, BulkNode.class, new BulkService(port, access, changes));
+        DeferredCompaction.useForAll();
+        CommitLogSmoother.tend();
+        new FreeSpaceGossip().start();
+        new RpcServer(address, access, BulkNode.class, new BulkService(port, access, changes));
     }
 
     @Override
-    public List<Address> neighbours() {
+    public List<RpcAddress> neighbours() {
         return site.nodes();
     }
 
     @Override
-    public Layout locate(Shelf shelf, Span span) {
-        return site.locate(RowTable.of(shelf.keyspace()), shelf.storage(), span);
+    public RangeOwnership locate(Shelf group, HashRange range) {
+        return site.locate(RowTable.of(group.keyspace()), group.storage(), range);
     }
 
     @Override
-    public Sample sample(Shelf shelf, Span span) {
-        return scan(shelf, List.of(span), scans -> scans.sample(span));
+    public Sample sample(Shelf group, HashRange range) {
+        return scan(group, List.of(range), scans -> scans.sample(range));
     }
 
     @Override
-    public List<Digest> digest(Shelf shelf, List<Span> buckets) {
-        return scan(shelf, buckets, scans -> scans.digest(buckets));
+    public List<Digest> digest(Shelf group, List<HashRange> buckets) {
+        return scan(group, buckets, scans -> scans.digest(buckets));
     }
 
     @Override
-    public List<List<Stamp>> stamps(Shelf shelf, List<Span> buckets) {
-        return scan(shelf, buckets, scans -> scans.stamps(buckets));
+    public List<List<Stamp>> stamps(Shelf group, List<HashRange> buckets) {
+        return scan(group, buckets, scans -> scans.stamps(buckets));
     }
 
     @Override
-    public Bookmark read(Shelf shelf, List<Span> spans, Parcel into) {
-        return scan(shelf, spans, scans -> scans.read(spans, into));
+    public Bookmark read(Shelf group, List<HashRange> ranges, ReusableBuffer into) {
+        return scan(group, ranges, scans -> scans.read(ranges, into));
     }
 
-    private <T> T scan(Shelf shelf, List<Span> spans, Function<Scans, T> question) {
-        RowTable table = RowTable.of(shelf.keyspace());
+    private <T> T scan(Shelf group, List<HashRange> ranges, Function<LocalScanner, T> question) {
+        RowTable table = RowTable.of(group.keyspace());
         try {
-            T answer = readers.call(() -> question.apply(new Scans(table, shelf.storage())));
+            T answer = readers.call(() -> question.apply(new LocalScanner(table, group.storage())));
             // Afterwards, since a node drops a shard's rows only once it knows that it no longer holds the shard.
-            site.requireReplica(table, shelf.storage(), spans);
+            site.requireReplica(table, group.storage(), ranges);
             return answer;
         } catch (CorruptSSTableException damage) {
             JVMStabilityInspector.inspectThrowable(damage);
@@ -120,29 +123,29 @@ public final class BulkService implements BulkNode {
     @Override
     public Tally load(Load load) {
         RowTable table = RowTable.of(load.to().keyspace());
-        site.requireReplica(table, load.to().storage(), load.spans());
-        lackOfRoom(load.to(), load.spans(), load.expectedBytes()).ifPresent(why -> {
+        site.requireReplica(table, load.to().storage(), load.ranges());
+        lackOfRoom(load.to(), load.ranges(), load.expectedBytes()).ifPresent(why -> {
             throw new Unavailable(why);
         });
-        PatientCompaction.use(table.store());
+        DeferredCompaction.use(table.store());
         return loader.load(table, load);
     }
 
     @Override
     public void adopt(Shipment shipment) {
         ColumnFamilyStore store = RowTable.of(shipment.keyspace()).store();
-        PatientCompaction.use(store);
-        Disks.unchecked(() -> {
-            try (Crate crate = Crate.emptyFor(store, shipment)) {
-                takers.run(() -> crate.take(shipment, dialer.dial(BulkNode.class, shipment.writer())));
-                crate.unpack();
+        DeferredCompaction.use(store);
+        DataDisks.unchecked(() -> {
+            try (StagedSSTable staged = StagedSSTable.emptyFor(store, shipment)) {
+                takers.run(() -> staged.take(shipment, dialer.dial(BulkNode.class, shipment.writer())));
+                staged.unpack();
             }
         });
     }
 
     @Override
-    public void fetch(String shipmentId, String part, long offset, Parcel into) {
-        Disks.unchecked(() -> courier.give(shipmentId, part, offset, into));
+    public void fetch(String shipmentId, String part, long offset, ReusableBuffer into) {
+        DataDisks.unchecked(() -> replicator.give(shipmentId, part, offset, into));
     }
 
     @Override
@@ -157,36 +160,39 @@ public final class BulkService implements BulkNode {
     }
 
     @Override
-    public void reclaim(Shelf shelf) {
-        ColumnFamilyStore store = RowTable.of(shelf.keyspace()).store();
-        courier.forget(shelf.storage().id());
-        reclaimers.computeIfAbsent(store, Reclaimer::new).ask(shelf.storage().id());
+    public void reclaim(Shelf group) {
+        ColumnFamilyStore store = RowTable.of(group.keyspace()).store();
+        replicator.forget(group.storage().id());
+        reclaimers
+                .computeIfAbsent(store, SpaceReclaimer::new)
+                .ask(group.storage().id());
     }
 
     @Override
     public Disk disk(String keyspace) {
-        return Disks.of(RowTable.of(keyspace).store());
+        return DataDisks.of(RowTable.of(keyspace).store());
     }
 
     @Override
-    public List<Footprint> measure(Shelf shelf, List<Span> spans) {
-        Footprints footprints = new Footprints(RowTable.of(shelf.keyspace()), shelf.storage());
-        return readers.call(() -> spans.stream().map(footprints::of).toList());
+    public List<Footprint> measure(Shelf group, List<HashRange> ranges) {
+        StorageSizes footprints = new StorageSizes(RowTable.of(group.keyspace()), group.storage());
+        return readers.call(() -> ranges.stream().map(footprints::of).toList());
     }
 
     @Override
-    public String lackOfRoom(Shelf shelf, Span span, long bytes) {
-        return lackOfRoom(shelf, List.of(span), bytes).orElse("");
+    public String lackOfRoom(Shelf group, HashRange range, long bytes) {
+        return lackOfRoom(group, List.of(range), bytes).orElse("");
     }
 
-    private Optional<String> lackOfRoom(Shelf shelf, List<Span> spans, long bytes) {
-        return RoomGossip.objection(site.allReplicas(RowTable.of(shelf.keyspace()), shelf.storage(), spans), bytes);
+    private Optional<String> lackOfRoom(Shelf group, List<HashRange> ranges, long bytes) {
+        return FreeSpaceGossip.objection(
+                site.allReplicas(RowTable.of(group.keyspace()), group.storage(), ranges), bytes);
     }
 
     @Override
     public void quiesce(String keyspace) {
         ColumnFamilyStore store = RowTable.of(keyspace).store();
-        PatientCompaction.hurryDuring(() -> {
+        DeferredCompaction.hurryDuring(() -> {
             store.forceBlockingFlush(ColumnFamilyStore.FlushReason.USER_FORCED);
             awaitCompactions(store);
         });

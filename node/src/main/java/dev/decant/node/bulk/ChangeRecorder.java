@@ -1,10 +1,10 @@
 package dev.decant.node.bulk;
 
 import dev.decant.bulk.BulkNode.ChangePage;
-import dev.decant.core.port.ChangeLog.Mark;
-import dev.decant.core.port.ChangeLog.Source;
 import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.changes.NodeChangeLog;
+import dev.decant.protocol.port.ChangeLog.Mark;
+import dev.decant.protocol.port.ChangeLog.Source;
 import java.util.List;
 import java.util.Optional;
 import org.apache.cassandra.db.ColumnFamilyStore;
@@ -14,7 +14,7 @@ import org.apache.cassandra.schema.Schema;
 import org.apache.cassandra.service.StorageService;
 
 /**
- * Keeps the contract of {@link dev.decant.core.port.ChangeLog} on this node, by two rules.
+ * Keeps the contract of {@link dev.decant.protocol.port.ChangeLog} on this node, by two rules.
  *
  * <ol>
  *   <li>A row is logged only after reads can see it. So a row that was not shown at a mark is logged beyond that mark,

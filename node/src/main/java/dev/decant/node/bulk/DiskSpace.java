@@ -1,6 +1,6 @@
 package dev.decant.node.bulk;
 
-import dev.decant.core.port.Unavailable;
+import dev.decant.protocol.port.Unavailable;
 import java.util.function.LongSupplier;
 
 /** A disk's free bytes, less those that are promised to the files being written. */

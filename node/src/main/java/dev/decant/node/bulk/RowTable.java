@@ -1,11 +1,11 @@
 package dev.decant.node.bulk;
 
 import dev.decant.bulk.LoggedChange;
-import dev.decant.bulk.Spans;
-import dev.decant.core.port.ChangeLog.Source;
-import dev.decant.core.port.Unavailable;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
+import dev.decant.bulk.RangeLists;
+import dev.decant.protocol.port.ChangeLog.Source;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -67,32 +67,32 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
     }
 
     /** None for a partition that no storage can have. */
-    static List<LoggedChange> changes(ByteBuffer partitionKey, List<Span> spans, Source source) {
+    static List<LoggedChange> changes(ByteBuffer partitionKey, List<HashRange> ranges, Source source) {
         String storageId = storageId(partitionKey);
         if (storageId.length() != STORAGE_ID_DIGITS) {
             return List.of();
         }
         int shard = ByteBufferUtil.toInt(CompositeType.extractComponent(partitionKey, 1));
-        return spans.stream()
-                .map(span -> LoggedChange.of(storageId, shard, span, source))
+        return ranges.stream()
+                .map(range -> LoggedChange.of(storageId, shard, range, source))
                 .toList();
     }
 
-    static List<Span> hashesOf(PartitionUpdate update) {
-        List<Span> hashes = new ArrayList<>();
+    static List<HashRange> hashesOf(PartitionUpdate update) {
+        List<HashRange> hashes = new ArrayList<>();
         for (Row row : update) {
             long hash = hash(row.clustering());
-            hashes.add(new Span(hash, hash + 1));
+            hashes.add(new HashRange(hash, hash + 1));
         }
         return hashes;
     }
 
     /** From the least hash in any partition to the greatest. Reads pass over a file by the same bounds. */
-    static Span hashesOf(SSTableReader file) {
+    static HashRange hashesOf(SSTableReader file) {
         Slice bounds = file.getSSTableMetadata().coveredClustering;
-        return new Span(
-                bounds.start().isEmpty() ? Span.ALL.from() : hash(bounds.start()),
-                bounds.end().isEmpty() ? Span.ALL.to() : hash(bounds.end()) + 1);
+        return new HashRange(
+                bounds.start().isEmpty() ? HashRange.ALL.from() : hash(bounds.start()),
+                bounds.end().isEmpty() ? HashRange.ALL.to() : hash(bounds.end()) + 1);
     }
 
     DecoratedKey partition(Storage storage, int shard) {
@@ -114,8 +114,8 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
     }
 
     /** Returns the hash below which the visitor saw every row: the span's end, unless it had enough before. */
-    long scan(Storage storage, Span span, Visitor visitor) {
-        for (Span ofShard : Spans.byShard(List.of(span), storage)) {
+    long scan(Storage storage, HashRange range, Visitor visitor) {
+        for (HashRange ofShard : RangeLists.byShard(List.of(range), storage)) {
             DecoratedKey partition = partition(storage, storage.shardOf(ofShard.from()));
             for (long from = ofShard.from();
                     from < ofShard.to();
@@ -125,18 +125,18 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
                 }
             }
         }
-        return span.to();
+        return range.to();
     }
 
-    private long read(DecoratedKey partition, Span span, Visitor visitor) {
+    private long read(DecoratedKey partition, HashRange range, Visitor visitor) {
         Slice slice = Slice.make(
-                ClusteringBound.create(store.getComparator(), true, true, span.from()),
-                ClusteringBound.create(store.getComparator(), false, false, span.to()));
+                ClusteringBound.create(store.getComparator(), true, true, range.from()),
+                ClusteringBound.create(store.getComparator(), false, false, range.to()));
         SinglePartitionReadCommand command =
                 SinglePartitionReadCommand.create(store.metadata(), FBUtilities.nowInSeconds(), partition, slice);
         try (ReadExecutionController controller = command.executionController();
                 UnfilteredRowIterator rows = command.queryMemtableAndDisk(store, controller)) {
-            Courtesy courtesy = new Courtesy();
+            CpuYielder courtesy = new CpuYielder();
             long previous = -1;
             long bytes = 0;
             while (rows.hasNext()) {
@@ -160,7 +160,7 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
                 bytes += cell.valueSize();
             }
         }
-        return span.to();
+        return range.to();
     }
 
     private static <V> long hash(ClusteringPrefix<V> clustering) {

@@ -2,9 +2,9 @@ package dev.decant.node.bulk;
 
 import com.google.common.collect.Streams;
 import dev.decant.bulk.LoggedChange;
-import dev.decant.core.port.ChangeLog.Source;
-import dev.decant.core.row.Span;
 import dev.decant.node.changes.ChangeLogFolder;
+import dev.decant.protocol.port.ChangeLog.Source;
+import dev.decant.protocol.row.HashRange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -121,9 +121,9 @@ final class SSTableChanges implements INotificationConsumer {
     private void log(SSTableReader file) {
         try (Refs<SSTableReader> held = Refs.ref(List.of(file));
                 KeyReader keys = file.keyReader()) {
-            Span span = RowTable.hashesOf(file);
+            HashRange range = RowTable.hashesOf(file);
             for (; !keys.isExhausted(); keys.advance()) {
-                List<LoggedChange> changes = RowTable.changes(keys.key(), List.of(span), Source.FILE);
+                List<LoggedChange> changes = RowTable.changes(keys.key(), List.of(range), Source.FILE);
                 folder.log().append(file.getKeyspaceName(), changes);
             }
         } catch (IOException | RuntimeException e) {

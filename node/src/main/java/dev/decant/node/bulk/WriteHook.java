@@ -1,6 +1,6 @@
 package dev.decant.node.bulk;
 
-import dev.decant.core.port.ChangeLog.Source;
+import dev.decant.protocol.port.ChangeLog.Source;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.EnumSet;

@@ -2,10 +2,9 @@ package dev.decant.node.catchup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.decant.core.catchup.CatchUpProtocol;
-import dev.decant.core.port.ReplicaPeers;
-import dev.decant.core.port.Unavailable;
-import dev.decant.node.Peers;
+import dev.decant.protocol.catchup.CatchUpProtocol;
+import dev.decant.protocol.port.ReplicaPeers;
+import dev.decant.protocol.port.Unavailable;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -32,8 +31,8 @@ public final class CatchUp implements ReplicaPeers {
     private static final NoSpamLogger NOW_AND_THEN = NoSpamLogger.getLogger(LOG, 10, TimeUnit.SECONDS);
     private static final Duration PAUSE = Duration.ofMillis(250);
 
-    private final Pulse pulse;
-    private final Witnesses witnesses;
+    private final DiskContinuityMarker pulse;
+    private final StaleDiskDetector witnesses;
     private final List<InetAddressAndPort> neighbours;
     private final List<InetAddressAndPort> distant;
     private UUID schema;
@@ -41,7 +40,10 @@ public final class CatchUp implements ReplicaPeers {
 
     /** Neighbours are the other nodes of this site; the distant are those of all other sites. */
     public CatchUp(
-            Pulse pulse, Witnesses witnesses, List<InetAddressAndPort> neighbours, List<InetAddressAndPort> distant) {
+            DiskContinuityMarker pulse,
+            StaleDiskDetector witnesses,
+            List<InetAddressAndPort> neighbours,
+            List<InetAddressAndPort> distant) {
         this.pulse = pulse;
         this.witnesses = witnesses;
         this.neighbours = neighbours;
@@ -49,8 +51,8 @@ public final class CatchUp implements ReplicaPeers {
     }
 
     /** Returns when the node may answer reads, however long that takes. The log says what it waits for. */
-    public void run(Disk disk) throws InterruptedException {
-        if (disk == Disk.INTACT) {
+    public void run(DiskState disk) throws InterruptedException {
+        if (disk == DiskState.INTACT) {
             return;
         }
         LOG.warn("The disk is {}: answering no reads until this node has caught up", disk);
@@ -58,7 +60,7 @@ public final class CatchUp implements ReplicaPeers {
         // afterwards.
         // The node would then seem to agree with its peers, and pull nothing for the tables that it has not loaded.
         Schema.instance.reloadSchemaAndAnnounceVersion();
-        CatchUpProtocol protocol = new CatchUpProtocol(this, disk == Disk.DAMAGED);
+        CatchUpProtocol protocol = new CatchUpProtocol(this, disk == DiskState.DAMAGED);
         while (!succeeds(protocol)) {
             Thread.sleep(PAUSE.toMillis());
         }
@@ -100,13 +102,13 @@ public final class CatchUp implements ReplicaPeers {
         }
         List<InetAddressAndPort> sources = Schema.instance.getUserKeyspaces().isEmpty()
                 ? peers
-                : pullsFrom(peers).stream().map(Pull::peer).distinct().toList();
+                : pullsFrom(peers).stream().map(OneWayRepair::peer).distinct().toList();
         return sources.stream().map(InetAddressAndPort::getHostAddressAndPort).toList();
     }
 
-    private static List<Pull> pullsFrom(List<InetAddressAndPort> peers) {
+    private static List<OneWayRepair> pullsFrom(List<InetAddressAndPort> peers) {
         return Schema.instance.getUserKeyspaces().stream()
-                .flatMap(keyspace -> Pull.of(keyspace, peers).stream())
+                .flatMap(keyspace -> OneWayRepair.of(keyspace, peers).stream())
                 .toList();
     }
 
@@ -122,7 +124,7 @@ public final class CatchUp implements ReplicaPeers {
     @Override
     public CompletableFuture<Void> pull(String peer) {
         InetAddressAndPort address = addressOf(peer);
-        if (!Peers.hasSchema(address, schema).join()) {
+        if (!PeerRequests.hasSchema(address, schema).join()) {
             throw new Unavailable("waiting for " + peer + " to have the same schema");
         }
         pullsFrom(List.of(address)).forEach(this::run);
@@ -136,7 +138,7 @@ public final class CatchUp implements ReplicaPeers {
                 .orElseThrow();
     }
 
-    private void run(Pull pull) {
+    private void run(OneWayRepair pull) {
         try {
             pull.run(missedDeadlines);
         } catch (ExecutionException failure) {

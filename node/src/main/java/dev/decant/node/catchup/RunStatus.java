@@ -1,6 +1,6 @@
 package dev.decant.node.catchup;
 
-import dev.decant.core.port.ReplicaPeers.Status;
+import dev.decant.protocol.port.ReplicaPeers.Status;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.Optional;
@@ -11,7 +11,7 @@ import org.apache.cassandra.locator.InetAddressAndPort;
 
 /** Tells any other node which run of this one it is talking to, and how that is doing. */
 public final class RunStatus {
-    private static final Echo ECHO = new Echo("decant.status");
+    private static final EchoQuery ECHO = new EchoQuery("decant.status");
 
     /** @param filesSetAside how many files wait for the operator in the node's quarantine */
     record Report(Status status, int filesSetAside) {

@@ -2,7 +2,7 @@ package dev.decant.node.changes;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import dev.decant.core.port.Unavailable;
+import dev.decant.protocol.port.Unavailable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

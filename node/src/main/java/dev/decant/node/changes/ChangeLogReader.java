@@ -2,7 +2,7 @@ package dev.decant.node.changes;
 
 import dev.decant.bulk.BulkNode.ChangePage;
 import dev.decant.bulk.LoggedChange;
-import dev.decant.core.port.ChangeLog.Mark;
+import dev.decant.protocol.port.ChangeLog.Mark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;

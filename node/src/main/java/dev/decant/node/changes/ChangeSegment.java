@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import dev.decant.bulk.LoggedChange;
-import dev.decant.core.port.ChangeLog.Mark;
-import dev.decant.core.row.Span;
+import dev.decant.protocol.port.ChangeLog.Mark;
+import dev.decant.protocol.row.HashRange;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -84,7 +84,7 @@ record ChangeSegment(Path folder, long log, long number, long previousEnd, long 
         int start = out.position();
         out.put(HexFormat.of().parseHex(change.storageId()), 0, ID_BYTES);
         out.putInt(keyspaceTag).putInt(change.shard());
-        out.putLong(change.span().from()).putLong(change.span().to());
+        out.putLong(change.range().from()).putLong(change.range().to());
         out.put((byte) change.sourceCode());
         out.putInt(checksum(out, start, position));
     }
@@ -119,7 +119,7 @@ record ChangeSegment(Path folder, long log, long number, long previousEnd, long 
         String storageId = HexFormat.of().formatHex(entries.array(), start, start + ID_BYTES);
         entries.position(start + ID_BYTES + Integer.BYTES);
         return new LoggedChange(
-                storageId, entries.getInt(), new Span(entries.getLong(), entries.getLong()), entries.get());
+                storageId, entries.getInt(), new HashRange(entries.getLong(), entries.getLong()), entries.get());
     }
 
     private int checksum(ByteBuffer entries, int start, long position) {

@@ -2,8 +2,8 @@ package dev.decant.node.changes;
 
 import dev.decant.bulk.BulkNode.ChangePage;
 import dev.decant.bulk.LoggedChange;
-import dev.decant.core.port.ChangeLog.Mark;
-import dev.decant.core.port.Unavailable;
+import dev.decant.protocol.port.ChangeLog.Mark;
+import dev.decant.protocol.port.Unavailable;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -13,11 +13,11 @@ import org.apache.cassandra.utils.NoSpamLogger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Puts a {@link HintFlow} for each peer in the place of Cassandra's throttle, which is fixed, and counts only bytes. */
+/** Puts a {@link HintRateController} for each peer in the place of Cassandra's throttle, which is fixed, and counts only bytes. */
 public final class HintPacing {
     private static final Logger LOG = LoggerFactory.getLogger(HintPacing.class);
 
-    private final Map<InetAddressAndPort, HintFlow> flows = new ConcurrentHashMap<>();
+    private final Map<InetAddressAndPort, HintRateController> flows = new ConcurrentHashMap<>();
 
     private HintPacing() {}
 
@@ -40,8 +40,8 @@ public final class HintPacing {
 
     /** On the thread that replays this peer's hints, which does nothing else. */
     private void awaitTurn(Message<?> hint, InetAddressAndPort peer) {
-        HintFlow flow = flowTo(peer);
-        LockSupport.parkNanos(Math.min(flow.nanosToWait(System.nanoTime()), HintFlow.LONGEST_WAIT));
+        HintRateController flow = flowTo(peer);
+        LockSupport.parkNanos(Math.min(flow.nanosToWait(System.nanoTime()), HintRateController.LONGEST_WAIT));
         flow.sent(hint.id(), hint.serializedSize(MessagingService.current_version), System.nanoTime());
         NoSpamLogger.log(
                 LOG,
@@ -53,7 +53,7 @@ public final class HintPacing {
                 (long) flow.perSecond());
     }
 
-    private HintFlow flowTo(InetAddressAndPort peer) {
-        return flows.computeIfAbsent(peer, first -> new HintFlow(System.nanoTime()));
+    private HintRateController flowTo(InetAddressAndPort peer) {
+        return flows.computeIfAbsent(peer, first -> new HintRateController(System.nanoTime()));
     }
 }

@@ -1,7 +1,7 @@
 package dev.decant.node.integrity;
 
-import dev.decant.node.catchup.Disk;
-import dev.decant.node.catchup.Pulse;
+import dev.decant.node.catchup.DiskContinuityMarker;
+import dev.decant.node.catchup.DiskState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -33,22 +33,22 @@ public final class DiskCheck {
     private static final int HINTS_HEADER_BYTES = HINTS_FIELDS_BYTES + 10;
 
     private final Path dataDir;
-    private final Pulse pulse;
+    private final DiskContinuityMarker pulse;
     private final Quarantine quarantine;
     private final boolean hasPeers;
 
     /** @param hasPeers whether the ring has any other node, from which to get what a damaged file held */
-    public DiskCheck(Path dataDir, Pulse pulse, boolean hasPeers) {
+    public DiskCheck(Path dataDir, DiskContinuityMarker pulse, boolean hasPeers) {
         this.dataDir = dataDir;
         this.pulse = pulse;
         this.quarantine = new Quarantine(dataDir);
         this.hasPeers = hasPeers;
     }
 
-    /** Takes what the {@link Pulse} says of the disk, and gives that or worse. */
-    public Disk run(Disk judged) throws IOException {
+    /** Takes what the {@link DiskContinuityMarker} says of the disk, and gives that or worse. */
+    public DiskState run(DiskState judged) throws IOException {
         setAsideUnreadableHints();
-        boolean damaged = hasDamagedCommitLog(judged) || judged == Disk.DAMAGED || hasDamagedSSTable();
+        boolean damaged = hasDamagedCommitLog(judged) || judged == DiskState.DAMAGED || hasDamagedSSTable();
         if (damaged) {
             // First, so that a start which ends halfway is not taken for one that found nothing.
             pulse.condemn();
@@ -57,15 +57,15 @@ public final class DiskCheck {
             setAsideCommitLogWithoutSchema();
         }
         forgetChecksumsOfDeletedSSTables();
-        return damaged ? Disk.DAMAGED : judged;
+        return damaged ? DiskState.DAMAGED : judged;
     }
 
-    private boolean hasDamagedCommitLog(Disk judged) throws IOException {
+    private boolean hasDamagedCommitLog(DiskState judged) throws IOException {
         for (Path segment : segments()) {
             CommitLogCheck.Verdict verdict = CommitLogCheck.of(segment);
             // Only a loss of power tears a section, and that leaves the disk unproven.
             if (verdict == CommitLogCheck.Verdict.DAMAGED
-                    || (verdict == CommitLogCheck.Verdict.TORN && judged == Disk.INTACT)) {
+                    || (verdict == CommitLogCheck.Verdict.TORN && judged == DiskState.INTACT)) {
                 requirePeers(segment + " is damaged");
                 LOG.error("{} is damaged: what cannot be replayed will come from other nodes", segment);
                 return true;

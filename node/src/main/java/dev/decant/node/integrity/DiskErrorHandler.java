@@ -1,8 +1,8 @@
 package dev.decant.node.integrity;
 
 import com.google.common.base.Throwables;
-import dev.decant.node.catchup.Pulse;
-import dev.decant.os.Restart;
+import dev.decant.node.catchup.DiskContinuityMarker;
+import dev.decant.os.ProcessRestart;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -25,13 +25,14 @@ public final class DiskErrorHandler implements FSErrorHandler {
     private static final Logger LOG = LoggerFactory.getLogger(DiskErrorHandler.class);
     private static final NoSpamLogger NOW_AND_THEN = NoSpamLogger.getLogger(LOG, 1, TimeUnit.MINUTES);
 
-    private final Pulse pulse;
+    private final DiskContinuityMarker pulse;
     private final Quarantine quarantine;
     private final boolean hasPeers;
-    private final Restart restart;
+    private final ProcessRestart restart;
 
     /** @param hasPeers whether the ring has any other node, from which to get what a damaged file held */
-    public DiskErrorHandler(Pulse pulse, Quarantine quarantine, Restart restart, boolean hasPeers) {
+    public DiskErrorHandler(
+            DiskContinuityMarker pulse, Quarantine quarantine, ProcessRestart restart, boolean hasPeers) {
         this.restart = restart;
         this.pulse = pulse;
         this.quarantine = quarantine;

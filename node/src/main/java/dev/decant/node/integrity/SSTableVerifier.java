@@ -2,7 +2,7 @@ package dev.decant.node.integrity;
 
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.RateLimiter;
-import dev.decant.bulk.wire.Threads;
+import dev.decant.bulk.wire.RpcThreads;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,7 +49,7 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
         Schema.instance.registerListener(verifier);
         ColumnFamilyStore.all().forEach(verifier::watch);
         long rest = BETWEEN_PASSES.toMillis();
-        Executors.newSingleThreadScheduledExecutor(Threads.named("sstable-verifier"))
+        Executors.newSingleThreadScheduledExecutor(RpcThreads.named("sstable-verifier"))
                 .scheduleWithFixedDelay(verifier::rereadAll, rest, rest, TimeUnit.MILLISECONDS);
     }
 

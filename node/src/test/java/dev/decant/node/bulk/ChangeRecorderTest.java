@@ -3,12 +3,12 @@ package dev.decant.node.bulk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.bulk.LoggedChange;
-import dev.decant.core.port.ChangeLog.Mark;
-import dev.decant.core.port.ChangeLog.Source;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
 import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.changes.ChangeLogFolder.History;
+import dev.decant.protocol.port.ChangeLog.Mark;
+import dev.decant.protocol.port.ChangeLog.Source;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Storage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -177,7 +177,10 @@ class ChangeRecorderTest {
                     .noneMatch(frame -> frame.getMethodName().equals("reportWrite"))) {
                 Thread.onSpinWait();
             }
-            assertThat(new Scans(table, STORAGE).sample(Span.ALL).tally().rows())
+            assertThat(new LocalScanner(table, STORAGE)
+                            .sample(HashRange.ALL)
+                            .tally()
+                            .rows())
                     .isOne();
         }
         writing.get();
@@ -246,7 +249,7 @@ class ChangeRecorderTest {
         flush();
         Mark mark = recorder.mark(store);
         Path atTheKill = root.resolve("killed");
-        beforeNotice = () -> Disks.unchecked(() -> copy(logFolder, atTheKill));
+        beforeNotice = () -> DataDisks.unchecked(() -> copy(logFolder, atTheKill));
         addFile(STORAGE, 7);
 
         logFolder = atTheKill;
@@ -321,7 +324,7 @@ class ChangeRecorderTest {
     }
 
     private static LoggedChange change(Storage storage, long from, long to, Source source) {
-        return LoggedChange.of(storage.id(), 0, new Span(from, to), source);
+        return LoggedChange.of(storage.id(), 0, new HashRange(from, to), source);
     }
 
     /** Starts the work on a thread of its own, and returns when that has ended or waits. */

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.bulk.BulkNode.ChangePage;
 import dev.decant.bulk.LoggedChange;
-import dev.decant.core.port.ChangeLog.Mark;
-import dev.decant.core.port.ChangeLog.Source;
-import dev.decant.core.port.Unavailable;
-import dev.decant.core.row.Span;
 import dev.decant.node.changes.ChangeLogFolder.History;
+import dev.decant.protocol.port.ChangeLog.Mark;
+import dev.decant.protocol.port.ChangeLog.Source;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.HashRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -47,7 +47,7 @@ class NodeChangeLogTest {
     void aSegmentIsAStoredFormat() {
         ChangeSegment segment = new ChangeSegment(dir, 1, 2, 3, 4, 4);
         ByteBuffer entry = ByteBuffer.allocate(ChangeSegment.ENTRY_BYTES);
-        segment.encode(4, 5, LoggedChange.of("ab".repeat(16), 6, new Span(7, 8), Source.FILE), entry);
+        segment.encode(4, 5, LoggedChange.of("ab".repeat(16), 6, new HashRange(7, 8), Source.FILE), entry);
 
         assertThat(segment.file())
                 .hasFileName("v1-0000000000000001-0000000000000002-0000000000000003-0000000000000004.changes");
@@ -248,6 +248,6 @@ class NodeChangeLogTest {
     }
 
     private static LoggedChange change(long hash) {
-        return LoggedChange.of(STORAGE, 4, new Span(hash, hash + 1), Source.REMOTE_WRITE);
+        return LoggedChange.of(STORAGE, 4, new HashRange(hash, hash + 1), Source.REMOTE_WRITE);
     }
 }

@@ -3,8 +3,8 @@ package dev.decant.node.integrity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.decant.node.catchup.Disk;
-import dev.decant.node.catchup.Pulse;
+import dev.decant.node.catchup.DiskContinuityMarker;
+import dev.decant.node.catchup.DiskState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -34,10 +34,10 @@ class DiskCheckTest {
         SSTableFiles good = sstable("hot", 1);
         SSTableFiles bad = sstable("hot", 2);
         Files.writeString(disk.resolve("pulse"), "");
-        assertThat(check(Disk.INTACT)).isEqualTo(Disk.INTACT);
+        assertThat(check(DiskState.INTACT)).isEqualTo(DiskState.INTACT);
 
         flipFirstByte(bad.file(component));
-        assertThat(check(Disk.INTACT)).isEqualTo(Disk.DAMAGED);
+        assertThat(check(DiskState.INTACT)).isEqualTo(DiskState.DAMAGED);
         assertThat(good.folder().toFile().list()).hasSize(8).allMatch(name -> name.startsWith(good.prefix()));
         assertThat(setAside()).hasSize(8).contains(bad.prefix() + "Data.db");
         assertThat(disk.resolve("pulse")).doesNotExist();
@@ -61,7 +61,7 @@ class DiskCheckTest {
         SSTableFiles good = sstable("hot", 1);
         flipFirstByte(sstable("hot", 2).file("Data.db"));
         Files.writeString(good.folder().resolve("da-3-bti-Data.db"), "half");
-        check(Disk.DAMAGED);
+        check(DiskState.DAMAGED);
         assertThat(good.folder().toFile().list()).hasSize(8).allMatch(name -> name.startsWith(good.prefix()));
         assertThat(setAside()).contains("da-2-bti-Data.db", "da-3-bti-Data.db");
     }
@@ -73,8 +73,8 @@ class DiskCheckTest {
         byte[] bytes = Files.readAllBytes(checksums);
         bytes[bytes.length - 6]++;
         Files.write(checksums, bytes);
-        assertThat(check(Disk.INTACT)).isEqualTo(Disk.INTACT);
-        check(Disk.DAMAGED);
+        assertThat(check(DiskState.INTACT)).isEqualTo(DiskState.INTACT);
+        check(DiskState.DAMAGED);
         assertThat(sstable.file("Data.db")).exists();
     }
 
@@ -84,7 +84,7 @@ class DiskCheckTest {
         sstable("system_schema", 2);
         Path log = Files.createFile(
                 Files.createDirectory(disk.resolve("commitlog")).resolve("CommitLog-8-1.log"));
-        assertThat(check(Disk.UNPROVEN)).isEqualTo(Disk.DAMAGED);
+        assertThat(check(DiskState.UNPROVEN)).isEqualTo(DiskState.DAMAGED);
         assertThat(log).doesNotExist();
         assertThat(disk.resolve("data/system_schema")).doesNotExist();
     }
@@ -100,7 +100,7 @@ class DiskCheckTest {
             changed[at] ^= 1;
             Files.write(hints.resolve(at + ".hints"), changed);
         }
-        assertThat(check(Disk.INTACT)).isEqualTo(Disk.INTACT);
+        assertThat(check(DiskState.INTACT)).isEqualTo(DiskState.INTACT);
         assertThat(hints.toFile().list()).containsExactly("good.hints");
     }
 
@@ -108,7 +108,7 @@ class DiskCheckTest {
     void aRingsOnlyNodeDoesNotStartWithoutItsOnlyCopy() throws IOException {
         SSTableFiles only = sstable("hot", 1);
         flipFirstByte(only.file("Filter.db"));
-        assertThatThrownBy(() -> new DiskCheck(disk, Pulse.of(disk, run), false).run(Disk.INTACT))
+        assertThatThrownBy(() -> new DiskCheck(disk, DiskContinuityMarker.of(disk, run), false).run(DiskState.INTACT))
                 .hasMessageContaining("no other node has a copy");
         assertThat(only.file("Data.db")).exists();
     }
@@ -121,8 +121,8 @@ class DiskCheckTest {
                 .hasMessageContaining("is the disk of hot-10.0.0.1,");
     }
 
-    private Disk check(Disk judged) throws IOException {
-        return new DiskCheck(disk, Pulse.of(disk, run), true).run(judged);
+    private DiskState check(DiskState judged) throws IOException {
+        return new DiskCheck(disk, DiskContinuityMarker.of(disk, run), true).run(judged);
     }
 
     private SSTableFiles sstable(String keyspace, int id) throws IOException {

@@ -2,13 +2,13 @@ package dev.decant.server.access;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.decant.core.Limits;
-import dev.decant.core.flow.Crowd;
-import dev.decant.core.flow.Waves;
-import dev.decant.core.port.Ledger;
-import dev.decant.core.port.Line;
-import dev.decant.core.port.Loop;
-import dev.decant.core.port.Sheet;
+import dev.decant.mover.catalog.BatchingDelay;
+import dev.decant.mover.catalog.BatchingMetadataStore;
+import dev.decant.mover.config.Limits;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.json.Json;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,30 +44,30 @@ public final class AuditLog {
     /** {@code next} is null at the end. */
     public record Page(List<Entry> entries, String next) {}
 
-    private final Crowd crowd = new Crowd(Limits.STANDARD::serversWave);
-    private final Loop loop;
-    private final Ledger ledger;
+    private final BatchingDelay batchingDelay = new BatchingDelay(Limits.STANDARD::serversWave);
+    private final ProtocolLoop loop;
+    private final MetadataStore metadata;
 
-    public AuditLog(Loop loop, Ledger ledger) {
+    public AuditLog(ProtocolLoop loop, MetadataStore metadata) {
         this.loop = loop;
-        this.ledger = new Waves(loop, ledger, crowd);
+        this.metadata = new BatchingMetadataStore(loop, metadata, batchingDelay);
     }
 
     /** An entry with a status replaces the same entry without one. */
     public CompletableFuture<Void> record(Entry entry) {
         long millis = entry.at().toEpochMilli();
         long stamp = entry.status() == null ? 1 : 2;
-        List<Line> line = List.of(new Line(keyOf(millis) + entry.requestId(), stamp, encode(entry)));
-        CompletableFuture<Void> inWeek = ledger.write(sheetOf(millis / WEEK_MILLIS), line);
-        return crowd.during(
+        List<MetadataRow> line = List.of(new MetadataRow(keyOf(millis) + entry.requestId(), stamp, encode(entry)));
+        CompletableFuture<Void> inWeek = metadata.write(partitionOf(millis / WEEK_MILLIS), line);
+        return batchingDelay.during(
                 entry.table() == null
                         ? inWeek
-                        : CompletableFuture.allOf(inWeek, ledger.write(sheetOf(entry.table()), line)));
+                        : CompletableFuture.allOf(inWeek, metadata.write(partitionOf(entry.table()), line)));
     }
 
     /** {@code from} is empty, or an earlier page's {@code next}. */
     public CompletableFuture<Page> ofTable(String table, String from, int limit) {
-        return ledger.read(sheetOf(table), from, limit + 1).thenApply(lines -> page(lines, limit));
+        return metadata.read(partitionOf(table), from, limit + 1).thenApply(lines -> page(lines, limit));
     }
 
     public CompletableFuture<Page> ofAll(String from, int limit) {
@@ -83,26 +83,27 @@ public final class AuditLog {
     }
 
     /** The sheets of this week and the last, which hold what a cut may have kept from another site. */
-    public static List<Sheet> latestSheets(Loop loop) {
+    public static List<MetadataPartition> latestPartitions(ProtocolLoop loop) {
         long week = loop.wallMicros() / 1000 / WEEK_MILLIS;
-        return List.of(sheetOf(week), sheetOf(week - 1));
+        return List.of(partitionOf(week), partitionOf(week - 1));
     }
 
     public static boolean isPosition(String from) {
         return from.matches("[0-9]{" + TIME_DIGITS + "}[0-9a-z-]*");
     }
 
-    private CompletableFuture<List<Line>> gather(long week, long lastWeek, String from, int wanted, List<Line> found) {
+    private CompletableFuture<List<MetadataRow>> gather(
+            long week, long lastWeek, String from, int wanted, List<MetadataRow> found) {
         if (week < lastWeek || found.size() >= wanted) {
             return completedFuture(found);
         }
-        return ledger.read(sheetOf(week), from, wanted - found.size()).thenCompose(lines -> {
+        return metadata.read(partitionOf(week), from, wanted - found.size()).thenCompose(lines -> {
             found.addAll(lines);
             return gather(week - 1, lastWeek, from, wanted, found);
         });
     }
 
-    private static Page page(List<Line> lines, int limit) {
+    private static Page page(List<MetadataRow> lines, int limit) {
         List<Entry> entries = lines.stream()
                 .limit(limit)
                 .flatMap(line -> Json.readStored(line.value(), Entry.class).stream())
@@ -114,12 +115,12 @@ public final class AuditLog {
         return ("%0" + TIME_DIGITS + "d").formatted(END_OF_TIME - millis);
     }
 
-    private static Sheet sheetOf(long week) {
-        return Sheet.everywhere("audit/week/" + week).keptFor(KEPT);
+    private static MetadataPartition partitionOf(long week) {
+        return MetadataPartition.everywhere("audit/week/" + week).keptFor(KEPT);
     }
 
-    private static Sheet sheetOf(String table) {
-        return Sheet.onShelf("audit/tables", table).keptFor(KEPT);
+    private static MetadataPartition partitionOf(String table) {
+        return MetadataPartition.inGroup("audit/tables", table).keptFor(KEPT);
     }
 
     private static byte[] encode(Entry entry) {

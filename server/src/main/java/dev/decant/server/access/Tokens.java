@@ -3,11 +3,11 @@ package dev.decant.server.access;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.decant.core.Refusal;
-import dev.decant.core.port.Ledger;
-import dev.decant.core.port.Line;
-import dev.decant.core.port.Loop;
-import dev.decant.core.port.Sheet;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.json.Json;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -33,7 +33,7 @@ public final class Tokens {
     /** Revoked ones count too. All are read at once, so that no stranger can make a server read more often. */
     private static final int MOST = 4096;
 
-    public static final Sheet SHEET = Sheet.everywhere("tokens");
+    public static final MetadataPartition PARTITION = MetadataPartition.everywhere("tokens");
 
     private static final long ISSUED = 1;
     private static final long REVOKED = 2;
@@ -58,8 +58,8 @@ public final class Tokens {
     /** @param everywhere whether every site has the revocation. If not, those that are cut off accept the token still */
     public record Revoked(Token token, boolean everywhere) {}
 
-    private final Loop loop;
-    private final Ledger ledger;
+    private final ProtocolLoop loop;
+    private final MetadataStore metadata;
     private final byte[] bootstrapDigest;
     private final MessageDigest sha256 = newSha256();
     private final RandomGenerator random;
@@ -73,9 +73,9 @@ public final class Tokens {
      * @param random makes the secrets, so it is a secure one in all but tests
      * @param bootstrapSha256 may be null, once other operators' tokens exist
      */
-    public Tokens(Loop loop, Ledger ledger, RandomGenerator random, String bootstrapSha256) {
+    public Tokens(ProtocolLoop loop, MetadataStore metadata, RandomGenerator random, String bootstrapSha256) {
         this.loop = loop;
-        this.ledger = ledger;
+        this.metadata = metadata;
         this.random = random;
         this.bootstrapDigest = bootstrapSha256 == null ? null : HexFormat.of().parseHex(bootstrapSha256);
     }
@@ -140,8 +140,10 @@ public final class Tokens {
 
     private void requireRoomFor(Token token) {
         if (byDigest.size() >= MOST) {
-            throw new Refusal(
-                    Refusal.Kind.CONFLICT, "too-many-tokens", "there are " + byDigest.size() + " already: share one");
+            throw new RequestRefused(
+                    RequestRefused.Kind.CONFLICT,
+                    "too-many-tokens",
+                    "there are " + byDigest.size() + " already: share one");
         }
         if (isNameTaken(token)) {
             throw nameTaken(token);
@@ -154,9 +156,9 @@ public final class Tokens {
                         other.name().equals(token.name()) && !other.id().equals(token.id()) && other.isValidAt(now()));
     }
 
-    private static Refusal nameTaken(Token token) {
-        return new Refusal(
-                Refusal.Kind.CONFLICT,
+    private static RequestRefused nameTaken(Token token) {
+        return new RequestRefused(
+                RequestRefused.Kind.CONFLICT,
                 "token-exists",
                 "there is a token named " + token.name() + ": revoke it, or choose another name");
     }
@@ -175,7 +177,7 @@ public final class Tokens {
     private CompletableFuture<Revoked> revoke(String digest, Token revoked) {
         return store(digest, REVOKED, revoked)
                 .thenCompose(stored -> readSoon())
-                .thenCompose(read -> ledger.settle(SHEET, digest, 1)
+                .thenCompose(read -> metadata.settle(PARTITION, digest, 1)
                         .handle((lines, failure) -> new Revoked(revoked, failure == null)));
     }
 
@@ -187,18 +189,18 @@ public final class Tokens {
 
     /** Reads afresh, and says whether every site took part. One that is cut off must still be able to manage its tokens. */
     private CompletableFuture<Boolean> settleAll() {
-        return ledger.settle(SHEET, "", 2 * MOST)
+        return metadata.settle(PARTITION, "", 2 * MOST)
                 .handle((lines, failure) -> failure == null)
                 .thenCompose(everywhere -> readSoon().thenApply(read -> everywhere));
     }
 
     /** An expired token makes room in the end. Its revocation is written later, and so is kept at least as long as its issue. */
     private CompletableFuture<Void> store(String digest, long stamp, Token token) {
-        Sheet sheet = token.expiresAt() == null
-                ? SHEET
-                : SHEET.keptFor(
+        MetadataPartition partition = token.expiresAt() == null
+                ? PARTITION
+                : PARTITION.keptFor(
                         Duration.between(token.createdAt(), token.expiresAt()).plus(LISTED_AFTER_EXPIRY));
-        return ledger.write(sheet, List.of(new Line(digest, stamp, encode(token))));
+        return metadata.write(partition, List.of(new MetadataRow(digest, stamp, encode(token))));
     }
 
     private Optional<Grant> grantOf(String digest) {
@@ -231,7 +233,7 @@ public final class Tokens {
             return;
         }
         long began = loop.nanos();
-        ledger.read(SHEET, "", 2 * MOST).whenComplete((lines, failure) -> {
+        metadata.read(PARTITION, "", 2 * MOST).whenComplete((lines, failure) -> {
             loop.after(BETWEEN_READS, this::readIfWanted);
             if (failure != null) {
                 read.completeExceptionally(failure);
@@ -243,7 +245,7 @@ public final class Tokens {
         });
     }
 
-    private static Map<String, Token> parse(List<Line> lines) {
+    private static Map<String, Token> parse(List<MetadataRow> lines) {
         Map<String, Token> tokens = new HashMap<>();
         lines.forEach(
                 line -> Json.readStored(line.value(), Token.class).ifPresent(token -> tokens.put(line.key(), token)));

@@ -2,7 +2,7 @@ package dev.decant.server.api;
 
 import dev.decant.server.access.AuditLog;
 import dev.decant.server.access.Role;
-import dev.decant.server.http.Call;
+import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
@@ -21,8 +21,8 @@ public record AuditRoutes(AuditLog audit) implements RouteGroup {
         routes.get("/v1/audit", Role.OPERATOR, this::list).withQuery("table", "limit", "cursor");
     }
 
-    private CompletableFuture<Reply> list(Call call) {
-        int limit = Inputs.limit(call);
+    private CompletableFuture<Reply> list(ApiCall call) {
+        int limit = InputValidation.limit(call);
         Optional<String> from = CURSORS.open(call);
         if (from.isPresent() && !AuditLog.isPosition(from.get())) {
             throw Cursors.refusal();

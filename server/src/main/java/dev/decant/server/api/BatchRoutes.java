@@ -1,15 +1,15 @@
 package dev.decant.server.api;
 
-import dev.decant.core.batch.BadPlan;
-import dev.decant.core.batch.Batch;
-import dev.decant.core.batch.Batches;
-import dev.decant.core.batch.Review;
-import dev.decant.core.flow.Async;
-import dev.decant.core.plan.Plan;
-import dev.decant.core.plan.Plans;
-import dev.decant.core.row.PlacementName;
+import dev.decant.operations.batch.BatchCommands;
+import dev.decant.operations.batch.InvalidPlan;
+import dev.decant.operations.batch.MoveBatch;
+import dev.decant.operations.batch.PlanValidator;
+import dev.decant.operations.plan.MovePlan;
+import dev.decant.operations.plan.PlanCommands;
+import dev.decant.protocol.row.PlacementName;
+import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Role;
-import dev.decant.server.http.Call;
+import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.Route;
@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Applying plans, and showing and steering the batches that they make. */
-public record BatchRoutes(Batches batches, Plans plans) implements RouteGroup {
+public record BatchRoutes(BatchCommands batches, PlanCommands plans) implements RouteGroup {
     private static final int PLAN_BYTES = 16 << 20;
 
     record Submission(String plan, Boolean dryRun) {
@@ -37,7 +37,7 @@ public record BatchRoutes(Batches batches, Plans plans) implements RouteGroup {
     record Shape(String placement, int shards) {}
 
     record PlannedMove(int line, String table, Shape from, Shape to, long bytes) {
-        static PlannedMove of(Review.Checked it) {
+        static PlannedMove of(PlanValidator.Checked it) {
             return new PlannedMove(
                     it.move().line(),
                     it.move().table().name(),
@@ -57,12 +57,12 @@ public record BatchRoutes(Batches batches, Plans plans) implements RouteGroup {
             String name,
             String state,
             Instant createdAt,
-            Batch.Counts moves,
+            MoveBatch.Counts moves,
             Progress progress,
             Long etaSeconds,
             String waitingFor,
-            List<Plan.Problem> problems) {
-        static Shown of(Batch batch) {
+            List<MovePlan.Problem> problems) {
+        static Shown of(MoveBatch batch) {
             return new Shown(
                     batch.header().name(),
                     batch.state().toString(),
@@ -88,34 +88,34 @@ public record BatchRoutes(Batches batches, Plans plans) implements RouteGroup {
                 .withoutBody();
     }
 
-    private static Route.Handler answer(int status, Function<String, CompletableFuture<Batch>> action) {
+    private static Route.Handler answer(int status, Function<String, CompletableFuture<MoveBatch>> action) {
         return call -> action.apply(call.path("name")).thenApply(batch -> Reply.json(status, Shown.of(batch)));
     }
 
-    private CompletableFuture<Reply> list(Call call) {
+    private CompletableFuture<Reply> list(ApiCall call) {
         return batches.list()
                 .thenApply(all -> Reply.json(
                         200, Map.of("batches", all.stream().map(Shown::of).toList())));
     }
 
-    private CompletableFuture<Reply> submit(Call call) {
+    private CompletableFuture<Reply> submit(ApiCall call) {
         Submission submission = call.body(Submission.class);
-        Plan plan = Plan.parse(submission.plan());
+        MovePlan plan = MovePlan.parse(submission.plan());
         CompletableFuture<Reply> reply = Boolean.TRUE.equals(submission.dryRun())
                 ? batches.preview(plan).thenCompose(review -> preview(plan, review))
                 : batches.apply(plan, call.grant().actor()).thenApply(batch -> Reply.json(202, Shown.of(batch)));
-        return reply.exceptionallyCompose(failure -> Async.cause(failure) instanceof BadPlan bad
+        return reply.exceptionallyCompose(failure -> Async.cause(failure) instanceof InvalidPlan bad
                 ? CompletableFuture.completedFuture(
                         Problem.invalid("bad-plan", bad.getMessage()).reply(Map.of("problems", bad.problems())))
                 : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<Reply> preview(Plan plan, Optional<Review> review) {
+    private CompletableFuture<Reply> preview(MovePlan plan, Optional<PlanValidator> review) {
         List<PlannedMove> moves = review.stream()
                 .flatMap(it -> it.moves().stream())
                 .map(PlannedMove::of)
                 .toList();
-        long bytes = review.map(Review::bytes).orElse(0L);
+        long bytes = review.map(PlanValidator::bytes).orElse(0L);
         return plans.seconds(moves.size(), bytes)
                 .thenApply(
                         seconds -> Reply.json(200, new Preview(plan.name(), review.isEmpty(), bytes, seconds, moves)));

@@ -1,8 +1,8 @@
 package dev.decant.server.api;
 
-import dev.decant.core.flow.Wire;
-import dev.decant.core.port.Unavailable;
-import dev.decant.server.http.Call;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.RecordCodec;
+import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
 import java.util.Base64;
 import java.util.List;
@@ -22,16 +22,17 @@ record Cursors(String listing) {
     }
 
     private byte[] encode(String position) {
-        return Wire.out().text(position).text(listing).seal();
+        return RecordCodec.out().text(position).text(listing).seal();
     }
 
-    Optional<String> open(Call call) {
+    Optional<String> open(ApiCall call) {
         return call.query("cursor").filter(cursor -> !cursor.isEmpty()).map(this::open);
     }
 
     String open(String cursor) {
         try {
-            String position = Wire.read(Base64.getUrlDecoder().decode(cursor), in -> List.of(in.text(), in.text()))
+            String position = RecordCodec.read(
+                            Base64.getUrlDecoder().decode(cursor), in -> List.of(in.text(), in.text()))
                     .get(0);
             if (seal(position).equals(cursor)) {
                 return position;

@@ -1,11 +1,11 @@
 package dev.decant.server.api;
 
-import dev.decant.core.documents.Documents;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Version;
+import dev.decant.protocol.documents.Documents;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Version;
 import dev.decant.server.access.Role;
-import dev.decant.server.http.Call;
+import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.Route.Lane;
@@ -25,25 +25,27 @@ public record DocumentRoutes(Documents documents, BodyParser parser) implements 
 
     @Override
     public void addTo(Routes routes) {
-        routes.get(PATH, Role.READER, this::get).withQuery(Inputs.TABLE_ID).in(Lane.DOCUMENT);
+        routes.get(PATH, Role.READER, this::get)
+                .withQuery(InputValidation.TABLE_ID)
+                .in(Lane.DOCUMENT);
         routes.put(PATH, Role.WRITER, this::put)
-                .withQuery(Inputs.TABLE_ID)
+                .withQuery(InputValidation.TABLE_ID)
                 .actingOnEveryRepeat()
                 .in(Lane.DOCUMENT)
-                .withBodyUpTo(Inputs.DOCUMENT_BYTES, Inputs.DOCUMENT_TOO_LARGE);
+                .withBodyUpTo(InputValidation.DOCUMENT_BYTES, InputValidation.DOCUMENT_TOO_LARGE);
         routes.delete(PATH, Role.WRITER, this::delete)
-                .withQuery(Inputs.TABLE_ID)
+                .withQuery(InputValidation.TABLE_ID)
                 .actingOnEveryRepeat()
                 .in(Lane.DOCUMENT);
     }
 
-    private CompletableFuture<Reply> get(Call call) {
+    private CompletableFuture<Reply> get(ApiCall call) {
         return documents
-                .get(Inputs.table(call), Inputs.key(call.path("key")))
+                .get(InputValidation.table(call), InputValidation.key(call.path("key")))
                 .thenApply(row -> row.isPresent() ? found(call, row.get()) : NOT_FOUND.reply());
     }
 
-    private static Reply found(Call call, Row row) {
+    private static Reply found(ApiCall call, Row row) {
         String tag = "\"" + row.version() + "\"";
         if (call.header("If-None-Match").filter(known -> lists(known, tag)).isPresent()) {
             return Reply.notModified().with(HttpHeaderNames.ETAG, tag);
@@ -59,25 +61,26 @@ public record DocumentRoutes(Documents documents, BodyParser parser) implements 
                 .anyMatch(it -> it.equals("*") || it.equals(tag) || it.equals("W/" + tag));
     }
 
-    private CompletableFuture<Reply> put(Call call) {
-        Key key = Inputs.key(call.path("key"));
+    private CompletableFuture<Reply> put(ApiCall call) {
+        Key key = InputValidation.key(call.path("key"));
         return parser.parse(call.body(), DocumentRoutes::check)
-                .thenCompose(checked -> documents.put(Inputs.table(call), key, call.body()))
+                .thenCompose(checked -> documents.put(InputValidation.table(call), key, call.body()))
                 .thenApply(DocumentRoutes::written);
     }
 
     static RawJson check(byte[] body) {
-        return Inputs.document(Inputs.orInvalid(
+        return InputValidation.document(InputValidation.orInvalid(
                 "invalid-document", () -> RawJson.parse(body, json -> RawJson.skip(body, json))));
     }
 
-    private CompletableFuture<Reply> delete(Call call) {
+    private CompletableFuture<Reply> delete(ApiCall call) {
         return documents
-                .delete(Inputs.table(call), Inputs.key(call.path("key")))
+                .delete(InputValidation.table(call), InputValidation.key(call.path("key")))
                 .thenApply(DocumentRoutes::written);
     }
 
     private static Reply written(Version version) {
-        return Reply.ok(new Answer().add("{").addVersion(version).add("}").take());
+        return Reply.ok(
+                new DocumentJsonWriter().add("{").addVersion(version).add("}").take());
     }
 }

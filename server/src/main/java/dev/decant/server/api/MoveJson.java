@@ -1,10 +1,10 @@
 package dev.decant.server.api;
 
-import dev.decant.core.catalog.Fact;
-import dev.decant.core.catalog.Order;
-import dev.decant.core.catalog.Step;
-import dev.decant.core.row.Storage;
-import dev.decant.core.tables.MoveStatus;
+import dev.decant.operations.tables.MoveStatus;
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.row.Storage;
 import dev.decant.server.access.Grant;
 import java.time.Duration;
 import java.time.Instant;

@@ -2,13 +2,13 @@ package dev.decant.server.api;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.decant.core.catalog.Order;
-import dev.decant.core.catalog.Step;
-import dev.decant.core.tables.MoveRequest;
-import dev.decant.core.tables.MoveStatus;
-import dev.decant.core.tables.Moves;
+import dev.decant.operations.tables.MoveCommands;
+import dev.decant.operations.tables.MoveRequest;
+import dev.decant.operations.tables.MoveStatus;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.Step;
 import dev.decant.server.access.Role;
-import dev.decant.server.http.Call;
+import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.Route;
@@ -23,9 +23,9 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Starting, showing and steering moves. */
-public record MoveRoutes(Moves moves) implements RouteGroup {
+public record MoveRoutes(MoveCommands moves) implements RouteGroup {
     private static final String ONE = "/v1/tables/{table}/moves/{id}";
-    private static final Listings LISTING = new Listings("moves");
+    private static final PrefixListings LISTING = new PrefixListings("moves");
     private static final List<String> STATES = Stream.concat(
                     Stream.of(Step.values()).map(Step::toString), Stream.of(MoveStatus.SUPERSEDED))
             .toList();
@@ -38,7 +38,7 @@ public record MoveRoutes(Moves moves) implements RouteGroup {
                 .withQuery("state", "prefix", "limit", "cursor")
                 .checkingPrefixItself();
         routes.post("/v1/tables/{table}/moves", Role.OPERATOR, answer(202, this::start))
-                .withQuery(Inputs.TABLE_ID);
+                .withQuery(InputValidation.TABLE_ID);
         routes.get(ONE, Role.READER, answer(200, call -> moves.status(call.table(), call.path("id"))));
         routes.post(ONE + "/cancel", Role.OPERATOR, answer(202, this::cancel)).withoutBody();
         steer(routes, "promote", moves::promote);
@@ -53,14 +53,14 @@ public record MoveRoutes(Moves moves) implements RouteGroup {
                 .withoutBody();
     }
 
-    private static Route.Handler answer(int status, Function<Call, CompletableFuture<MoveStatus>> action) {
+    private static Route.Handler answer(int status, Function<ApiCall, CompletableFuture<MoveStatus>> action) {
         return call -> action.apply(call).thenApply(move -> Reply.json(status, MoveJson.of(move, call.grant())));
     }
 
-    private CompletableFuture<MoveStatus> start(Call call) {
+    private CompletableFuture<MoveStatus> start(ApiCall call) {
         Wanted wanted = call.body(Wanted.class);
         Order.Terms terms = new Order.Terms(
-                requireNonNullElse(wanted.retain(), Inputs.USUAL_RETAIN),
+                requireNonNullElse(wanted.retain(), InputValidation.USUAL_RETAIN),
                 requireNonNullElse(wanted.hold(), false),
                 0,
                 "");
@@ -69,14 +69,14 @@ public record MoveRoutes(Moves moves) implements RouteGroup {
                 Optional.ofNullable(wanted.shards()),
                 terms,
                 call.idempotencyKey());
-        return moves.start(Inputs.table(call), request, call.grant().actor());
+        return moves.start(InputValidation.table(call), request, call.grant().actor());
     }
 
-    private CompletableFuture<MoveStatus> cancel(Call call) {
+    private CompletableFuture<MoveStatus> cancel(ApiCall call) {
         return moves.cancel(call.table(), call.path("id"), call.grant().actor());
     }
 
-    private CompletableFuture<Reply> list(Call call) {
+    private CompletableFuture<Reply> list(ApiCall call) {
         Optional<String> state = call.query("state").filter(it -> !it.isEmpty());
         if (state.isPresent() && !STATES.contains(state.get())) {
             throw Problem.invalid("invalid-state", "state must be one of " + String.join(", ", STATES));

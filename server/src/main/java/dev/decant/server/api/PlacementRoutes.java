@@ -1,29 +1,29 @@
 package dev.decant.server.api;
 
-import static dev.decant.cassandra.Placement.NAME;
+import static dev.decant.cassandra.PlacementConfig.NAME;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.decant.cassandra.Placement.Profile;
-import dev.decant.core.plan.Placement;
-import dev.decant.core.plan.Placements;
-import dev.decant.core.plan.Plans;
-import dev.decant.core.plan.Survey;
-import dev.decant.core.port.Bulk.Disk;
-import dev.decant.core.row.PlacementName;
+import dev.decant.cassandra.PlacementConfig.Profile;
+import dev.decant.mover.config.Placement;
+import dev.decant.mover.config.PlacementRegistry;
+import dev.decant.operations.plan.ClusterSurvey;
+import dev.decant.operations.plan.PlanCommands;
+import dev.decant.protocol.port.BulkTransfer.Disk;
+import dev.decant.protocol.row.PlacementName;
 import dev.decant.server.access.Role;
-import dev.decant.server.http.Call;
+import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
-import dev.decant.server.port.Keyspaces;
+import dev.decant.server.port.PlacementKeyspaces;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Listing placements, and adding and removing them while the cluster runs. */
-public record PlacementRoutes(Plans plans, Keyspaces keyspaces) implements RouteGroup {
+public record PlacementRoutes(PlanCommands plans, PlacementKeyspaces keyspaces) implements RouteGroup {
 
     record Wanted(String ring, Profile profile) {
         Wanted {
@@ -39,7 +39,7 @@ public record PlacementRoutes(Plans plans, Keyspaces keyspaces) implements Route
     }
 
     record Shown(String name, String ring, String state, int tables, long bytes, Long usedBytes, Long freeBytes) {
-        static Shown of(Placement placement, Survey survey) {
+        static Shown of(Placement placement, ClusterSurvey survey) {
             Optional<Disk> disk = Optional.ofNullable(survey.disks().get(placement.name()));
             return new Shown(
                     placement.shortName(),
@@ -60,7 +60,7 @@ public record PlacementRoutes(Plans plans, Keyspaces keyspaces) implements Route
     }
 
     /** A closed placement shows only while something lies there. */
-    private CompletableFuture<Reply> list(Call call) {
+    private CompletableFuture<Reply> list(ApiCall call) {
         return plans.surveyor().recent().thenApply(survey -> {
             List<Shown> shown = plans.placements().all().stream()
                     .filter(it -> !it.closed() || survey.storages().containsKey(it.name()))
@@ -71,12 +71,12 @@ public record PlacementRoutes(Plans plans, Keyspaces keyspaces) implements Route
     }
 
     /** The keyspace comes first, as any process may use the placement once it has heard of it. */
-    private CompletableFuture<Reply> add(Call call) {
+    private CompletableFuture<Reply> add(ApiCall call) {
         if (!call.path("name").matches(NAME)) {
             throw Problem.invalid("invalid-placement", "a placement's name must match " + NAME);
         }
         Placement wanted = call.body(Wanted.class).named(call.path("name"));
-        Placements placements = plans.placements();
+        PlacementRegistry placements = plans.placements();
         return placements
                 .requireCompatible(wanted)
                 .thenCompose(compatible -> keyspaces.create(wanted))
@@ -84,7 +84,7 @@ public record PlacementRoutes(Plans plans, Keyspaces keyspaces) implements Route
                 .thenCompose(added -> accepted(wanted));
     }
 
-    private CompletableFuture<Reply> remove(Call call) {
+    private CompletableFuture<Reply> remove(ApiCall call) {
         return plans.remove(call.path("name")).thenCompose(this::accepted);
     }
 

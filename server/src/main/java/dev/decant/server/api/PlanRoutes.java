@@ -1,10 +1,10 @@
 package dev.decant.server.api;
 
-import dev.decant.core.plan.Adviser;
-import dev.decant.core.plan.Plans;
-import dev.decant.core.plan.Proposal;
+import dev.decant.operations.plan.MoveAdvisor;
+import dev.decant.operations.plan.PlanCommands;
+import dev.decant.operations.plan.PlanProposal;
 import dev.decant.server.access.Role;
-import dev.decant.server.http.Call;
+import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Proposing plans, and capping the rate at which they are carried out. */
-public record PlanRoutes(Plans plans) implements RouteGroup {
+public record PlanRoutes(PlanCommands plans) implements RouteGroup {
 
     record Goal(String kind, String placement, String to, Duration idle) {}
 
@@ -34,19 +34,19 @@ public record PlanRoutes(Plans plans) implements RouteGroup {
         routes.put("/v1/pace", Role.OPERATOR, this::setPace);
     }
 
-    private CompletableFuture<Reply> propose(Call call) {
+    private CompletableFuture<Reply> propose(ApiCall call) {
         Goal goal = call.body(Goal.class);
         return plans.propose(goal.kind(), advice(goal)).thenApply(proposed -> Reply.json(200, proposed));
     }
 
-    private static Function<Adviser, Proposal> advice(Goal goal) {
+    private static Function<MoveAdvisor, PlanProposal> advice(Goal goal) {
         Optional<String> to = Optional.ofNullable(goal.to());
         boolean bare = to.isEmpty() && goal.placement() == null && goal.idle() == null;
         if ("rebalance".equals(goal.kind()) && bare) {
-            return Adviser::rebalance;
+            return MoveAdvisor::rebalance;
         }
         if ("split-hot".equals(goal.kind()) && bare) {
-            return Adviser::splitHot;
+            return MoveAdvisor::splitHot;
         }
         if ("archive".equals(goal.kind()) && goal.idle() != null && goal.placement() == null) {
             return adviser -> adviser.archive(goal.idle(), to);
@@ -60,11 +60,11 @@ public record PlanRoutes(Plans plans) implements RouteGroup {
                         + " the last two also take \"to\"");
     }
 
-    private CompletableFuture<Reply> pace(Call call) {
+    private CompletableFuture<Reply> pace(ApiCall call) {
         return plans.cap().read().thenApply(cap -> Reply.json(200, new Pace(cap.orElse(null))));
     }
 
-    private CompletableFuture<Reply> setPace(Call call) {
+    private CompletableFuture<Reply> setPace(ApiCall call) {
         Pace pace = call.body(Pace.class);
         return plans.cap().set(Optional.ofNullable(pace.maxBytesPerSecond())).thenApply(set -> Reply.json(200, pace));
     }

@@ -1,8 +1,8 @@
 package dev.decant.server.api;
 
-import dev.decant.core.repair.Repairs;
+import dev.decant.mover.repair.RepairRequests;
 import dev.decant.server.access.Role;
-import dev.decant.server.http.Call;
+import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
@@ -13,12 +13,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Repairs on demand. */
-public record RepairRoutes(Repairs repairs) implements RouteGroup {
+public record RepairRoutes(RepairRequests repairs) implements RouteGroup {
     private static final int BODY_BYTES = 256 << 10;
 
     record Wanted(List<String> tables) {}
 
-    record Repair(String id, Repairs.State state) {}
+    record Repair(String id, RepairRequests.State state) {}
 
     @Override
     public void addTo(Routes routes) {
@@ -28,7 +28,7 @@ public record RepairRoutes(Repairs repairs) implements RouteGroup {
         routes.get("/v1/repairs/{id}", Role.READER, this::status).checkingPrefixItself();
     }
 
-    private CompletableFuture<Reply> start(Call call) {
+    private CompletableFuture<Reply> start(ApiCall call) {
         Optional<List<String>> tables = Optional.ofNullable(
                         call.body(Wanted.class).tables())
                 .map(names -> names.stream().map(call::table).toList());
@@ -38,7 +38,7 @@ public record RepairRoutes(Repairs repairs) implements RouteGroup {
         return repairs.start(tables).thenApply(id -> Reply.json(202, Map.of("id", id)));
     }
 
-    private CompletableFuture<Reply> status(Call call) {
+    private CompletableFuture<Reply> status(ApiCall call) {
         String id = call.path("id");
         return repairs.status(id, call.grant().prefix()).thenApply(state -> Reply.json(200, new Repair(id, state)));
     }

@@ -1,26 +1,27 @@
 package dev.decant.server.api;
 
-import dev.decant.core.Settings;
-import dev.decant.core.port.Loop;
-import dev.decant.core.repair.Agreement;
-import dev.decant.core.repair.Repairs;
-import dev.decant.core.row.PlacementName;
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.repair.RepairRequests;
+import dev.decant.mover.repair.RepairWatermark;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.row.PlacementName;
 import dev.decant.server.access.Role;
-import dev.decant.server.http.Call;
+import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
-import dev.decant.server.watch.SiteReports;
-import dev.decant.server.watch.SiteReports.Disk;
-import dev.decant.server.watch.SiteReports.Process;
-import dev.decant.server.watch.SiteReports.Report;
+import dev.decant.server.monitoring.SiteReports;
+import dev.decant.server.monitoring.SiteReports.Disk;
+import dev.decant.server.monitoring.SiteReports.Process;
+import dev.decant.server.monitoring.SiteReports.Report;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The whole system at a glance, as this site has heard it. */
-public record StatusRoutes(Loop loop, Settings settings, SiteReports reports, Repairs repairs) implements RouteGroup {
+public record StatusRoutes(ProtocolLoop loop, Settings settings, SiteReports reports, RepairRequests repairs)
+        implements RouteGroup {
     /** An older report still shows its site, but no longer counts as traffic. */
     private static final double RECENT_SECONDS = 15;
 
@@ -51,7 +52,7 @@ public record StatusRoutes(Loop loop, Settings settings, SiteReports reports, Re
         routes.get("/v1/status", Role.READER, this::status).checkingPrefixItself();
     }
 
-    private CompletableFuture<Reply> status(Call call) {
+    private CompletableFuture<Reply> status(ApiCall call) {
         return reports.read()
                 .thenCombine(
                         reports.processes(),
@@ -74,16 +75,16 @@ public record StatusRoutes(Loop loop, Settings settings, SiteReports reports, Re
         return new Site(name, age, report.processes(), disks);
     }
 
-    private Status summarize(List<Site> sites, Map<String, Agreement> agreed) {
+    private Status summarize(List<Site> sites, Map<String, RepairWatermark> agreed) {
         List<Placement> all = reports.placements().stream()
                 .sorted()
-                .map(name ->
-                        placement(PlacementName.shorten(name), sites, agreed.getOrDefault(name, Agreement.UNKNOWN)))
+                .map(name -> placement(
+                        PlacementName.shorten(name), sites, agreed.getOrDefault(name, RepairWatermark.UNKNOWN)))
                 .toList();
         return new Status(settings.name(), settings.site(), sites, all, traffic(sites));
     }
 
-    private static Placement placement(String name, List<Site> sites, Agreement agreement) {
+    private static Placement placement(String name, List<Site> sites, RepairWatermark agreement) {
         List<Disk> disks = sites.stream()
                 .flatMap(site -> site.disks().stream())
                 .filter(disk -> name.equals(disk.placement()))

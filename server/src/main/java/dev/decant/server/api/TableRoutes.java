@@ -1,13 +1,13 @@
 package dev.decant.server.api;
 
-import dev.decant.core.Durations;
-import dev.decant.core.catalog.Order;
-import dev.decant.core.row.Storage;
-import dev.decant.core.tables.TableStatus;
-import dev.decant.core.tables.Tables;
+import dev.decant.mover.config.Durations;
+import dev.decant.operations.tables.TableCommands;
+import dev.decant.operations.tables.TableStatus;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.row.Storage;
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
-import dev.decant.server.http.Call;
+import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
@@ -18,8 +18,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Creating, showing and deleting tables. */
-public record TableRoutes(Tables tables) implements RouteGroup {
-    private static final Listings LISTING = new Listings("tables");
+public record TableRoutes(TableCommands tables) implements RouteGroup {
+    private static final PrefixListings LISTING = new PrefixListings("tables");
 
     record Shape(String placement, Integer shards) {
         Shape {
@@ -40,7 +40,7 @@ public record TableRoutes(Tables tables) implements RouteGroup {
     record Deleted(String name, Duration retain) {}
 
     record Retained(String name, String id, Instant deletedAt, String deletedBy, Duration retain) {
-        static Retained of(Tables.Deleted it) {
+        static Retained of(TableCommands.Deleted it) {
             Order.Origin origin = it.deletion().origin();
             return new Retained(
                     it.table().name(),
@@ -62,21 +62,21 @@ public record TableRoutes(Tables tables) implements RouteGroup {
         routes.get("/v1/tables/{table}/deleted", Role.OPERATOR, this::listDeleted);
     }
 
-    private CompletableFuture<Reply> list(Call call) {
+    private CompletableFuture<Reply> list(ApiCall call) {
         return LISTING.page(call, tables::list, table -> TableJson.of(table, call.grant()));
     }
 
-    private CompletableFuture<Reply> describe(Call call) {
+    private CompletableFuture<Reply> describe(ApiCall call) {
         return tables.describe(call.table()).thenApply(table -> Reply.json(200, TableJson.of(table, call.grant())));
     }
 
-    private CompletableFuture<Reply> listDeleted(Call call) {
+    private CompletableFuture<Reply> listDeleted(ApiCall call) {
         return tables.listDeleted(call.table())
                 .thenApply(all -> Reply.json(
                         200, Map.of("tables", all.stream().map(Retained::of).toList())));
     }
 
-    private CompletableFuture<Reply> create(Call call) {
+    private CompletableFuture<Reply> create(ApiCall call) {
         Shape shape = call.body(Shape.class);
         return tables.create(
                         call.table(),
@@ -88,12 +88,12 @@ public record TableRoutes(Tables tables) implements RouteGroup {
                         Reply.json(created.isNew() ? 202 : 200, TableJson.of(created.table(), call.grant())));
     }
 
-    private CompletableFuture<Reply> delete(Call call) {
-        Duration retain = Inputs.orInvalid(
+    private CompletableFuture<Reply> delete(ApiCall call) {
+        Duration retain = InputValidation.orInvalid(
                 "invalid-retain",
-                () -> call.query("retain").map(Durations::parse).orElse(Inputs.USUAL_RETAIN));
+                () -> call.query("retain").map(Durations::parse).orElse(InputValidation.USUAL_RETAIN));
         return tables.delete(
-                        Inputs.table(call.table(), call.query("id")),
+                        InputValidation.table(call.table(), call.query("id")),
                         retain,
                         call.grant().actor())
                 .thenApply(deleted -> Reply.json(202, new Deleted(call.table(), retain)));

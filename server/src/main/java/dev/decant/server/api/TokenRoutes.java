@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.decant.server.access.Role;
 import dev.decant.server.access.Token;
 import dev.decant.server.access.Tokens;
-import dev.decant.server.http.Call;
+import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 /** Only an operator without a prefix gets here, so nobody can hand out more than they have. */
 public record TokenRoutes(Tokens tokens) implements RouteGroup {
     /** The catalog keeps such a token under a time to live, which Cassandra limits. */
-    private static final Duration LONGEST_LIFE = Duration.ofDays(366);
+    private static final Duration LONGEST_INCARNATION = Duration.ofDays(366);
 
     record Wanted(String name, Role role, String prefix, Duration expiresIn) {
         Wanted {
@@ -31,7 +31,7 @@ public record TokenRoutes(Tokens tokens) implements RouteGroup {
             if (role == null) {
                 throw new IllegalArgumentException("give a \"role\": reader, writer or operator");
             }
-            if (expiresIn != null && (expiresIn.isZero() || expiresIn.compareTo(LONGEST_LIFE) > 0)) {
+            if (expiresIn != null && (expiresIn.isZero() || expiresIn.compareTo(LONGEST_INCARNATION) > 0)) {
                 throw new IllegalArgumentException("\"expiresIn\" must be from 1ms to 366d; leave it out for never");
             }
         }
@@ -48,7 +48,7 @@ public record TokenRoutes(Tokens tokens) implements RouteGroup {
         routes.delete("/v1/tokens/{id}", Role.OPERATOR, this::revoke);
     }
 
-    private CompletableFuture<Reply> issue(Call call) {
+    private CompletableFuture<Reply> issue(ApiCall call) {
         Wanted wanted = call.body(Wanted.class);
         String prefix = wanted.prefix().isEmpty() ? "" : call.table(wanted.prefix());
         Tokens.Request request =
@@ -59,14 +59,14 @@ public record TokenRoutes(Tokens tokens) implements RouteGroup {
                                 .with(HttpHeaderNames.CACHE_CONTROL, "no-store"));
     }
 
-    private CompletableFuture<Reply> list(Call call) {
+    private CompletableFuture<Reply> list(ApiCall call) {
         Comparator<Token> byName = Comparator.comparing(Token::name).thenComparing(Token::id);
         return tokens.list()
                 .thenApply(all -> Reply.json(
                         200, Map.of("tokens", all.stream().sorted(byName).toList())));
     }
 
-    private CompletableFuture<Reply> revoke(Call call) {
+    private CompletableFuture<Reply> revoke(ApiCall call) {
         return tokens.revoke(call.path("id"))
                 .thenApply(token -> Reply.json(
                         200,

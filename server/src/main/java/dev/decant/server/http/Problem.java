@@ -1,9 +1,9 @@
 package dev.decant.server.http;
 
-import dev.decant.core.Refusal;
-import dev.decant.core.port.Unavailable;
-import dev.decant.core.row.CorruptRow;
-import dev.decant.core.row.UnknownCellKind;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.CorruptRow;
+import dev.decant.protocol.row.UnknownCellKind;
 import dev.decant.server.json.Json;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -42,7 +42,7 @@ public final class Problem extends RuntimeException {
             return of(failure.getCause());
         } else if (failure instanceof Problem problem) {
             return problem;
-        } else if (failure instanceof Refusal refusal) {
+        } else if (failure instanceof RequestRefused refusal) {
             return new Problem(statusOf(refusal.kind()), refusal.code(), refusal.getMessage());
         } else if (failure instanceof Unavailable || failure instanceof UnknownCellKind) {
             return new Problem(503, "unavailable", failure.getMessage());
@@ -52,7 +52,7 @@ public final class Problem extends RuntimeException {
         return new Problem(500, "internal-error", "this is a bug; the server's log has it by request id", failure);
     }
 
-    private static int statusOf(Refusal.Kind kind) {
+    private static int statusOf(RequestRefused.Kind kind) {
         return switch (kind) {
             case INVALID -> 400;
             case NOT_FOUND -> 404;

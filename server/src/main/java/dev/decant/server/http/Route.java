@@ -15,7 +15,7 @@ public final class Route {
     /** Runs on the loop. It may throw, or fail its future, with anything that {@link Problem#of} knows. */
     @FunctionalInterface
     public interface Handler {
-        CompletableFuture<Reply> answer(Call call);
+        CompletableFuture<Reply> answer(ApiCall call);
     }
 
     /** Each lane has its own room, so that operators get in while clients queue, and the reverse. */

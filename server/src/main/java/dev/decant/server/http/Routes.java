@@ -64,7 +64,7 @@ public final class Routes {
         return route != unknown;
     }
 
-    private CompletableFuture<Reply> refuseUnknown(Call call) {
+    private CompletableFuture<Reply> refuseUnknown(ApiCall call) {
         String allowed = routes.stream()
                 .filter(route -> route.matches(call.target().segments()))
                 .map(route -> route.method().name())

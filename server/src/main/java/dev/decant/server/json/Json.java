@@ -23,11 +23,11 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.databind.type.LogicalType;
-import dev.decant.core.Durations;
-import dev.decant.core.flow.Wire;
-import dev.decant.core.port.Unavailable;
-import dev.decant.core.row.PlacementName;
-import dev.decant.core.row.Storage;
+import dev.decant.mover.config.Durations;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.PlacementName;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.RecordCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.DateTimeException;
@@ -89,13 +89,13 @@ public final class Json {
 
     /** For the catalog: the JSON, with the version and the checksum that all its records have. */
     public static byte[] writeStored(Record value) {
-        return Wire.out().bytes(write(value)).seal();
+        return RecordCodec.out().bytes(write(value)).seal();
     }
 
     /** Nothing, and an error in the log, unless all of it is understood: an unknown field might be a restriction. */
     public static <T> Optional<T> readStored(byte[] stored, Class<T> type) {
         try {
-            return Optional.of(Wire.read(stored, in -> read(in.bytes(), type)));
+            return Optional.of(RecordCodec.read(stored, in -> read(in.bytes(), type)));
         } catch (Unavailable unreadable) {
             LoggerFactory.getLogger(Json.class)
                     .error("a stored {} is not used: {}", type.getSimpleName(), unreadable.getMessage());

@@ -1,6 +1,6 @@
 package dev.decant.server.port;
 
-import dev.decant.core.port.Loop;
+import dev.decant.protocol.port.ProtocolLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
 import java.util.random.RandomGeneratorFactory;
 
 /** One thread for clients' sockets, the protocol and the storage nodes' sockets, so a request never changes threads. */
-public final class NettyLoop implements Loop, AutoCloseable {
+public final class NettyLoop implements ProtocolLoop, AutoCloseable {
     private final NioEventLoopGroup group = new NioEventLoopGroup(1, new DefaultThreadFactory("loop", true));
     private final EventLoop thread = group.next();
     private final RandomGenerator random;

@@ -1,6 +1,6 @@
 package dev.decant.sim.campaign;
 
-import dev.decant.core.Safeguard;
+import dev.decant.protocol.Safeguard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;

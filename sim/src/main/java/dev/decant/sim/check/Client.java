@@ -2,17 +2,17 @@ package dev.decant.sim.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.decant.core.Refusal;
-import dev.decant.core.catalog.TableRef;
-import dev.decant.core.documents.Documents;
-import dev.decant.core.flow.Async;
-import dev.decant.core.repair.Repairs;
-import dev.decant.core.role.ServerRole;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Page;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Version;
+import dev.decant.mover.repair.RepairRequests;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.documents.Documents;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowPage;
+import dev.decant.protocol.row.Version;
+import dev.decant.protocol.support.Async;
 import dev.decant.sim.Member;
 import dev.decant.sim.World;
 import dev.decant.sim.machine.Trace;
@@ -30,12 +30,12 @@ import java.util.function.ObjIntConsumer;
 public final class Client {
     private static final Duration REPAIR_POLL = Duration.ofMillis(500);
 
-    private final Auditor auditor;
+    private final InvariantChecker auditor;
     private final World world;
     private boolean mayFail = true;
     private long answered;
 
-    public Client(Auditor auditor) {
+    public Client(InvariantChecker auditor) {
         this.auditor = auditor;
         world = auditor.deployment().world();
     }
@@ -68,43 +68,44 @@ public final class Client {
         Request get = new Request(server, table, auditor.history(table).start(server.site()), "get " + key.text());
         return get.send(
                 role -> role.documents().get(TableRef.named(table), key),
-                (row, life) -> get.history.read(get.start, life, key, row));
+                (row, incarnation) -> get.history.read(get.start, incarnation, key, row));
     }
 
-    public CompletableFuture<Page> scan(Member<ServerRole> server, String table, Span span, int limit) {
+    public CompletableFuture<RowPage> scan(Member<ServerRole> server, String table, HashRange range, int limit) {
         Request scan = new Request(server, table, auditor.history(table).start(server.site()), "scan");
         return scan.send(
                 role -> role.documents()
-                        .scan(TableRef.named(table), span, limit)
+                        .scan(TableRef.named(table), range, limit)
                         .thenApply(Documents.Scanned::page),
-                (page, life) -> scan.history.scanned(scan.start, life, span, page));
+                (page, incarnation) -> scan.history.scanned(scan.start, incarnation, range, page));
     }
 
     /** A page of a deleted table. It may be refused, as the table may have expired, but it may not be wrong. */
-    private CompletableFuture<Page> export(Member<ServerRole> server, TableRef table, Span span, int limit) {
+    private CompletableFuture<RowPage> export(Member<ServerRole> server, TableRef table, HashRange range, int limit) {
         History history = auditor.history(table.name());
         History.Start start = history.start(server.site());
-        return server.ask(role -> role.documents().scanDeleted(table, span, limit))
+        return server.ask(role -> role.documents().scanDeleted(table, range, limit))
                 .thenApply(scanned -> {
-                    int life = table.life().orElse(scanned.table().life().orElseThrow());
+                    int incarnation = table.incarnation()
+                            .orElse(scanned.table().incarnation().orElseThrow());
                     world.trace().note(server, () -> "    " + scanned.table() + ": export -> " + scanned.page());
-                    world.check(() -> history.exported(start, life, span, scanned.page()));
-                    auditor.paths().merge(Auditor.DELETED_TABLE_EXPORTED, 1L, Long::sum);
+                    world.check(() -> history.exported(start, incarnation, range, scanned.page()));
+                    auditor.paths().merge(InvariantChecker.DELETED_TABLE_EXPORTED, 1L, Long::sum);
                     return scanned.page();
                 });
     }
 
     public CompletableFuture<List<Row>> scanAll(Member<ServerRole> server, String table) {
-        return allPages(span -> scan(server, table, span, 100));
+        return allPages(range -> scan(server, table, range, 100));
     }
 
     public CompletableFuture<List<Row>> exportAll(Member<ServerRole> server, TableRef table) {
-        return allPages(span -> export(server, table, span, 2));
+        return allPages(range -> export(server, table, range, 2));
     }
 
-    private static CompletableFuture<List<Row>> allPages(Function<Span, CompletableFuture<Page>> pages) {
+    private static CompletableFuture<List<Row>> allPages(Function<HashRange, CompletableFuture<RowPage>> pages) {
         List<Row> rows = new ArrayList<>();
-        Span[] rest = {Span.ALL};
+        HashRange[] rest = {HashRange.ALL};
         return Async.repeatWhile(
                         () -> !rest[0].isEmpty(),
                         () -> pages.apply(rest[0]).thenAccept(page -> {
@@ -137,7 +138,7 @@ public final class Client {
                 () -> !isDone[0],
                 () -> Async.sleep(server.machine(), REPAIR_POLL)
                         .thenCompose(rested -> server.ask(role -> role.repairs().status(id, "")))
-                        .handle((state, failure) -> isDone[0] = state == Repairs.State.DONE));
+                        .handle((state, failure) -> isDone[0] = state == RepairRequests.State.DONE));
     }
 
     private CompletableFuture<Version> write(
@@ -146,9 +147,9 @@ public final class Client {
             History.Write write,
             Function<ServerRole, CompletableFuture<Version>> call) {
         Request request = new Request(server, table, write.start(), write);
-        return request.send(call, (version, life) -> request.history.acknowledged(write, life, version))
+        return request.send(call, (version, incarnation) -> request.history.acknowledged(write, incarnation, version))
                 .whenComplete((version, failure) -> {
-                    if (failure != null && Async.cause(failure) instanceof Refusal) {
+                    if (failure != null && Async.cause(failure) instanceof RequestRefused) {
                         request.history.refused(write);
                     }
                 });
@@ -181,13 +182,13 @@ public final class Client {
                             return;
                         }
                         answered++;
-                        life().ifPresent(life -> judge.accept(answer, life));
+                        incarnation().ifPresent(incarnation -> judge.accept(answer, incarnation));
                         auditor.inspectSite(start.site());
                     }));
         }
 
         void failed(Throwable failure) {
-            if (failure instanceof Refusal) {
+            if (failure instanceof RequestRefused) {
                 history.notFound(start);
             } else if (!mayFail && !history.mayMeetDeletion(start)) {
                 throw new Violation(
@@ -199,22 +200,22 @@ public final class Client {
         }
 
         /** An answer does not say which life of the name it is from, but the view that gave it is still in the cache. */
-        Optional<Integer> life() {
+        Optional<Integer> incarnation() {
             if (!history.isDeletionSent()) {
                 return Optional.of(1);
             }
-            List<Integer> lives = new ArrayList<>();
+            List<Integer> incarnations = new ArrayList<>();
             role.forEachCachedView((name, view) -> {
                 if (name.equals(table)) {
-                    lives.add(view.life());
+                    incarnations.add(view.incarnation());
                 }
             });
-            return lives.stream().findFirst();
+            return incarnations.stream().findFirst();
         }
 
         String describe(Object answer) {
             return "    %s: %s -> %s, after %s"
-                    .formatted(table, what, answer, Trace.span(world.timeline().now() - sentAt));
+                    .formatted(table, what, answer, Trace.range(world.timeline().now() - sentAt));
         }
     }
 }

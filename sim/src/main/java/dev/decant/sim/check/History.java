@@ -2,11 +2,11 @@ package dev.decant.sim.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Page;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Version;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowPage;
+import dev.decant.protocol.row.Version;
 import dev.decant.sim.check.Register.Floor;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +27,7 @@ public final class History {
     /** When and where a request began. */
     public record Start(int site, long tick) {}
 
-    private record Acknowledgement(Start at, int life, Key key, Version version) {}
+    private record Acknowledgement(Start at, int incarnation, Key key, Version version) {}
 
     /** A put, or a delete, which has no document. */
     public static final class Write {
@@ -56,7 +56,7 @@ public final class History {
 
     private final String table;
     private final List<String> sites;
-    private final Map<Integer, Map<Key, Register[]>> lives = new TreeMap<>();
+    private final Map<Integer, Map<Key, Register[]>> incarnations = new TreeMap<>();
     private final Map<String, Write> puts = new HashMap<>();
     private final Map<Key, NavigableSet<Version>> markers = new HashMap<>();
     private final List<Acknowledgement> acknowledgements = new ArrayList<>();
@@ -92,56 +92,56 @@ public final class History {
         markers.computeIfAbsent(key, unused -> new TreeSet<>()).add(version);
     }
 
-    public void acknowledged(Write write, int life, Version version) {
-        served(write.start, life);
-        Floor floor = register(life, write.key, write.start.site).before(write.start.tick);
+    public void acknowledged(Write write, int incarnation, Version version) {
+        served(write.start, incarnation);
+        Floor floor = register(incarnation, write.key, write.start.site).before(write.start.tick);
         if (version.compareTo(floor.version()) <= 0) {
             throw broken(floor, write.start.site, write.key, "a new write got the version " + version);
         }
         if (write.document == null) {
             markerSent(write.key, version);
         }
-        write.acknowledgedIn = life;
-        acknowledgements.add(new Acknowledgement(start(write.start.site), life, write.key, version));
+        write.acknowledgedIn = incarnation;
+        acknowledgements.add(new Acknowledgement(start(write.start.site), incarnation, write.key, version));
         identify(write, version);
-        raise(life, write.key, write.start.site, new Floor(++tick, version, "P2", Register.ACKNOWLEDGED));
+        raise(incarnation, write.key, write.start.site, new Floor(++tick, version, "P2", Register.ACKNOWLEDGED));
     }
 
     public void refused(Write write) {
         write.isRefused = true;
     }
 
-    public void read(Start start, int life, Key key, Optional<Row> answer) {
-        served(start, life);
-        judge(start, life, key, answer);
+    public void read(Start start, int incarnation, Key key, Optional<Row> answer) {
+        served(start, incarnation);
+        judge(start, incarnation, key, answer);
     }
 
-    private void judge(Start start, int life, Key key, Optional<Row> answer) {
-        Floor floor = register(life, key, start.site).before(start.tick);
-        Version version = answer.isPresent() ? verify(answer.get(), life, key) : leastAbsence(key, floor);
+    private void judge(Start start, int incarnation, Key key, Optional<Row> answer) {
+        Floor floor = register(incarnation, key, start.site).before(start.tick);
+        Version version = answer.isPresent() ? verify(answer.get(), incarnation, key) : leastAbsence(key, floor);
         if (version == null || version.compareTo(floor.version()) < 0) {
             throw broken(floor, start.site, key, "a read returned " + (answer.isPresent() ? version : "nothing"));
         }
-        raise(life, key, start.site, new Floor(++tick, version, "P4", "read"));
+        raise(incarnation, key, start.site, new Floor(++tick, version, "P4", "read"));
     }
 
     /** A page is a read of every key that it covers, also of those that it leaves out. */
-    public void scanned(Start start, int life, Span asked, Page page) {
-        answersIn(life, asked, page).forEach((key, answer) -> read(start, life, key, answer));
+    public void scanned(Start start, int incarnation, HashRange asked, RowPage page) {
+        answersIn(incarnation, asked, page).forEach((key, answer) -> read(start, incarnation, key, answer));
     }
 
     /** A deleted table owes its readers all that it did before, although a later one may have its name by now. */
-    public void exported(Start start, int life, Span asked, Page page) {
-        answersIn(life, asked, page).forEach((key, answer) -> judge(start, life, key, answer));
+    public void exported(Start start, int incarnation, HashRange asked, RowPage page) {
+        answersIn(incarnation, asked, page).forEach((key, answer) -> judge(start, incarnation, key, answer));
     }
 
-    private Map<Key, Optional<Row>> answersIn(int life, Span asked, Page page) {
+    private Map<Key, Optional<Row>> answersIn(int incarnation, HashRange asked, RowPage page) {
         if (page.end() <= asked.from() || page.end() > asked.to()) {
             throw new Violation("scan", "a page of %s for %s ends at %d", table, asked, page.end());
         }
-        Span covered = asked.endingAt(page.end());
+        HashRange covered = asked.endingAt(page.end());
         Map<Key, Optional<Row>> answers = new TreeMap<>();
-        keys(life).stream()
+        keys(incarnation).stream()
                 .filter(key -> covered.contains(key.hash()))
                 .forEach(key -> answers.put(key, Optional.empty()));
         Key previous = null;
@@ -166,23 +166,23 @@ public final class History {
     }
 
     private void spread(Function<Register, Floor> owed) {
-        int life = deletedUpTo + 1; // a life that may have been deleted is owed nothing
-        for (Key key : keys(life)) {
+        int incarnation = deletedUpTo + 1; // a life that may have been deleted is owed nothing
+        for (Key key : keys(incarnation)) {
             for (int from = 0; from < sites.size(); from++) {
-                Version version = owed.apply(register(life, key, from)).version();
+                Version version = owed.apply(register(incarnation, key, from)).version();
                 for (int to = 0; to < sites.size(); to++) {
-                    raise(life, key, to, new Floor(++tick, version, "P1", "repaired from " + sites.get(from)));
+                    raise(incarnation, key, to, new Floor(++tick, version, "P1", "repaired from " + sites.get(from)));
                 }
             }
         }
     }
 
     /** Fails unless {@code held} shows every write that the site had acknowledged by then, or a later one. */
-    public void expectAcknowledged(Start then, int life, Function<Key, Optional<Version>> held, String holder) {
+    public void expectAcknowledged(Start then, int incarnation, Function<Key, Optional<Version>> held, String holder) {
         for (Acknowledgement it : acknowledgements) {
             if (it.at.site == then.site
                     && it.at.tick < then.tick
-                    && it.life == life
+                    && it.incarnation == incarnation
                     && held.apply(it.key).orElse(Register.NOTHING).compareTo(it.version) < 0) {
                 throw new Violation(
                         "P1",
@@ -198,8 +198,8 @@ public final class History {
 
     /** Fails if a read could now return less than the site has promised. */
     public void expectAtLeastFloors(
-            int site, int life, Function<Key, Optional<Version>> least, Supplier<String> reader) {
-        lives.getOrDefault(life, Map.of()).forEach((key, registers) -> {
+            int site, int incarnation, Function<Key, Optional<Version>> least, Supplier<String> reader) {
+        incarnations.getOrDefault(incarnation, Map.of()).forEach((key, registers) -> {
             Floor floor = registers[site].now();
             Optional<Version> found = least.apply(key);
             boolean isRightlyAbsent = found.isEmpty() && floor.version().equals(leastAbsence(key, floor));
@@ -216,14 +216,14 @@ public final class History {
 
     /** The table was not found. Once a site has served it, only a deletion explains that. */
     public void notFound(Start start) {
-        int life = servedBefore(start);
-        if (life > deletedUpTo) {
+        int incarnation = servedBefore(start);
+        if (incarnation > deletedUpTo) {
             throw new Violation("P4", "%s has served %s, and now does not find it", sites.get(start.site), table);
         }
     }
 
-    public void deletionSent(int life) {
-        deletedUpTo = Math.max(deletedUpTo, life);
+    public void deletionSent(int incarnation) {
+        deletedUpTo = Math.max(deletedUpTo, incarnation);
     }
 
     /** Whether a deletion has been sent for the life that the site was serving when the request began, or a later. */
@@ -235,11 +235,11 @@ public final class History {
         return deletedUpTo > 0;
     }
 
-    private void served(Start start, int life) {
-        if (life < servedBefore(start)) {
-            throw new Violation("P4", "%s has gone back to life %d of %s", sites.get(start.site), life, table);
+    private void served(Start start, int incarnation) {
+        if (incarnation < servedBefore(start)) {
+            throw new Violation("P4", "%s has gone back to life %d of %s", sites.get(start.site), incarnation, table);
         }
-        firstServed.get(start.site).putIfAbsent(life, ++tick);
+        firstServed.get(start.site).putIfAbsent(incarnation, ++tick);
     }
 
     private int servedBefore(Start start) {
@@ -263,7 +263,7 @@ public final class History {
         return markers.containsKey(key) ? markers.get(key).ceiling(floor.version()) : null;
     }
 
-    private Version verify(Row row, int life, Key key) {
+    private Version verify(Row row, int incarnation, Key key) {
         Write write = row.isIntact() ? puts.get(UTF_8.decode(row.document()).toString()) : null;
         if (write == null || !write.key.equals(key) || !row.key().equals(key)) {
             throw new Violation("P4", "a read of %s/%s returned %s, which nobody put there", table, key.text(), row);
@@ -271,8 +271,9 @@ public final class History {
         if (write.isRefused) {
             throw new Violation("P4", "a read of %s returned %s, whose put was refused", table, row);
         }
-        if (write.acknowledgedIn >= 0 && write.acknowledgedIn < life) {
-            throw new Violation("P4", "life %d of %s returned %s from life %d", life, table, row, write.acknowledgedIn);
+        if (write.acknowledgedIn >= 0 && write.acknowledgedIn < incarnation) {
+            throw new Violation(
+                    "P4", "life %d of %s returned %s from life %d", incarnation, table, row, write.acknowledgedIn);
         }
         identify(write, row.version());
         return row.version();
@@ -291,18 +292,18 @@ public final class History {
         write.version = version;
     }
 
-    private void raise(int life, Key key, int site, Floor floor) {
-        if (register(life, key, site).raise(floor)) {
+    private void raise(int incarnation, Key key, int site, Floor floor) {
+        if (register(incarnation, key, site).raise(floor)) {
             rises[site]++;
         }
     }
 
-    private List<Key> keys(int life) {
-        return new ArrayList<>(lives.getOrDefault(life, Map.of()).keySet());
+    private List<Key> keys(int incarnation) {
+        return new ArrayList<>(incarnations.getOrDefault(incarnation, Map.of()).keySet());
     }
 
-    private Register register(int life, Key key, int site) {
-        return lives.computeIfAbsent(life, unused -> new TreeMap<>())
+    private Register register(int incarnation, Key key, int site) {
+        return incarnations.computeIfAbsent(incarnation, unused -> new TreeMap<>())
                 .computeIfAbsent(
                         key,
                         unused -> sites.stream().map(name -> new Register()).toArray(Register[]::new))[site];

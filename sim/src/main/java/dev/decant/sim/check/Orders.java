@@ -1,10 +1,10 @@
 package dev.decant.sim.check;
 
-import dev.decant.core.catalog.Fact;
-import dev.decant.core.catalog.Order;
-import dev.decant.core.catalog.Rank;
-import dev.decant.core.catalog.Step;
-import dev.decant.core.row.Storage;
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.row.Storage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -15,7 +15,7 @@ import java.util.TreeMap;
 /** Every order of one table that was ever sent to the store, and whether the table ended as its operators asked. */
 public final class Orders {
     private final String table;
-    private final NavigableMap<Rank, Order> sent = new TreeMap<>();
+    private final NavigableMap<OrderRank, Order> sent = new TreeMap<>();
     private final Set<String> accepted = new HashSet<>();
     private final Set<String> voided = new HashSet<>();
     private final Set<String> promotionsSent = new HashSet<>();
@@ -96,16 +96,16 @@ public final class Orders {
 
     /** The answers to two requests with one idempotency key. A key means nothing to a later life of the name. */
     public static void expectSameMove(Order first, Order again) {
-        if (first.rank().life() == again.rank().life() && !first.equals(again)) {
+        if (first.rank().incarnation() == again.rank().incarnation() && !first.equals(again)) {
             throw new Violation("idempotency", "one key gave move %s, and then %s", first.moveId(), again.moveId());
         }
     }
 
     private void expectDeletionsHeld(Order last, Optional<Storage> primary) {
         for (Order order : sent.values()) {
-            boolean endsItsLife =
-                    order.isDeletion() && order.rank().life() == last.rank().life();
-            if (primary.isPresent() && endsItsLife && accepted.contains(order.moveId())) {
+            boolean endsItsIncarnation = order.isDeletion()
+                    && order.rank().incarnation() == last.rank().incarnation();
+            if (primary.isPresent() && endsItsIncarnation && accepted.contains(order.moveId())) {
                 throw new Violation("P3", "%s was deleted, but lives on in %s", table, primary.get());
             }
         }

@@ -1,6 +1,6 @@
 package dev.decant.sim.check;
 
-import dev.decant.core.row.Version;
+import dev.decant.protocol.row.Version;
 import java.util.ArrayList;
 import java.util.List;
 

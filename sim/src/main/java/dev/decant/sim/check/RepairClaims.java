@@ -1,11 +1,11 @@
 package dev.decant.sim.check;
 
-import dev.decant.core.changes.RepairCursors;
-import dev.decant.core.port.ChangeLog.Mark;
-import dev.decant.core.port.Line;
-import dev.decant.core.repair.Agreement;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Storage;
+import dev.decant.mover.repair.RepairWatermark;
+import dev.decant.protocol.changes.RepairCursors;
+import dev.decant.protocol.port.ChangeLog.Mark;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.World;
 import dev.decant.sim.store.Call;
@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
  * parts have passed a time, every server must return what was acknowledged by then, wherever the table has moved since.
  */
 final class RepairClaims {
-    private static final String CURSORS = RepairCursors.sheetOf("").name();
+    private static final String CURSORS = RepairCursors.partitionOf("").name();
 
     /**
      * A row that a site's quorum took.
@@ -44,7 +44,7 @@ final class RepairClaims {
 
     private record Node(int site, String placement, String name) {}
 
-    private final Auditor auditor;
+    private final InvariantChecker auditor;
     private final Deployment deployment;
     private final World world;
     private final Map<Node, Mark> furthest = new HashMap<>();
@@ -55,13 +55,13 @@ final class RepairClaims {
     private final Set<Storage> purged = new HashSet<>();
     private final List<Stored> unclaimed = new ArrayList<>();
 
-    private RepairClaims(Auditor auditor) {
+    private RepairClaims(InvariantChecker auditor) {
         this.auditor = auditor;
         this.deployment = auditor.deployment();
         this.world = deployment.world();
     }
 
-    static void watch(Auditor auditor) {
+    static void watch(InvariantChecker auditor) {
         RepairClaims claims = new RepairClaims(auditor);
         World world = claims.world;
         world.store().onStored(claims::stored);
@@ -100,17 +100,19 @@ final class RepairClaims {
             purged.add((Storage) call.target());
         } else if (call.verb() == Call.Verb.WRITE && call.target().toString().startsWith(CURSORS)) {
             for (Object sent : call.payload()) {
-                Node node = new Node(site, call.target().toString().substring(CURSORS.length()), ((Line) sent).key());
-                furthest.merge(node, RepairCursors.Progress.of((Line) sent).cursor(), (a, b) -> isBehind(a, b) ? b : a);
+                Node node = new Node(
+                        site, call.target().toString().substring(CURSORS.length()), ((MetadataRow) sent).key());
+                furthest.merge(
+                        node, RepairCursors.Progress.of((MetadataRow) sent).cursor(), (a, b) -> isBehind(a, b) ? b : a);
             }
             expectEverywhere(this::isBehindCursors, "its cursors are beyond");
-        } else if (call.verb() == Call.Verb.WRITE && call.target().equals(Agreement.SHEET.name())) {
-            Line line = (Line) call.payload().get(0);
-            long micros = Agreement.of(line).micros();
+        } else if (call.verb() == Call.Verb.WRITE && call.target().equals(RepairWatermark.PARTITION.name())) {
+            MetadataRow line = (MetadataRow) call.payload().get(0);
+            long micros = RepairWatermark.of(line).micros();
             expectEverywhere(
                     it -> it.wallMicros < micros
                             && line.key()
-                                    .equals(Agreement.keyOf(
+                                    .equals(RepairWatermark.keyOf(
                                             it.storage.placement(),
                                             world.sites().get(it.site))),
                     "the sites agree on");
@@ -121,7 +123,7 @@ final class RepairClaims {
 
     private void raiseFloors() {
         long upTo = placements.stream()
-                .flatMap(placement -> world.sites().stream().map(site -> Agreement.keyOf(placement, site)))
+                .flatMap(placement -> world.sites().stream().map(site -> RepairWatermark.keyOf(placement, site)))
                 .mapToLong(part -> agreed.getOrDefault(part, 0L))
                 .min()
                 .orElse(0);

@@ -5,14 +5,14 @@ public final class Clocks {
     /** The first of January 2027. */
     private static final long EPOCH_MICROS = 1_798_761_600_000_000L;
 
-    private final Timeline timeline;
+    private final EventQueue timeline;
     private double rate = 1;
     private long rateSince;
     private long tickedBefore;
     private long nanosOffset;
     private long wallOffsetMicros = EPOCH_MICROS;
 
-    Clocks(Timeline timeline, long origin) {
+    Clocks(EventQueue timeline, long origin) {
         this.timeline = timeline;
         nanosOffset = origin;
     }

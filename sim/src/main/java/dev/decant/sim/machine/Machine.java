@@ -1,13 +1,13 @@
 package dev.decant.sim.machine;
 
-import dev.decant.core.port.Loop;
+import dev.decant.protocol.port.ProtocolLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** One run of one process, from its start to its crash. It is the process's {@link Loop}, and takes its faults. */
-public final class Machine implements Loop {
+/** One run of one process, from its start to its crash. It is the process's {@link ProtocolLoop}, and takes its faults. */
+public final class Machine implements ProtocolLoop {
     /** How the process and its site's storage nodes hear each other. */
     public enum Link {
         UP,
@@ -21,11 +21,11 @@ public final class Machine implements Loop {
 
     private final String name;
     private final int site;
-    private final Timeline timeline;
-    private final Dice dice;
+    private final EventQueue timeline;
+    private final SeededRandom random;
     private final Trace trace;
     private final Clocks clocks;
-    private final Dice ownDice;
+    private final SeededRandom ownRandom;
     private List<Runnable> heldTasks = new ArrayList<>();
     private List<Runnable> heldArrivals = new ArrayList<>();
     private Runnable afterEachTask = () -> {};
@@ -35,14 +35,14 @@ public final class Machine implements Loop {
     private long pauses;
     private long suspendedAt = -1;
 
-    public Machine(String name, int site, Timeline timeline, Dice dice, Trace trace) {
+    public Machine(String name, int site, EventQueue timeline, SeededRandom random, Trace trace) {
         this.name = name;
         this.site = site;
         this.timeline = timeline;
-        this.dice = dice;
+        this.random = random;
         this.trace = trace;
-        clocks = new Clocks(timeline, dice.nextLong() >> 2);
-        ownDice = new Dice(dice.nextLong());
+        clocks = new Clocks(timeline, random.nextLong() >> 2);
+        ownRandom = new SeededRandom(random.nextLong());
     }
 
     public int site() {
@@ -81,7 +81,7 @@ public final class Machine implements Loop {
 
     @Override
     public RandomGenerator random() {
-        return ownDice;
+        return ownRandom;
     }
 
     @Override
@@ -129,7 +129,7 @@ public final class Machine implements Loop {
 
     public void pause(long nanos) {
         if (isRunning()) {
-            trace.note(this, () -> "PAUSES for " + Trace.span(nanos));
+            trace.note(this, () -> "PAUSES for " + Trace.range(nanos));
             paused = true;
             long thisPause = ++pauses;
             timeline.after(nanos, () -> {
@@ -165,7 +165,7 @@ public final class Machine implements Loop {
         heldArrivals = new ArrayList<>();
         tasks.forEach(this::execute);
         // Timers and sockets that became ready during a pause are served in no particular order.
-        arrivals.forEach(task -> timeline.after(dice.nextLong(WAKING_NANOS), () -> accept(task)));
+        arrivals.forEach(task -> timeline.after(random.nextLong(WAKING_NANOS), () -> accept(task)));
     }
 
     public void crash() {

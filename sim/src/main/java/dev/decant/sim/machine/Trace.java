@@ -7,11 +7,11 @@ import java.util.function.Supplier;
 
 /** A run's story in words. It is off until a seed fails, and never touches the dice, so telling it changes nothing. */
 public final class Trace {
-    private final Timeline timeline;
+    private final EventQueue timeline;
     private Consumer<String> reader;
     private boolean withCalls;
 
-    public Trace(Timeline timeline) {
+    public Trace(EventQueue timeline) {
         this.timeline = timeline;
     }
 
@@ -31,7 +31,7 @@ public final class Trace {
         }
     }
 
-    public static String span(long nanos) {
+    public static String range(long nanos) {
         return Duration.ofMillis(nanos / 1_000_000).toString().substring(2).toLowerCase(Locale.ROOT);
     }
 }

@@ -4,14 +4,14 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 
-import dev.decant.core.role.ServerRole;
+import dev.decant.operations.role.ServerRole;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.Member;
 import dev.decant.sim.World;
-import dev.decant.sim.check.Graveyard;
+import dev.decant.sim.check.PurgeChecker;
 import dev.decant.sim.machine.Clocks;
-import dev.decant.sim.machine.Dice;
 import dev.decant.sim.machine.Machine;
+import dev.decant.sim.machine.SeededRandom;
 import dev.decant.sim.machine.Trace;
 import dev.decant.sim.store.NodeLogs;
 import dev.decant.sim.store.Ring;
@@ -28,9 +28,9 @@ final class Nemesis {
     private static final double MOST_DRIFT = 0.04;
 
     private final Deployment deployment;
-    private final Graveyard graveyard;
+    private final PurgeChecker purgeChecker;
     private final World world;
-    private final Dice dice;
+    private final SeededRandom random;
     private final Store store;
     private final Duration longest;
     private final long meanGapNanos;
@@ -38,16 +38,16 @@ final class Nemesis {
     private long furthestAheadMicros;
     private boolean isOver;
 
-    Nemesis(Deployment deployment, Graveyard graveyard, boolean onlyBetweenSites) {
-        this.graveyard = graveyard;
+    Nemesis(Deployment deployment, PurgeChecker purgeChecker, boolean onlyBetweenSites) {
+        this.purgeChecker = purgeChecker;
         this.deployment = deployment;
         world = deployment.world();
-        dice = world.dice();
+        random = world.random();
         store = world.store();
-        longest = ofSeconds(dice.oneOf(3, 3, 15, 60));
-        meanGapNanos = ofMillis(dice.oneOf(1_000, 4_000, 15_000)).toNanos();
+        longest = ofSeconds(random.oneOf(3, 3, 15, 60));
+        meanGapNanos = ofMillis(random.oneOf(1_000, 4_000, 15_000)).toNanos();
         // A lease cannot outlive both a sleep and a wall clock that steps back by just as much. The design says so.
-        Runnable clockFault = dice.<Runnable>oneOf(this::suspend, this::stepClock);
+        Runnable clockFault = random.<Runnable>oneOf(this::suspend, this::stepClock);
         Stream<Runnable> gentle = Stream.of(
                 this::cutSite,
                 this::lag,
@@ -66,12 +66,12 @@ final class Nemesis {
                 this::failRing,
                 this::replaceNode);
         (onlyBetweenSites ? gentle : Stream.concat(gentle, harsh))
-                .filter(kind -> dice.chance(0.5))
+                .filter(kind -> random.chance(0.5))
                 .forEach(kinds::add);
     }
 
     void start() {
-        if (dice.chance(0.3)) {
+        if (random.chance(0.3)) {
             deployment.members().forEach(member -> step(member.machine(), skew()));
         }
         schedule();
@@ -91,12 +91,12 @@ final class Nemesis {
 
     void strike() {
         if (!isOver && !kinds.isEmpty()) {
-            dice.pick(kinds).run();
+            random.pick(kinds).run();
         }
     }
 
     private void schedule() {
-        later(dice.nextLong(2 * meanGapNanos), () -> {
+        later(random.nextLong(2 * meanGapNanos), () -> {
             strike();
             schedule();
         });
@@ -111,19 +111,19 @@ final class Nemesis {
     }
 
     private void crash() {
-        Member<?> member = dice.pick(deployment.members());
+        Member<?> member = random.pick(deployment.members());
         member.machine().crash();
         later(aWhile(), member::restart);
     }
 
     /** The process gives up its lease, and lingers: requests may still reach it. */
     private void stopGently() {
-        Member<ServerRole> server = dice.pick(deployment.servers());
+        Member<ServerRole> server = random.pick(deployment.servers());
         Machine machine = server.machine();
         if (machine.isRunning()) {
             world.trace().note(server, () -> "STOPS");
             machine.accept(server.role()::stop);
-            world.timeline().after(dice.nextLong(ofSeconds(3).toNanos()), () -> {
+            world.timeline().after(random.nextLong(ofSeconds(3).toNanos()), () -> {
                 machine.crash();
                 server.restart();
             });
@@ -132,7 +132,7 @@ final class Nemesis {
 
     private void isolate() {
         Machine machine = anyMachine();
-        machine.setLink(dice.oneOf(Machine.Link.MUTE, Machine.Link.DEAF));
+        machine.setLink(random.oneOf(Machine.Link.MUTE, Machine.Link.DEAF));
         later(aWhile(), () -> machine.setLink(Machine.Link.UP));
     }
 
@@ -141,20 +141,20 @@ final class Nemesis {
     }
 
     private void step(Machine machine, long step) {
-        world.trace().note(machine, () -> "has its wall clock STEPPED by " + Trace.span(step));
+        world.trace().note(machine, () -> "has its wall clock STEPPED by " + Trace.range(step));
         machine.clocks().stepWall(step);
         furthestAheadMicros = Math.max(furthestAheadMicros, machine.clocks().aheadMicros());
-        graveyard.clocksDisagree();
+        purgeChecker.clocksDisagree();
     }
 
     private void drift() {
-        anyMachine().clocks().drift(1 + dice.oneOf(-MOST_DRIFT, MOST_DRIFT));
+        anyMachine().clocks().drift(1 + random.oneOf(-MOST_DRIFT, MOST_DRIFT));
     }
 
     private void cutSite() {
         int site = anySite();
-        boolean outward = dice.chance(0.75);
-        boolean inward = !outward || dice.chance(0.67);
+        boolean outward = random.chance(0.75);
+        boolean inward = !outward || random.chance(0.67);
         note(site, "is CUT OFF" + (outward == inward ? "" : outward ? ", outward only" : ", inward only"));
         store.replication().cutOff(site, outward, inward);
         later(aWhile(), () -> {
@@ -165,18 +165,18 @@ final class Nemesis {
     }
 
     private void lag() {
-        Ring ring = dice.pick(store.rings());
+        Ring ring = random.pick(store.rings());
         int site = anySite();
-        long lag = dice.between(ofSeconds(30), ofMinutes(10));
-        note(site, "LAGS by " + Trace.span(lag) + " on ring " + ring);
+        long lag = random.between(ofSeconds(30), ofMinutes(10));
+        note(site, "LAGS by " + Trace.range(lag) + " on ring " + ring);
         ring.setLag(site, lag);
         later(2 * aWhile(), () -> ring.setLag(site, 0));
     }
 
     private void failRing() {
-        Ring ring = dice.pick(store.rings());
+        Ring ring = random.pick(store.rings());
         int site = anySite();
-        Ring.Health health = dice.oneOf(Ring.Health.DEAD, Ring.Health.FULL);
+        Ring.Health health = random.oneOf(Ring.Health.DEAD, Ring.Health.FULL);
         note(site, "has ring " + ring + " " + health);
         ring.setHealth(site, health);
         later(aWhile(), () -> {
@@ -193,22 +193,22 @@ final class Nemesis {
     }
 
     private void repairRing() {
-        Ring ring = dice.pick(store.rings());
+        Ring ring = random.pick(store.rings());
         world.trace().note(ring, () -> "is REPAIRED by the store");
         ring.repair();
     }
 
     private void replaceNode() {
-        Ring ring = dice.pick(store.rings());
+        Ring ring = random.pick(store.rings());
         int site = anySite();
         note(site, "loses a node of ring " + ring + ", and its hints");
-        ring.replaceNode(site, dice.nextInt(3));
+        ring.replaceNode(site, random.nextInt(3));
         store.replication().loseHints();
     }
 
     /** One node restarts uncleanly, or a whole site does. */
     private void loseLogs() {
-        Ring ring = dice.pick(store.rings());
+        Ring ring = random.pick(store.rings());
         int site = anySite();
         for (int node : someNodes()) {
             note(site, "loses the change log of node " + node + " of ring " + ring);
@@ -217,7 +217,7 @@ final class Nemesis {
     }
 
     private void trimLogs() {
-        Ring ring = dice.pick(store.rings());
+        Ring ring = random.pick(store.rings());
         int site = anySite();
         for (int node : someNodes()) {
             note(site, "overflows the change log of node " + node + " of ring " + ring);
@@ -226,34 +226,34 @@ final class Nemesis {
     }
 
     private void silenceLog() {
-        Ring ring = dice.pick(store.rings());
+        Ring ring = random.pick(store.rings());
         int site = anySite();
-        int node = dice.nextInt(NodeLogs.NODES_PER_SITE);
+        int node = random.nextInt(NodeLogs.NODES_PER_SITE);
         note(site, "cannot read the change log of node " + node + " of ring " + ring);
         ring.logs().setSilent(site, node, true);
         later(aWhile(), () -> ring.logs().setSilent(site, node, false));
     }
 
     private int[] someNodes() {
-        return dice.chance(0.5)
-                ? new int[] {dice.nextInt(NodeLogs.NODES_PER_SITE)}
+        return random.chance(0.5)
+                ? new int[] {random.nextInt(NodeLogs.NODES_PER_SITE)}
                 : IntStream.range(0, NodeLogs.NODES_PER_SITE).toArray();
     }
 
     private long skew() {
-        return dice.oneOf(-1, 1) * dice.between(ofMillis(10), Duration.ofDays(2));
+        return random.oneOf(-1, 1) * random.between(ofMillis(10), Duration.ofDays(2));
     }
 
     private long aWhile() {
-        return dice.between(longest.dividedBy(30), longest);
+        return random.between(longest.dividedBy(30), longest);
     }
 
     private Machine anyMachine() {
-        return dice.pick(deployment.members()).machine();
+        return random.pick(deployment.members()).machine();
     }
 
     private int anySite() {
-        return dice.nextInt(world.sites().size());
+        return random.nextInt(world.sites().size());
     }
 
     private void note(int site, String what) {

@@ -1,19 +1,19 @@
 package dev.decant.sim.run;
 
-import dev.decant.core.Event;
-import dev.decant.core.catalog.Order;
-import dev.decant.core.catalog.TableRef;
-import dev.decant.core.flow.Async;
-import dev.decant.core.role.ServerRole;
-import dev.decant.core.tables.MoveRequest;
-import dev.decant.core.tables.MoveStatus;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.operations.tables.MoveRequest;
+import dev.decant.operations.tables.MoveStatus;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.support.Async;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.Member;
 import dev.decant.sim.World;
 import dev.decant.sim.check.Client;
-import dev.decant.sim.check.Ending;
 import dev.decant.sim.check.Orders;
-import dev.decant.sim.machine.Dice;
+import dev.decant.sim.check.RecoveryChecks;
+import dev.decant.sim.machine.SeededRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +29,7 @@ final class Operators {
 
     private final Deployment deployment;
     private final World world;
-    private final Dice dice;
+    private final SeededRandom random;
     private final Client client;
     private final List<String> tables;
     private final Map<String, List<String>> moveIds = new HashMap<>();
@@ -42,7 +42,7 @@ final class Operators {
     private final double rivals;
     private final double batches;
     private final PlacementChanges placements;
-    private final Planners planners;
+    private final BatchOperators planners;
     private final List<Duration> retains;
     private int keys;
     private boolean isOver;
@@ -52,18 +52,18 @@ final class Operators {
         this.client = client;
         this.tables = tables;
         world = deployment.world();
-        dice = world.dice();
-        meanGapNanos = dice.oneOf(300, 600, 1_000, 3_000) * 1_000_000L;
-        cancels = dice.oneOf(0.0, 0.03, 0.15);
-        deletions = dice.oneOf(0.0, 0.0, 0.005, 0.03);
-        holds = dice.oneOf(0.0, 0.0, 0.3);
-        pauses = dice.oneOf(0.0, 0.0, 0.02);
-        repairs = dice.oneOf(0.0, 0.0, 0.02, 0.1) / tables.size();
-        rivals = dice.oneOf(0.0, 0.1, 0.5);
-        batches = dice.oneOf(0.0, 0.0, 0.1);
+        random = world.random();
+        meanGapNanos = random.oneOf(300, 600, 1_000, 3_000) * 1_000_000L;
+        cancels = random.oneOf(0.0, 0.03, 0.15);
+        deletions = random.oneOf(0.0, 0.0, 0.005, 0.03);
+        holds = random.oneOf(0.0, 0.0, 0.3);
+        pauses = random.oneOf(0.0, 0.0, 0.02);
+        repairs = random.oneOf(0.0, 0.0, 0.02, 0.1) / tables.size();
+        rivals = random.oneOf(0.0, 0.1, 0.5);
+        batches = random.oneOf(0.0, 0.0, 0.1);
         placements = new PlacementChanges(this, deployment);
-        planners = new Planners(this, deployment, tables, placements);
-        retains = dice.oneOf(List.of(Duration.ZERO), List.of(Duration.ZERO, Duration.ofSeconds(3)));
+        planners = new BatchOperators(this, deployment, tables, placements);
+        retains = random.oneOf(List.of(Duration.ZERO), List.of(Duration.ZERO, Duration.ofSeconds(3)));
         tables.forEach(table -> moveIds.put(table, new ArrayList<>()));
         deployment.listen((machine, event, subject, detail) -> {
             if (event == Event.ORDERED) {
@@ -86,7 +86,7 @@ final class Operators {
     }
 
     /** Once all else has ended. */
-    void check(Ending ending) {
+    void check(RecoveryChecks ending) {
         ending.eventually("placements", placements::disagreement);
         ending.eventually("batches", planners::unaccounted);
     }
@@ -96,13 +96,13 @@ final class Operators {
         steer(
                 table,
                 "cancel",
-                dice.chance(0.8) ? 0 : dice.nextInt(3),
+                random.chance(0.8) ? 0 : random.nextInt(3),
                 (role, id) -> role.moves().cancel(table, id, BY));
     }
 
     void move(String table) {
-        Order.Terms terms = new Order.Terms(dice.pick(retains), dice.chance(holds), dice.nextInt(2), "");
-        Optional<String> key = dice.chance(0.1) ? Optional.of("key-" + keys++) : Optional.empty();
+        Order.Terms terms = new Order.Terms(random.pick(retains), random.chance(holds), random.nextInt(2), "");
+        Optional<String> key = random.chance(0.1) ? Optional.of("key-" + keys++) : Optional.empty();
         MoveRequest request = new MoveRequest(Optional.of(placements.anyName()), Optional.of(shards()), terms, key);
         Member<ServerRole> server = anyServer();
         order(
@@ -112,7 +112,7 @@ final class Operators {
                     if (key.isPresent()) {
                         world.timeline()
                                 .after(
-                                        dice.between(Duration.ofMillis(1), Duration.ofMinutes(1)),
+                                        random.between(Duration.ofMillis(1), Duration.ofMinutes(1)),
                                         () -> repeat(server.site(), request, move));
                     }
                 }));
@@ -122,14 +122,14 @@ final class Operators {
     private void repeat(int site, MoveRequest request, MoveStatus first) {
         order(
                 "repeat " + first.id(),
-                dice.pick(deployment.serversOf(site)),
+                random.pick(deployment.serversOf(site)),
                 role -> role.moves()
                         .start(TableRef.named(first.table()), request, BY)
                         .thenAccept(again -> world.check(() -> Orders.expectSameMove(first.order(), again.order()))));
     }
 
     void keepDoing(long longestGapNanos, Runnable action) {
-        world.timeline().after(dice.nextLong(longestGapNanos), () -> {
+        world.timeline().after(random.nextLong(longestGapNanos), () -> {
             if (!isOver) {
                 action.run();
                 keepDoing(longestGapNanos, action);
@@ -139,32 +139,33 @@ final class Operators {
 
     void withRivals(Runnable action) {
         action.run();
-        if (dice.chance(rivals)) {
-            world.timeline().after(dice.between(Duration.ofNanos(100_000), Duration.ofSeconds(2)), action);
+        if (random.chance(rivals)) {
+            world.timeline().after(random.between(Duration.ofNanos(100_000), Duration.ofSeconds(2)), action);
         }
     }
 
     private void act(String table) {
-        if (dice.chance(cancels)) {
+        if (random.chance(cancels)) {
             cancel(table);
-        } else if (dice.chance(deletions)) {
-            Duration retain = dice.pick(retains);
+        } else if (random.chance(deletions)) {
+            Duration retain = random.pick(retains);
             order("delete " + table, role -> role.tables().delete(TableRef.named(table), retain, BY));
             for (int left = 4; left > 0; left--) {
-                world.timeline().after(dice.between(Duration.ofMillis(1), Duration.ofSeconds(6)), () -> export(table));
+                world.timeline()
+                        .after(random.between(Duration.ofMillis(1), Duration.ofSeconds(6)), () -> export(table));
             }
-        } else if (dice.chance(pauses)) {
+        } else if (random.chance(pauses)) {
             steer(table, "pause", 0, (role, id) -> role.moves().pause(table, id));
-        } else if (dice.chance(10 * pauses)) {
+        } else if (random.chance(10 * pauses)) {
             steer(table, "resume", 0, (role, id) -> role.moves().resume(table, id));
-        } else if (dice.chance(holds)) {
+        } else if (random.chance(holds)) {
             steer(table, "promote", 0, (role, id) -> role.moves().promote(table, id));
             steer(table, "expire", 0, (role, id) -> role.moves().expire(table, id));
-        } else if (dice.chance(batches)) {
+        } else if (random.chance(batches)) {
             planners.act();
-        } else if (dice.chance(repairs) && !isOver) {
-            client.repair(dice.pick(deployment.servers()));
-        } else if (moveIds.get(table).isEmpty() || dice.chance(0.02 + 8 * deletions)) {
+        } else if (random.chance(repairs) && !isOver) {
+            client.repair(random.pick(deployment.servers()));
+        } else if (moveIds.get(table).isEmpty() || random.chance(0.02 + 8 * deletions)) {
             create(table);
         } else {
             move(table);
@@ -205,7 +206,7 @@ final class Operators {
     }
 
     private void order(String what, Member<ServerRole> server, Function<ServerRole, CompletableFuture<?>> call) {
-        if (!isOver && Traffic.bothersWith(server, dice)) {
+        if (!isOver && Traffic.bothersWith(server, random)) {
             server.ask(role -> call.apply(role).thenApply(answer -> "accepted"))
                     .exceptionally(Throwable::getMessage)
                     .thenAccept(answer -> world.trace().note(server, () -> "  " + what + " -> " + answer));
@@ -213,10 +214,10 @@ final class Operators {
     }
 
     private Member<ServerRole> anyServer() {
-        return dice.pick(deployment.servers());
+        return random.pick(deployment.servers());
     }
 
     private int shards() {
-        return 1 << dice.nextInt(4);
+        return 1 << random.nextInt(4);
     }
 }

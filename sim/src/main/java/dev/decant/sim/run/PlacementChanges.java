@@ -1,10 +1,10 @@
 package dev.decant.sim.run;
 
-import dev.decant.core.plan.Placement;
-import dev.decant.core.row.PlacementName;
+import dev.decant.mover.config.Placement;
+import dev.decant.protocol.row.PlacementName;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.World;
-import dev.decant.sim.machine.Dice;
+import dev.decant.sim.machine.SeededRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +18,7 @@ final class PlacementChanges {
     private final Operators operators;
     private final Deployment deployment;
     private final World world;
-    private final Dice dice;
+    private final SeededRandom random;
     private final List<String> names;
     private final boolean isActive;
 
@@ -26,8 +26,8 @@ final class PlacementChanges {
         this.operators = operators;
         this.deployment = deployment;
         world = deployment.world();
-        dice = world.dice();
-        isActive = dice.chance(SHARE_OF_RUNS);
+        random = world.random();
+        isActive = random.chance(SHARE_OF_RUNS);
         names = new ArrayList<>(world.placements());
         names.addAll(isActive ? ADDED : List.of());
     }
@@ -40,23 +40,23 @@ final class PlacementChanges {
 
     /** A short name, which the server that is asked may not know, or may take for another ring's than its peers do. */
     String anyName() {
-        return dice.pick(names);
+        return random.pick(names);
     }
 
     private void act() {
-        String name = dice.pick(ADDED);
-        if (dice.chance(0.3)) {
+        String name = random.pick(ADDED);
+        if (random.chance(0.3)) {
             operators.order("remove " + name, role -> role.plans().remove(name));
-        } else if (dice.chance(0.3)) {
+        } else if (random.chance(0.3)) {
             // What a removal does when an order slips in behind its survey.
             operators.order("close " + name, role -> role.plans().placements().close(name));
         } else {
-            for (int rivals = dice.oneOf(1, 2, 3); rivals > 0; rivals--) {
-                Placement placement =
-                        new Placement(new PlacementName(name, dice.pick(world.placements())).fullName(), false, false);
+            for (int rivals = random.oneOf(1, 2, 3); rivals > 0; rivals--) {
+                Placement placement = new Placement(
+                        new PlacementName(name, random.pick(world.placements())).fullName(), false, false);
                 world.timeline()
                         .after(
-                                dice.between(Duration.ofNanos(1000), Duration.ofSeconds(1)),
+                                random.between(Duration.ofNanos(1000), Duration.ofSeconds(1)),
                                 () -> operators.order(
                                         "add " + placement.name(),
                                         role -> role.plans().placements().add(placement)));

@@ -4,13 +4,13 @@ import dev.decant.sim.Deployment;
 import dev.decant.sim.World;
 import dev.decant.sim.campaign.Outcome;
 import dev.decant.sim.campaign.Simulator;
-import dev.decant.sim.check.Auditor;
 import dev.decant.sim.check.Client;
-import dev.decant.sim.check.Ending;
-import dev.decant.sim.check.Graveyard;
+import dev.decant.sim.check.InvariantChecker;
+import dev.decant.sim.check.PurgeChecker;
+import dev.decant.sim.check.RecoveryChecks;
 import dev.decant.sim.check.Violation;
-import dev.decant.sim.machine.Dice;
-import dev.decant.sim.store.Weather;
+import dev.decant.sim.machine.SeededRandom;
+import dev.decant.sim.store.FaultRates;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,27 +27,27 @@ public final class Run {
     private final boolean isFair;
     private final World world;
     private final Deployment deployment;
-    private final Auditor auditor;
+    private final InvariantChecker auditor;
     private final Client client;
-    private final Graveyard graveyard;
+    private final PurgeChecker purgeChecker;
 
     public Run(long seed) {
         this.seed = seed;
-        Dice dice = new Dice(~seed);
-        isFair = dice.chance(FAIR_SHARE);
-        boolean bulk = dice.chance(0.6);
+        SeededRandom random = new SeededRandom(~seed);
+        isFair = random.chance(FAIR_SHARE);
+        boolean bulk = random.chance(0.6);
         world = new World(
                 seed,
-                SITES.subList(0, dice.oneOf(1, 1, 2, 2, 2, 2, 3, 4)),
-                Map.of("hot", bulk, "cold", bulk && dice.chance(0.8)));
-        Duration lease = Duration.ofSeconds(dice.oneOf(3, 3, 10));
+                SITES.subList(0, random.oneOf(1, 1, 2, 2, 2, 2, 3, 4)),
+                Map.of("hot", bulk, "cold", bulk && random.chance(0.8)));
+        Duration lease = Duration.ofSeconds(random.oneOf(3, 3, 10));
         deployment = new Deployment(
                 world,
                 new Deployment.Shape(
-                        dice.oneOf(2, 2, 3), dice.oneOf(1, 2), lease, SmallLimits.draw(dice, lease, isFair)));
-        auditor = new Auditor(deployment);
+                        random.oneOf(2, 2, 3), random.oneOf(1, 2), lease, SmallLimits.draw(random, lease, isFair)));
+        auditor = new InvariantChecker(deployment);
         client = new Client(auditor);
-        graveyard = new Graveyard(deployment);
+        purgeChecker = new PurgeChecker(deployment);
     }
 
     public Outcome play(Simulator.Reader reader) {
@@ -85,33 +85,33 @@ public final class Run {
     }
 
     private void storm() {
-        Dice dice = world.dice();
-        List<String> tables = IntStream.range(0, dice.oneOf(1, 4, 8, 12))
+        SeededRandom random = world.random();
+        List<String> tables = IntStream.range(0, random.oneOf(1, 4, 8, 12))
                 .mapToObj(number -> "t" + number)
                 .toList();
         Traffic traffic = new Traffic(deployment, client, tables);
         Operators operators = new Operators(deployment, client, tables);
-        Nemesis nemesis = new Nemesis(deployment, graveyard, isFair);
-        Ambush ambush = new Ambush(deployment, operators, nemesis, traffic);
+        Nemesis nemesis = new Nemesis(deployment, purgeChecker, isFair);
+        TargetedFaults ambush = new TargetedFaults(deployment, operators, nemesis, traffic);
         if (isFair) {
-            world.store().setWeather(Weather.CHOPPY);
+            world.store().setFaultRates(FaultRates.CHOPPY);
             client.expectNoFailure();
         } else {
-            world.store().setWeather(Weather.draw(dice));
+            world.store().setFaultRates(FaultRates.draw(random));
             world.store().setSaboteur(ambush);
         }
         world.trace().note("", () -> world.sites() + " " + tables + " " + deployment.shape());
-        world.trace().note("", () -> world.store().weather().toString());
+        world.trace().note("", () -> world.store().faultRates().toString());
 
         nemesis.start();
         operators.start();
         traffic.start();
-        world.runFor(Duration.ofSeconds(dice.oneOf(30, 120, 240)));
+        world.runFor(Duration.ofSeconds(random.oneOf(30, 120, 240)));
         traffic.stop();
         operators.stop();
         nemesis.stop();
 
-        Ending ending = new Ending(auditor, client, graveyard);
+        RecoveryChecks ending = new RecoveryChecks(auditor, client, purgeChecker);
         ending.heal();
         nemesis.setClocksRight();
         ending.run();

@@ -3,8 +3,8 @@ package dev.decant.sim.run;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
-import dev.decant.core.Limits;
-import dev.decant.sim.machine.Dice;
+import dev.decant.mover.config.Limits;
+import dev.decant.sim.machine.SeededRandom;
 import java.time.Duration;
 
 /**
@@ -19,10 +19,10 @@ record SmallLimits(
         int tablesPerAnnouncement,
         int cachedTables,
 
-        int sheetPageLines,
+        int partitionPageLines,
         int pageRows,
         long pageBytes,
-        long stretchBytes,
+        long chunkBytes,
         long sliceBytes,
         int slicesToShare,
         int movesAtOnce,
@@ -34,30 +34,30 @@ record SmallLimits(
         int logsPerMover)
         implements Limits {
 
-    static SmallLimits draw(Dice dice, Duration lease, boolean isFair) {
+    static SmallLimits draw(SeededRandom random, Duration lease, boolean isFair) {
         Limits real = Limits.STANDARD;
-        boolean slices = dice.chance(0.3);
-        boolean eagerPolls = dice.chance(0.05);
+        boolean slices = random.chance(0.3);
+        boolean eagerPolls = random.chance(0.05);
         return new SmallLimits(
-                ofMillis(dice.oneOf(500, 1000, 1000)),
+                ofMillis(random.oneOf(500, 1000, 1000)),
                 lease.multipliedBy(3).dividedBy(2),
                 lease.multipliedBy(3),
-                dice.oneOf(2, real.logBacklog()),
-                dice.oneOf(1, real.tablesPerAnnouncement()),
-                !isFair && dice.chance(0.1) ? 5 : real.cachedTables(),
-                dice.chance(0.25) ? 7 : real.sheetPageLines(),
-                slices ? dice.oneOf(1, 3) : real.pageRows(),
+                random.oneOf(2, real.logBacklog()),
+                random.oneOf(1, real.tablesPerAnnouncement()),
+                !isFair && random.chance(0.1) ? 5 : real.cachedTables(),
+                random.chance(0.25) ? 7 : real.partitionPageLines(),
+                slices ? random.oneOf(1, 3) : real.pageRows(),
                 slices ? 5 : real.pageBytes(),
-                slices ? 10 : real.stretchBytes(),
+                slices ? 10 : real.chunkBytes(),
                 slices ? 15 : real.sliceBytes(),
                 2,
-                dice.oneOf(1, real.movesAtOnce(), real.movesAtOnce(), real.movesAtOnce()),
+                random.oneOf(1, real.movesAtOnce(), real.movesAtOnce(), real.movesAtOnce()),
                 eagerPolls ? real.newsPollBusy() : ofMillis(150),
                 eagerPolls ? real.newsPollIdle() : ofMillis(700),
                 ofSeconds(20),
-                ofSeconds(dice.oneOf(10, 30)),
-                ofSeconds(dice.oneOf(4, 15, 60)),
-                dice.oneOf(2, real.logsPerMover()));
+                ofSeconds(random.oneOf(10, 30)),
+                ofSeconds(random.oneOf(4, 15, 60)),
+                random.oneOf(2, real.logsPerMover()));
     }
 
     @Override

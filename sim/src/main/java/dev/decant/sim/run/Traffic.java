@@ -1,12 +1,12 @@
 package dev.decant.sim.run;
 
-import dev.decant.core.role.ServerRole;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Span;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.Member;
 import dev.decant.sim.check.Client;
-import dev.decant.sim.machine.Dice;
+import dev.decant.sim.machine.SeededRandom;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -17,7 +17,7 @@ final class Traffic {
 
     private final Deployment deployment;
     private final Client client;
-    private final Dice dice;
+    private final SeededRandom random;
     private final List<String> tables;
     private final List<Key> keys;
     private final long meanGapNanos;
@@ -29,17 +29,17 @@ final class Traffic {
         this.deployment = deployment;
         this.client = client;
         this.tables = tables;
-        dice = deployment.world().dice();
-        keys = KEYS.subList(0, dice.oneOf(1, 3, 6, 12));
+        random = deployment.world().random();
+        keys = KEYS.subList(0, random.oneOf(1, 3, 6, 12));
         // Heavy writing soon covers up a write that was lost, and light traffic seldom meets a narrow window.
-        meanGapNanos = dice.oneOf(100, 400, 1_000, 2_000) * 1_000_000L / tables.size();
-        writeShare = dice.oneOf(0.1, 0.3, 0.6);
+        meanGapNanos = random.oneOf(100, 400, 1_000, 2_000) * 1_000_000L / tables.size();
+        writeShare = random.oneOf(0.1, 0.3, 0.6);
     }
 
     void start() {
-        deployment.world().timeline().after(dice.nextLong(2 * meanGapNanos), () -> {
+        deployment.world().timeline().after(random.nextLong(2 * meanGapNanos), () -> {
             if (!isOver) {
-                visit(dice.pick(tables));
+                visit(random.pick(tables));
                 start();
             }
         });
@@ -50,43 +50,43 @@ final class Traffic {
     }
 
     /** A few requests that wait at a paused server find all that a thousand would. */
-    static boolean bothersWith(Member<ServerRole> server, Dice dice) {
-        return server.machine().isRunning() || dice.chance(0.05);
+    static boolean bothersWith(Member<ServerRole> server, SeededRandom random) {
+        return server.machine().isRunning() || random.chance(0.05);
     }
 
     /** One request, or a batch, which is several at once to one server. */
     void visit(String table) {
-        Member<ServerRole> server = dice.pick(deployment.servers());
-        for (int left = isOver || !bothersWith(server, dice) ? 0 : dice.chance(0.05) ? 4 : 1; left > 0; left--) {
+        Member<ServerRole> server = random.pick(deployment.servers());
+        for (int left = isOver || !bothersWith(server, random) ? 0 : random.chance(0.05) ? 4 : 1; left > 0; left--) {
             request(server, table);
         }
     }
 
     private void request(Member<ServerRole> server, String table) {
-        if (!dice.chance(writeShare)) {
-            if (dice.chance(0.1)) {
-                int segments = dice.oneOf(1, 1, 3);
-                scan(server, table, Span.slice(dice.nextInt(segments), segments));
+        if (!random.chance(writeShare)) {
+            if (random.chance(0.1)) {
+                int segments = random.oneOf(1, 1, 3);
+                scan(server, table, HashRange.slice(random.nextInt(segments), segments));
             } else {
-                client.get(server, table, dice.pick(keys));
+                client.get(server, table, random.pick(keys));
             }
-        } else if (dice.chance(0.2)) {
-            client.delete(server, table, dice.pick(keys));
+        } else if (random.chance(0.2)) {
+            client.delete(server, table, random.pick(keys));
         } else {
-            client.put(server, table, dice.pick(keys), "d" + documents++);
+            client.put(server, table, random.pick(keys), "d" + documents++);
         }
     }
 
     /** The cursor goes on at any server. */
-    private void scan(Member<ServerRole> server, String table, Span span) {
-        client.scan(server, table, span, dice.oneOf(2, 100)).thenAccept(page -> {
-            if (page.end() < span.to() && !isOver) {
+    private void scan(Member<ServerRole> server, String table, HashRange range) {
+        client.scan(server, table, range, random.oneOf(2, 100)).thenAccept(page -> {
+            if (page.end() < range.to() && !isOver) {
                 deployment
                         .world()
                         .timeline()
                         .after(
-                                dice.nextLong(meanGapNanos),
-                                () -> scan(dice.pick(deployment.servers()), table, span.startingAt(page.end())));
+                                random.nextLong(meanGapNanos),
+                                () -> scan(random.pick(deployment.servers()), table, range.startingAt(page.end())));
             }
         });
     }

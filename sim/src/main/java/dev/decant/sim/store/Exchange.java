@@ -1,6 +1,6 @@
 package dev.decant.sim.store;
 
-import dev.decant.core.port.Unavailable;
+import dev.decant.protocol.port.Unavailable;
 import java.util.concurrent.CompletableFuture;
 
 /** A call in flight. Its future completes on the caller's loop, so never while the caller is paused. */
@@ -11,17 +11,17 @@ final class Exchange<T> {
     private final Store store;
     private final Call call;
     private final Ring ring;
-    private final Fate fate;
+    private final CallOutcome fate;
     private final CompletableFuture<T> future = new CompletableFuture<>();
 
-    Exchange(Store store, Call call, Ring ring, Fate fate) {
+    Exchange(Store store, Call call, Ring ring, CallOutcome fate) {
         this.store = store;
         this.call = call;
         this.ring = ring;
         this.fate = fate;
     }
 
-    Fate fate() {
+    CallOutcome fate() {
         return fate;
     }
 
@@ -33,8 +33,8 @@ final class Exchange<T> {
     long gap() {
         long crossing = call.verb() == Call.Verb.SETTLE && store.sites > 1 ? ROUND_TRIP_NANOS / 2 : 0;
         return crossing
-                + (fate == Fate.RAGGED
-                        ? 1 + store.dice.nextLong(store.weather().stall().toNanos())
+                + (fate == CallOutcome.RAGGED
+                        ? 1 + store.random.nextLong(store.faultRates().stall().toNanos())
                         : 0);
     }
 
@@ -48,7 +48,7 @@ final class Exchange<T> {
     }
 
     void answer(T result) {
-        if (fate == Fate.UNANSWERED) {
+        if (fate == CallOutcome.UNANSWERED) {
             fail("timed out");
             return;
         }
@@ -56,7 +56,7 @@ final class Exchange<T> {
             store.trace.note(call.caller(), () -> "  " + call + (result == null ? "" : " -> " + result));
         }
         Runnable arrive = () -> call.caller().accept(() -> future.complete(result));
-        if (fate == Fate.ANSWER_PARKED) {
+        if (fate == CallOutcome.ANSWER_PARKED) {
             store.park(arrive);
         } else {
             next(arrive);
@@ -68,10 +68,10 @@ final class Exchange<T> {
     }
 
     void fail(RuntimeException failure) {
-        if (store.trace.wantsEveryCall() || fate == Fate.GHOST || fate == Fate.SCATTERED) {
+        if (store.trace.wantsEveryCall() || fate == CallOutcome.GHOST || fate == CallOutcome.SCATTERED) {
             store.trace.note(call.caller(), () -> "  " + call + " FAILS (" + fate + "): " + failure.getMessage());
         }
-        long wait = store.dice.chance(0.3) ? TIMEOUT_NANOS : store.dice.nextLong(TIMEOUT_NANOS / 100);
+        long wait = store.random.chance(0.3) ? TIMEOUT_NANOS : store.random.nextLong(TIMEOUT_NANOS / 100);
         store.timeline.after(wait, () -> call.caller().accept(() -> future.completeExceptionally(failure)));
     }
 }

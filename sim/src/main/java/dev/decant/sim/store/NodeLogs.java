@@ -1,12 +1,12 @@
 package dev.decant.sim.store;
 
-import dev.decant.core.port.ChangeLog.Change;
-import dev.decant.core.port.ChangeLog.Excerpt;
-import dev.decant.core.port.ChangeLog.Mark;
-import dev.decant.core.port.ChangeLog.Source;
-import dev.decant.core.row.ShardId;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
+import dev.decant.protocol.port.ChangeLog.Change;
+import dev.decant.protocol.port.ChangeLog.Excerpt;
+import dev.decant.protocol.port.ChangeLog.Mark;
+import dev.decant.protocol.port.ChangeLog.Source;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.ShardId;
+import dev.decant.protocol.row.Storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -74,13 +74,13 @@ public final class NodeLogs {
 
     void append(int replicas, Storage storage, long hash, int sender) {
         ShardId shard = ShardId.of(storage, hash);
-        Span span = sender == Partition.BY_FILE ? storage.spanOf(shard.index()) : new Span(hash, hash + 1);
+        HashRange range = sender == Partition.BY_FILE ? storage.rangeOf(shard.index()) : new HashRange(hash, hash + 1);
         for (int rest = replicas; rest != 0; rest &= rest - 1) {
             int replica = Integer.numberOfTrailingZeros(rest);
             Source source = sender == Partition.BY_FILE
                     ? Source.FILE
                     : sender == replica / Replicas.PER_SITE ? Source.LOCAL_WRITE : Source.REMOTE_WRITE;
-            logs[2 * replica + shard.index() % 2].changes.add(new Change(shard, span, source));
+            logs[2 * replica + shard.index() % 2].changes.add(new Change(shard, range, source));
         }
     }
 

@@ -1,6 +1,6 @@
 package dev.decant.sim.store;
 
-import dev.decant.sim.machine.Timeline;
+import dev.decant.sim.machine.EventQueue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -46,7 +46,7 @@ final class Partition<K extends Comparable<K>, V> {
         }
     }
 
-    private final Timeline timeline;
+    private final EventQueue timeline;
     private final int home;
     private final Comparator<V> tieBreak;
     private final NavigableMap<K, Cell<K, V>[]> copies = new TreeMap<>();
@@ -54,7 +54,7 @@ final class Partition<K extends Comparable<K>, V> {
     private long nextForgetting = NEVER;
     private Arrivals<K> arrivals = (replicas, key, sender) -> {};
 
-    Partition(Timeline timeline, int home, Comparator<V> tieBreak) {
+    Partition(EventQueue timeline, int home, Comparator<V> tieBreak) {
         this.timeline = timeline;
         this.home = home;
         this.tieBreak = tieBreak;

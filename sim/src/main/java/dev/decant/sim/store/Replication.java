@@ -1,7 +1,7 @@
 package dev.decant.sim.store;
 
-import dev.decant.sim.machine.Dice;
-import dev.decant.sim.machine.Timeline;
+import dev.decant.sim.machine.EventQueue;
+import dev.decant.sim.machine.SeededRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,24 +39,24 @@ public final class Replication {
             }
             if (!cut[from][to] && ring.health(to) == Ring.Health.UP) {
                 write.accept(replicas);
-            } else if (!dice.chance(weather.get().lostHints())) {
+            } else if (!random.chance(faultRates.get().lostHints())) {
                 hints.add(this);
             }
         }
     }
 
-    private final Timeline timeline;
-    private final Dice dice;
-    private final Supplier<Weather> weather;
+    private final EventQueue timeline;
+    private final SeededRandom random;
+    private final Supplier<FaultRates> faultRates;
     private final int sites;
     private final boolean[][] cut;
     private final Set<Shipment> underWay = new LinkedHashSet<>();
     private List<Shipment> hints = new ArrayList<>();
 
-    Replication(Timeline timeline, Dice dice, Supplier<Weather> weather, int sites) {
+    Replication(EventQueue timeline, SeededRandom random, Supplier<FaultRates> faultRates, int sites) {
         this.timeline = timeline;
-        this.dice = dice;
-        this.weather = weather;
+        this.random = random;
+        this.faultRates = faultRates;
         this.sites = sites;
         cut = new boolean[sites][sites];
     }
@@ -78,7 +78,7 @@ public final class Replication {
     public void replayHints() {
         List<Shipment> waiting = hints;
         hints = new ArrayList<>();
-        waiting.forEach(hint -> dispatch(hint, dice.nextLong(REPLAY_NANOS)));
+        waiting.forEach(hint -> dispatch(hint, random.nextLong(REPLAY_NANOS)));
     }
 
     public void loseHints() {
@@ -101,15 +101,15 @@ public final class Replication {
 
     /** The rest of a write that a quorum of its site is getting. */
     void follow(Ring ring, int site, int remaining, IntConsumer write) {
-        Weather now = weather.get();
+        FaultRates now = faultRates.get();
         for (int to = 0; to < sites; to++) {
             int replicas = remaining & Replicas.ofSite(to);
-            int missed = to == site || dice.chance(now.misses() / 2) ? replicas & missable(site, to) : 0;
-            if (missed != 0 && !dice.chance(now.lostHints())) {
-                dispatch(new Shipment(ring, site, to, missed, write), dice.nextLong(REPLAY_NANOS));
+            int missed = to == site || random.chance(now.misses() / 2) ? replicas & missable(site, to) : 0;
+            if (missed != 0 && !random.chance(now.lostHints())) {
+                dispatch(new Shipment(ring, site, to, missed, write), random.nextLong(REPLAY_NANOS));
             }
             if (replicas != missed) {
-                long travel = ONE_WAY_NANOS + dice.nextLong(ONE_WAY_NANOS) + ring.lagNanos(to);
+                long travel = ONE_WAY_NANOS + random.nextLong(ONE_WAY_NANOS) + ring.lagNanos(to);
                 dispatch(new Shipment(ring, site, to, replicas & ~missed, write), travel);
             }
         }
@@ -117,15 +117,15 @@ public final class Replication {
 
     /** Another site may miss a write on any of its replicas, even on all: nobody waited for it. */
     private int missable(int site, int to) {
-        return to == site ? Replicas.ofSite(to) : dice.nextInt(1 << Replicas.MOST);
+        return to == site ? Replicas.ofSite(to) : random.nextInt(1 << Replicas.MOST);
     }
 
     /** A write that failed. */
     void scatter(Ring ring, int site, int home, IntConsumer write) {
         for (int to = 0; to < sites; to++) {
-            int replicas = home & Replicas.ofSite(to) & dice.nextInt(1 << Replicas.MOST);
-            if (replicas != 0 && dice.chance(0.7)) {
-                long delay = dice.between(SOONEST, weather.get().lateness());
+            int replicas = home & Replicas.ofSite(to) & random.nextInt(1 << Replicas.MOST);
+            if (replicas != 0 && random.chance(0.7)) {
+                long delay = random.between(SOONEST, faultRates.get().lateness());
                 dispatch(new Shipment(ring, site, to, replicas, write), delay);
             }
         }

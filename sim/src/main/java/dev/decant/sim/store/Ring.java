@@ -1,6 +1,6 @@
 package dev.decant.sim.store;
 
-import dev.decant.sim.machine.Dice;
+import dev.decant.sim.machine.SeededRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -94,8 +94,8 @@ public final class Ring {
     }
 
     /** Like the real one, the store keeps asking the same two replicas, so that a write on the third can hide for long. */
-    int quorum(int site, Dice dice, double wander) {
-        return Replicas.allBut(site, dice.chance(wander) ? dice.nextInt(Replicas.PER_SITE) : avoided[site]);
+    int quorum(int site, SeededRandom random, double wander) {
+        return Replicas.allBut(site, random.chance(wander) ? random.nextInt(Replicas.PER_SITE) : avoided[site]);
     }
 
     <P extends Partition<?, ?>> P hold(P partition) {

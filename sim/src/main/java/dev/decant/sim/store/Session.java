@@ -1,12 +1,12 @@
 package dev.decant.sim.store;
 
-import dev.decant.core.port.Bulk;
-import dev.decant.core.port.ChangeLog;
-import dev.decant.core.port.Ledger;
-import dev.decant.core.port.Rows;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Storage;
+import dev.decant.protocol.port.BulkTransfer;
+import dev.decant.protocol.port.ChangeLog;
+import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.port.RowStore;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
 import dev.decant.sim.machine.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 
-/** One process's connection to its site's storage nodes. It deals each call its {@link Fate}, and plays it out. */
+/** One process's connection to its site's storage nodes. It deals each call its {@link CallOutcome}, and plays it out. */
 public final class Session {
     private static final long FASTEST_NANOS = 200_000;
     private static final long JITTER_NANOS = 2_000_000;
@@ -32,15 +32,15 @@ public final class Session {
         site = machine.site();
     }
 
-    public Ledger ledger() {
-        return new SimulatedLedger(this);
+    public MetadataStore metadata() {
+        return new SimulatedMetadataStore(this);
     }
 
-    public Rows rows() {
-        return new SimulatedRows(this);
+    public RowStore rows() {
+        return new SimulatedRowStore(this);
     }
 
-    public Bulk bulk() {
+    public BulkTransfer bulk() {
         return new SimulatedBulk(this);
     }
 
@@ -60,13 +60,13 @@ public final class Session {
     <T> CompletableFuture<T> send(Call call, Ring ring, Consumer<Exchange<T>> work) {
         Exchange<T> exchange = new Exchange<>(store, call, ring, fateOf(call));
         Runnable arrive = () -> {
-            if (exchange.fate() == Fate.REFUSED || ring.health(site) == Ring.Health.DEAD) {
+            if (exchange.fate() == CallOutcome.REFUSED || ring.health(site) == Ring.Health.DEAD) {
                 exchange.fail("did not answer");
             } else {
                 work.accept(exchange);
             }
         };
-        long travel = FASTEST_NANOS + store.dice.nextLong(JITTER_NANOS) + exchange.gap();
+        long travel = FASTEST_NANOS + store.random.nextLong(JITTER_NANOS) + exchange.gap();
         switch (exchange.fate()) {
             case HELD -> store.timeline.after(travel, () -> machine.accept(arrive));
             case PARKED -> store.park(arrive);
@@ -75,23 +75,24 @@ public final class Session {
         return exchange.future();
     }
 
-    private Fate fateOf(Call call) {
+    private CallOutcome fateOf(Call call) {
         if (machine.link() != Machine.Link.UP) {
-            return machine.link() == Machine.Link.MUTE ? Fate.REFUSED : Fate.UNANSWERED;
+            return machine.link() == Machine.Link.MUTE ? CallOutcome.REFUSED : CallOutcome.UNANSWERED;
         }
-        return store.saboteur().fateOf(call).orElseGet(this::fateByWeather);
+        return store.saboteur().fateOf(call).orElseGet(this::fateByFaultRates);
     }
 
-    private Fate fateByWeather() {
-        Weather weather = store.weather();
-        if (store.dice.chance(weather.pauses())) {
-            machine.pause(store.dice.between(SHORTEST_PAUSE, weather.longestPause()));
-            return store.dice.oneOf(Fate.HELD, Fate.SMOOTH);
+    private CallOutcome fateByFaultRates() {
+        FaultRates faultRates = store.faultRates();
+        if (store.random.chance(faultRates.pauses())) {
+            machine.pause(store.random.between(SHORTEST_PAUSE, faultRates.longestPause()));
+            return store.random.oneOf(CallOutcome.HELD, CallOutcome.SMOOTH);
         }
-        if (store.dice.chance(weather.failures())) {
-            return store.dice.oneOf(Fate.REFUSED, Fate.UNANSWERED, Fate.GHOST, Fate.SCATTERED);
+        if (store.random.chance(faultRates.failures())) {
+            return store.random.oneOf(
+                    CallOutcome.REFUSED, CallOutcome.UNANSWERED, CallOutcome.GHOST, CallOutcome.SCATTERED);
         }
-        return store.dice.chance(weather.ragged()) ? Fate.RAGGED : Fate.SMOOTH;
+        return store.random.chance(faultRates.ragged()) ? CallOutcome.RAGGED : CallOutcome.SMOOTH;
     }
 
     /** A write of several parts, each of which lands by itself. */
@@ -100,14 +101,14 @@ public final class Session {
         return send(call, ring, exchange -> {
             if (ring.health(site) == Ring.Health.FULL) {
                 exchange.fail("is full");
-            } else if (exchange.fate() == Fate.GHOST) {
+            } else if (exchange.fate() == CallOutcome.GHOST) {
                 parts.forEach(part -> part.accept(ring.avoidedReplica(site)));
                 exchange.fail("timed out");
-            } else if (exchange.fate() == Fate.SKIMPED) {
+            } else if (exchange.fate() == CallOutcome.SKIMPED) {
                 parts.forEach(part -> part.accept(Replicas.ofSite(site) & ~ring.avoidedReplica(site)));
                 store.stored(call);
                 exchange.answer(null);
-            } else if (exchange.fate() == Fate.SCATTERED) {
+            } else if (exchange.fate() == CallOutcome.SCATTERED) {
                 parts.forEach(part -> store.replication().scatter(ring, site, home, part));
                 exchange.fail("timed out");
             } else {
@@ -118,12 +119,12 @@ public final class Session {
 
     /** In a ragged write, some parts are on one replica for a while before all are on a quorum. */
     private void land(Call call, Exchange<Void> exchange, Ring ring, int home, List<IntConsumer> parts) {
-        int replicas = store.dice.chance(store.weather().misses())
-                ? Replicas.allBut(site, store.dice.nextInt(Replicas.PER_SITE))
+        int replicas = store.random.chance(store.faultRates().misses())
+                ? Replicas.allBut(site, store.random.nextInt(Replicas.PER_SITE))
                 : Replicas.ofSite(site);
         IntConsumer whole = targets -> parts.forEach(part -> part.accept(targets));
-        if (exchange.fate() == Fate.RAGGED) {
-            parts.forEach(part -> part.accept(replicas & store.dice.nextInt(1 << Replicas.MOST)));
+        if (exchange.fate() == CallOutcome.RAGGED) {
+            parts.forEach(part -> part.accept(replicas & store.random.nextInt(1 << Replicas.MOST)));
         }
         if (home != replicas) {
             store.replication().follow(ring, site, home & ~replicas, whole);
@@ -143,11 +144,13 @@ public final class Session {
             Call call, Ring ring, Partition<K, V> partition, Range<K> range, Function<List<V>, T> shape) {
         return send(call, ring, exchange -> {
             int replicas = quorums(call, ring, partition.home());
-            if (replicas == 0 || exchange.fate() == Fate.GHOST || exchange.fate() == Fate.SCATTERED) {
+            if (replicas == 0 || exchange.fate() == CallOutcome.GHOST || exchange.fate() == CallOutcome.SCATTERED) {
                 exchange.fail("timed out");
                 return;
             }
-            int early = exchange.fate() == Fate.RAGGED ? Math.min(range.limit, 1 + store.dice.nextInt(4)) : range.limit;
+            int early = exchange.fate() == CallOutcome.RAGGED
+                    ? Math.min(range.limit, 1 + store.random.nextInt(4))
+                    : range.limit;
             Partition.Found<K, V> head = partition.read(replicas, range.from, true, range.to, early, site);
             if (early == range.limit || head.cells().size() < early) {
                 finishRead(exchange, replicas, head, shape);
@@ -170,7 +173,7 @@ public final class Session {
             Call call, Ring ring, Partition<K, V> partition, List<Range<K>> ranges, Function<List<V>, T> shape) {
         return send(call, ring, exchange -> {
             int replicas = quorums(call, ring, partition.home());
-            if (replicas == 0 || exchange.fate() == Fate.GHOST || exchange.fate() == Fate.SCATTERED) {
+            if (replicas == 0 || exchange.fate() == CallOutcome.GHOST || exchange.fate() == CallOutcome.SCATTERED) {
                 exchange.fail("timed out");
                 return;
             }
@@ -201,14 +204,14 @@ public final class Session {
 
     /** The replicas that a read asks, or none if a site that it needs is out of reach. */
     private int quorums(Call call, Ring ring, int home) {
-        double wander = store.weather().wander();
-        int replicas = ring.quorum(site, store.dice, wander);
+        double wander = store.faultRates().wander();
+        int replicas = ring.quorum(site, store.random, wander);
         for (int other = 0; call.verb() == Call.Verb.SETTLE && other < store.sites; other++) {
             if (other != site && (home & Replicas.ofSite(other)) != 0) {
                 if (!store.replication().connects(site, other) || ring.health(other) != Ring.Health.UP) {
                     return 0;
                 }
-                replicas |= ring.quorum(other, store.dice, wander);
+                replicas |= ring.quorum(other, store.random, wander);
             }
         }
         return replicas;

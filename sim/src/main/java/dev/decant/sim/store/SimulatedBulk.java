@@ -1,11 +1,11 @@
 package dev.decant.sim.store;
 
-import dev.decant.core.port.Bulk;
-import dev.decant.core.row.CorruptRow;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
+import dev.decant.protocol.port.BulkTransfer;
+import dev.decant.protocol.row.CorruptRow;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
 import dev.decant.sim.store.Call.Verb;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,10 +14,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
-record SimulatedBulk(Session session) implements Bulk {
+record SimulatedBulk(Session session) implements BulkTransfer {
     private static final long DISK_BYTES = 1L << 40;
 
-    private record Doubts(List<Key> lacking, List<Span> unproven) {}
+    private record Doubts(List<Key> lacking, List<HashRange> unproven) {}
 
     @Override
     public boolean serves(String placement) {
@@ -25,27 +25,28 @@ record SimulatedBulk(Session session) implements Bulk {
     }
 
     @Override
-    public CompletableFuture<Stretch> load(Storage from, Storage to, Span span, long bytes) {
-        int source = Replicas.one(session.site, session.store.dice.nextInt(Replicas.PER_SITE));
-        return cover(Verb.LOAD, from, to, source, span, bytes, (row, doubts) -> {
-            boolean isMissed = session.store.dice.chance(session.store.weather().misses());
-            int reached = isMissed ? session.store.dice.nextInt(1 << Replicas.MOST) : -1;
+    public CompletableFuture<Chunk> load(Storage from, Storage to, HashRange range, long bytes) {
+        int source = Replicas.one(session.site, session.store.random.nextInt(Replicas.PER_SITE));
+        return cover(Verb.LOAD, from, to, source, range, bytes, (row, doubts) -> {
+            boolean isMissed =
+                    session.store.random.chance(session.store.faultRates().misses());
+            int reached = isMissed ? session.store.random.nextInt(1 << Replicas.MOST) : -1;
             session.partition(to).put(Replicas.ofSite(session.site) & reached, Store.cell(row), Partition.BY_FILE);
         });
     }
 
     /** It looks no further than it must: a row that only one replica has raises no doubt. */
     @Override
-    public CompletableFuture<Stretch> compare(Storage from, Storage to, Span span, long bytes) {
+    public CompletableFuture<Chunk> compare(Storage from, Storage to, HashRange range, long bytes) {
         Partition<Key, Row> source = session.partition(from);
         Partition<Key, Row> target = session.partition(to);
-        return cover(Verb.COMPARE, from, to, Replicas.ofSite(session.site), span, bytes, (row, doubts) -> {
+        return cover(Verb.COMPARE, from, to, Replicas.ofSite(session.site), range, bytes, (row, doubts) -> {
             Partition.Cell<Key, Row> has = target.assured(session.site, row.key());
             Partition.Cell<Key, Row> had = source.assured(session.site, row.key());
             boolean differs = target.newer(has, had) != has || source.newer(had, has) != had;
-            Span doubt = new Span(row.key().hash(), row.key().hash() + 1);
+            HashRange doubt = new HashRange(row.key().hash(), row.key().hash() + 1);
             boolean isDamaged = has != null && !has.value().isIntact();
-            if (differs && !isDamaged && session.store.dice.chance(0.7)) {
+            if (differs && !isDamaged && session.store.random.chance(0.7)) {
                 doubts.lacking().add(row.key());
             } else if ((differs || isDamaged) && !doubts.unproven().contains(doubt)) {
                 doubts.unproven().add(doubt);
@@ -53,18 +54,24 @@ record SimulatedBulk(Session session) implements Bulk {
         });
     }
 
-    private List<Row> rowsIn(Storage storage, int replicas, Span span) {
-        Key first = SimulatedRows.edge(span.from());
-        Key end = SimulatedRows.edge(span.to());
+    private List<Row> rowsIn(Storage storage, int replicas, HashRange range) {
+        Key first = SimulatedRowStore.edge(range.from());
+        Key end = SimulatedRowStore.edge(range.to());
         return Store.values(session.partition(storage)
                 .read(replicas, first, true, end, Integer.MAX_VALUE, session.site)
                 .cells());
     }
 
-    private CompletableFuture<Stretch> cover(
-            Verb verb, Storage from, Storage to, int replicas, Span span, long budget, BiConsumer<Row, Doubts> visit) {
-        if (span.isEmpty() || !serves(from.placement()) || !serves(to.placement())) {
-            throw new IllegalArgumentException("cannot " + verb + " " + span + " of " + from + " and " + to);
+    private CompletableFuture<Chunk> cover(
+            Verb verb,
+            Storage from,
+            Storage to,
+            int replicas,
+            HashRange range,
+            long budget,
+            BiConsumer<Row, Doubts> visit) {
+        if (range.isEmpty() || !serves(from.placement()) || !serves(to.placement())) {
+            throw new IllegalArgumentException("cannot " + verb + " " + range + " of " + from + " and " + to);
         }
         Ring destination = session.ring(to);
         Call call = new Call(session.machine, verb, to, List.of(from));
@@ -74,18 +81,18 @@ record SimulatedBulk(Session session) implements Bulk {
                 exchange.fail("cannot use ring " + destination + ", which is " + health);
                 return;
             }
-            boolean meetsGhosts = verb == Verb.LOAD && exchange.fate() == Fate.GHOST;
+            boolean meetsGhosts = verb == Verb.LOAD && exchange.fate() == CallOutcome.GHOST;
             int asked = meetsGhosts ? session.store.ring(from.placement()).avoidedReplica(session.site) : replicas;
             Map<Key, Row> byKey = new TreeMap<>();
             if (verb == Verb.COMPARE) {
-                rowsIn(to, replicas, span).stream().filter(Row::isIntact).forEach(row -> byKey.put(row.key(), row));
+                rowsIn(to, replicas, range).stream().filter(Row::isIntact).forEach(row -> byKey.put(row.key(), row));
             }
-            rowsIn(from, asked, span).forEach(row -> byKey.put(row.key(), row));
+            rowsIn(from, asked, range).forEach(row -> byKey.put(row.key(), row));
             List<Row> rows = List.copyOf(byKey.values());
             exchange.next(() -> {
                 try {
-                    boolean isIdle = verb == Verb.LOAD && exchange.fate() == Fate.SKIMPED;
-                    exchange.answer(visit(from, rows, span, budget, isIdle ? (row, doubts) -> {} : visit));
+                    boolean isIdle = verb == Verb.LOAD && exchange.fate() == CallOutcome.SKIMPED;
+                    exchange.answer(visit(from, rows, range, budget, isIdle ? (row, doubts) -> {} : visit));
                 } catch (CorruptRow corrupt) {
                     exchange.fail(corrupt);
                 }
@@ -93,7 +100,8 @@ record SimulatedBulk(Session session) implements Bulk {
         });
     }
 
-    private static Stretch visit(Storage from, List<Row> rows, Span span, long budget, BiConsumer<Row, Doubts> visit) {
+    private static Chunk visit(
+            Storage from, List<Row> rows, HashRange range, long budget, BiConsumer<Row, Doubts> visit) {
         Doubts doubts = new Doubts(new ArrayList<>(), new ArrayList<>());
         long bytes = 0;
         for (int seen = 0; seen < rows.size(); seen++) {
@@ -101,12 +109,12 @@ record SimulatedBulk(Session session) implements Bulk {
             if (seen > 0
                     && bytes >= budget
                     && row.key().hash() > rows.get(seen - 1).key().hash()) {
-                return new Stretch(row.key().hash(), seen, bytes, doubts.lacking(), doubts.unproven());
+                return new Chunk(row.key().hash(), seen, bytes, doubts.lacking(), doubts.unproven());
             }
             visit.accept(CorruptRow.check(from, row), doubts);
             bytes += row.bytes();
         }
-        return new Stretch(span.to(), rows.size(), bytes, doubts.lacking(), doubts.unproven());
+        return new Chunk(range.to(), rows.size(), bytes, doubts.lacking(), doubts.unproven());
     }
 
     /** Nothing is too large to read here, so no storage counts as large. */
@@ -122,7 +130,7 @@ record SimulatedBulk(Session session) implements Bulk {
     }
 
     @Override
-    public CompletableFuture<Void> requireRoom(Storage storage, Span span, long bytes) {
+    public CompletableFuture<Void> requireRoom(Storage storage, HashRange range, long bytes) {
         Ring ring = session.store.ring(storage.placement());
         return session.send(new Call(session.machine, Verb.ROOM, storage), ring, exchange -> exchange.answer(null));
     }

@@ -1,8 +1,8 @@
 package dev.decant.sim.store;
 
-import dev.decant.core.port.ChangeLog;
-import dev.decant.core.row.ShardId;
-import dev.decant.core.row.Storage;
+import dev.decant.protocol.port.ChangeLog;
+import dev.decant.protocol.row.ShardId;
+import dev.decant.protocol.row.Storage;
 import dev.decant.sim.store.Call.Verb;
 import java.util.List;
 import java.util.Map;

@@ -1,16 +1,16 @@
 package dev.decant.sim.store;
 
-import dev.decant.core.plan.Placements;
-import dev.decant.core.port.Line;
-import dev.decant.core.port.Sheet;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.PlacementName;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.ShardId;
-import dev.decant.core.row.Storage;
-import dev.decant.sim.machine.Dice;
+import dev.decant.mover.config.PlacementRegistry;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.PlacementName;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.ShardId;
+import dev.decant.protocol.row.Storage;
+import dev.decant.sim.machine.EventQueue;
 import dev.decant.sim.machine.Machine;
-import dev.decant.sim.machine.Timeline;
+import dev.decant.sim.machine.SeededRandom;
 import dev.decant.sim.machine.Trace;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,53 +26,53 @@ import java.util.function.Consumer;
 public final class Store {
     public static final String CATALOG = "catalog";
 
-    final Timeline timeline;
-    final Dice dice;
+    final EventQueue timeline;
+    final SeededRandom random;
     final Trace trace;
     final int sites;
 
     private final Replication replication;
     private final Ring catalog;
     private final Map<String, Ring> rings = new TreeMap<>();
-    private final Map<String, Partition<String, Line>> sharedSheets = new HashMap<>();
-    private final List<Map<String, Partition<String, Line>>> siteSheets = new ArrayList<>();
+    private final Map<String, Partition<String, MetadataRow>> sharedPartitions = new HashMap<>();
+    private final List<Map<String, Partition<String, MetadataRow>>> sitePartitions = new ArrayList<>();
     private final Map<Storage, Partition<Key, Row>> storages = new LinkedHashMap<>();
     private final Map<String, Storage> storagesById = new HashMap<>();
     private final List<Runnable> parked = new ArrayList<>();
-    private final Map<Machine, Placements> lookups = new HashMap<>();
-    private Weather weather = Weather.CALM;
-    private Saboteur saboteur = call -> Optional.empty();
+    private final Map<Machine, PlacementRegistry> lookups = new HashMap<>();
+    private FaultRates faultRates = FaultRates.CALM;
+    private FaultInjector saboteur = call -> Optional.empty();
     private Consumer<Call> onWrite = call -> {};
     private Consumer<Call> onStored = call -> {};
     private Consumer<Storage> onPurge = storage -> {};
 
     /** @param placements each one's name, and whether its ring offers the bulk calls */
-    public Store(Timeline timeline, Dice dice, Trace trace, int sites, Map<String, Boolean> placements) {
+    public Store(EventQueue timeline, SeededRandom random, Trace trace, int sites, Map<String, Boolean> placements) {
         if (sites > Replicas.MOST_SITES) {
             throw new IllegalArgumentException("at most " + Replicas.MOST_SITES + " sites");
         }
         this.timeline = timeline;
-        this.dice = dice;
+        this.random = random;
         this.trace = trace;
         this.sites = sites;
-        replication = new Replication(timeline, dice, this::weather, sites);
+        replication = new Replication(timeline, random, this::faultRates, sites);
         catalog = new Ring(CATALOG, false, sites);
         rings.put(CATALOG, catalog);
         placements.forEach((name, offersBulk) -> rings.put(name, new Ring(name, offersBulk, sites)));
         for (int site = 0; site < sites; site++) {
-            siteSheets.add(new HashMap<>());
+            sitePartitions.add(new HashMap<>());
         }
     }
 
-    public Weather weather() {
-        return weather;
+    public FaultRates faultRates() {
+        return faultRates;
     }
 
-    public void setWeather(Weather newWeather) {
-        weather = newWeather;
+    public void setFaultRates(FaultRates newFaultRates) {
+        faultRates = newFaultRates;
     }
 
-    public void setSaboteur(Saboteur newSaboteur) {
+    public void setSaboteur(FaultInjector newSaboteur) {
         saboteur = newSaboteur;
     }
 
@@ -92,7 +92,7 @@ public final class Store {
     }
 
     /** From now on the process finds a storage's ring by its own list of placements, and not by the storage. */
-    public void lookUpRings(Machine process, Placements placements) {
+    public void lookUpRings(Machine process, PlacementRegistry placements) {
         lookups.put(process, placements);
     }
 
@@ -144,8 +144,8 @@ public final class Store {
         return values(rows(storage).cells(Replicas.ofSite(site)));
     }
 
-    public List<Line> visible(int site, Sheet sheet) {
-        return values(lines(sheet, site).cells(Replicas.ofSite(site)));
+    public List<MetadataRow> visible(int site, MetadataPartition partition) {
+        return values(lines(partition, site).cells(Replicas.ofSite(site)));
     }
 
     /** Puts a row on every replica at once: to fill a table for a test, or to spoil one. */
@@ -161,7 +161,7 @@ public final class Store {
                 .orElse(storage);
     }
 
-    Saboteur saboteur() {
+    FaultInjector saboteur() {
         return saboteur;
     }
 
@@ -185,13 +185,13 @@ public final class Store {
         return catalog;
     }
 
-    Partition<String, Line> lines(Sheet sheet, int site) {
-        boolean isShared = sheet.scope() == Sheet.Scope.EVERYWHERE;
+    Partition<String, MetadataRow> lines(MetadataPartition partition, int site) {
+        boolean isShared = partition.scope() == MetadataPartition.Scope.EVERYWHERE;
         int home = isShared ? Replicas.ofSites(sites) : Replicas.ofSite(site);
-        return (isShared ? sharedSheets : siteSheets.get(site))
+        return (isShared ? sharedPartitions : sitePartitions.get(site))
                 .computeIfAbsent(
-                        sheet.name(),
-                        name -> catalog.hold(new Partition<>(timeline, home, Partition.byBytes(Line::value))));
+                        partition.name(),
+                        name -> catalog.hold(new Partition<>(timeline, home, Partition.byBytes(MetadataRow::value))));
     }
 
     Partition<Key, Row> rows(Storage storage) {

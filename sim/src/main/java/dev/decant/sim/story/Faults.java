@@ -1,8 +1,8 @@
 package dev.decant.sim.story;
 
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Storage;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
 import dev.decant.sim.Member;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.store.NodeLogs;
@@ -13,10 +13,10 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** The commands of a story that break things, and mend them. None of them answers. */
-record Faults(Stage stage, Traps traps) {
+record Faults(StoryWorld stage, Traps traps) {
     static final long UNTIL_RECOVERED = Duration.ofDays(365).toNanos();
 
-    void run(Words words) {
+    void run(StoryCommand words) {
         Store store = stage.world().store();
         switch (words.verb()) {
             case "pause" -> each(words, member -> member.machine().pause(UNTIL_RECOVERED));
@@ -48,7 +48,7 @@ record Faults(Stage stage, Traps traps) {
     private void spoil(Key key, String shape) {
         Store store = stage.world().store();
         Storage storage = store.storages().stream()
-                .filter(it -> Stage.nameOf(it).equals(shape))
+                .filter(it -> StoryWorld.nameOf(it).equals(shape))
                 .findFirst()
                 .orElseThrow();
         Row row = store.assured(0, storage, key).orElseThrow();
@@ -61,18 +61,18 @@ record Faults(Stage stage, Traps traps) {
         void strike(NodeLogs logs, int site, int node);
     }
 
-    private void eachLog(Words words, LogFault fault) {
+    private void eachLog(StoryCommand words, LogFault fault) {
         NodeLogs logs = stage.world().store().ring(words.word(1)).logs();
         for (int node = 0; node < NodeLogs.NODES_PER_SITE; node++) {
             fault.strike(logs, stage.site(words.after("in")), node);
         }
     }
 
-    private void each(Words words, Consumer<Member<?>> fault) {
-        Stage.matching(words.word(1), stage.deployment().members()).forEach(fault);
+    private void each(StoryCommand words, Consumer<Member<?>> fault) {
+        StoryWorld.matching(words.word(1), stage.deployment().members()).forEach(fault);
     }
 
     private static long nanos(String duration) {
-        return Words.duration(duration).toNanos();
+        return StoryCommand.duration(duration).toNanos();
     }
 }

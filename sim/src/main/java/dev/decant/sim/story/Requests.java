@@ -1,20 +1,20 @@
 package dev.decant.sim.story;
 
-import static dev.decant.sim.story.Stage.TABLE;
+import static dev.decant.sim.story.StoryWorld.TABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.decant.core.Refusal;
-import dev.decant.core.catalog.Order;
-import dev.decant.core.catalog.TableRef;
-import dev.decant.core.flow.Async;
-import dev.decant.core.plan.Placement;
-import dev.decant.core.role.ServerRole;
-import dev.decant.core.row.CorruptRow;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Row;
-import dev.decant.core.tables.MoveRequest;
-import dev.decant.core.tables.MoveStatus;
-import dev.decant.core.tables.TableStatus;
+import dev.decant.mover.config.Placement;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.operations.tables.MoveRequest;
+import dev.decant.operations.tables.MoveStatus;
+import dev.decant.operations.tables.TableStatus;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.row.CorruptRow;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.support.Async;
 import dev.decant.sim.Member;
 import java.time.Duration;
 import java.util.HashMap;
@@ -34,15 +34,15 @@ final class Requests {
 
     private static final String BY = "operator";
 
-    private final Stage stage;
+    private final StoryWorld stage;
     private final Map<String, String> moveIds = new HashMap<>();
 
-    Requests(Stage stage) {
+    Requests(StoryWorld stage) {
         this.stage = stage;
     }
 
     /** Several servers' answers are counted. */
-    CompletableFuture<String> run(Words words) {
+    CompletableFuture<String> run(StoryCommand words) {
         return Async.map(stage.servers(words), server -> send(words, server).exceptionally(Requests::describe))
                 .thenApply(answers -> answers.size() == 1 ? answers.get(0) : count(answers));
     }
@@ -51,7 +51,7 @@ final class Requests {
         return server.ask(role -> role.moves().status(TABLE, moveIds.get(name)));
     }
 
-    private CompletableFuture<String> send(Words words, Member<ServerRole> server) {
+    private CompletableFuture<String> send(StoryCommand words, Member<ServerRole> server) {
         return switch (words.verb()) {
             case "put" -> ok(stage.client().put(server, TABLE, Key.of(words.word(1)), words.word(2)));
             case "delete" -> ok(stage.client().delete(server, TABLE, Key.of(words.word(1))));
@@ -67,7 +67,7 @@ final class Requests {
         };
     }
 
-    private CompletableFuture<String> operate(Words words, ServerRole role) {
+    private CompletableFuture<String> operate(StoryCommand words, ServerRole role) {
         Duration retain = words.duration("retain", Duration.ZERO);
         return switch (words.verb()) {
             case "create" ->
@@ -90,7 +90,7 @@ final class Requests {
         };
     }
 
-    private CompletableFuture<String> named(Words words, CompletableFuture<MoveStatus> order) {
+    private CompletableFuture<String> named(StoryCommand words, CompletableFuture<MoveStatus> order) {
         return ok(order.thenAccept(move -> words.option("as").ifPresent(name -> moveIds.put(name, move.id()))));
     }
 
@@ -99,15 +99,15 @@ final class Requests {
     }
 
     /** With "life N", only the Nth table to have had the name, as if by its id. */
-    private static TableRef tableIn(Words words) {
+    private static TableRef tableIn(StoryCommand words) {
         return words.has("life") ? TableRef.of(TABLE, words.number("life", 0)) : TableRef.named(TABLE);
     }
 
-    private static String placementIn(Words words) {
+    private static String placementIn(StoryCommand words) {
         return words.word(1).split("/")[0];
     }
 
-    private static int shardsIn(Words words) {
+    private static int shardsIn(StoryCommand words) {
         return Integer.parseInt(words.word(1).split("/")[1]);
     }
 
@@ -129,15 +129,15 @@ final class Requests {
     private static String describe(TableStatus table) {
         List<String> others = table.storages().stream()
                 .filter(storage -> !table.primary().equals(Optional.of(storage)))
-                .map(Stage::nameOf)
+                .map(StoryWorld::nameOf)
                 .toList();
-        return "primary " + table.primary().map(Stage::nameOf).orElse("none")
+        return "primary " + table.primary().map(StoryWorld::nameOf).orElse("none")
                 + (others.isEmpty() ? "" : ", also " + String.join(" and ", others));
     }
 
     private static String describe(Throwable failure) {
         Throwable cause = Async.cause(failure);
-        if (cause instanceof Refusal refusal) {
+        if (cause instanceof RequestRefused refusal) {
             return "refused: " + refusal.code();
         }
         return cause instanceof CorruptRow ? "failed: bad checksum" : "failed: outcome unknown";

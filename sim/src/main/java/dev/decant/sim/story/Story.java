@@ -1,11 +1,11 @@
 package dev.decant.sim.story;
 
-import dev.decant.core.catalog.Step;
-import dev.decant.core.row.Storage;
-import dev.decant.core.tables.MoveStatus;
+import dev.decant.operations.tables.MoveStatus;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.row.Storage;
 import dev.decant.sim.World;
 import dev.decant.sim.campaign.Simulator;
-import dev.decant.sim.check.Ending;
+import dev.decant.sim.check.RecoveryChecks;
 import dev.decant.sim.check.Violation;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -29,11 +29,11 @@ public final class Story {
     private final Simulator.Reader reader;
     private final StringBuilder told = new StringBuilder();
     private final Queue<CompletableFuture<String>> background = new ArrayDeque<>();
-    private Stage stage;
+    private StoryWorld stage;
     private World world;
     private Requests requests;
     private Traps traps;
-    private Ending ending;
+    private RecoveryChecks ending;
 
     public Story(long seed, Simulator.Reader reader) {
         this.seed = seed;
@@ -57,10 +57,10 @@ public final class Story {
         if (world != null) {
             world.trace().note("STORY", () -> line);
         }
-        Words words = Words.of(line);
+        StoryCommand words = StoryCommand.of(line);
         switch (words.verb()) {
             case "deploy" -> deploy(words);
-            case "wait" -> world.runFor(Words.duration(words.word(1)));
+            case "wait" -> world.runFor(StoryCommand.duration(words.word(1)));
             case "await" -> await(words);
             case "join" -> answer(background.remove());
             case "seen" -> say(timesSeen(words.word(1)) > 0 ? "yes" : "no");
@@ -69,12 +69,12 @@ public final class Story {
         }
     }
 
-    private void deploy(Words words) {
-        stage = Stage.of(seed, words);
+    private void deploy(StoryCommand words) {
+        stage = StoryWorld.of(seed, words);
         world = stage.world();
         requests = new Requests(stage);
         traps = new Traps(stage);
-        ending = new Ending(stage.auditor(), stage.client(), stage.graveyard());
+        ending = new RecoveryChecks(stage.auditor(), stage.client(), stage.purgeChecker());
         world.store().setSaboteur(traps);
         if (reader != null) {
             world.trace().tell(reader.lines(), reader.everyCall());
@@ -82,7 +82,7 @@ public final class Story {
         world.runFor(START_UP);
     }
 
-    private void act(Words words) {
+    private void act(StoryCommand words) {
         if (!Requests.VERBS.contains(words.verb())) {
             new Faults(stage, traps).run(words);
         } else if (words.has("&")) {
@@ -93,7 +93,7 @@ public final class Story {
     }
 
     /** The waits for a table or a move are checks too: it must get there within minutes. */
-    private void await(Words words) {
+    private void await(StoryCommand words) {
         switch (words.word(1)) {
             case "trap" -> awaitCue(traps::isLastSprung);
             case "event" -> {
@@ -114,7 +114,7 @@ public final class Story {
 
     private String unready() {
         for (String site : world.sites()) {
-            String table = world.await(requests.run(Words.of("table at " + site + "-s1")));
+            String table = world.await(requests.run(StoryCommand.of("table at " + site + "-s1")));
             if (!table.startsWith("primary") || table.startsWith("primary none")) {
                 return site + " says of the table: " + table;
             }
@@ -122,9 +122,9 @@ public final class Story {
         return "";
     }
 
-    private String shortOf(Words words) {
+    private String shortOf(StoryCommand words) {
         MoveStatus move = world.await(requests.status(stage.servers(words).get(0), words.word(1)));
-        return move.step().isAtLeast(Words.constant(Step.class, words.word(2)))
+        return move.step().isAtLeast(StoryCommand.constant(Step.class, words.word(2)))
                 ? ""
                 : "%s is %s, waiting for %s"
                         .formatted(
@@ -133,9 +133,9 @@ public final class Story {
 
     private void end() {
         ending.heal();
-        Optional<Storage> primary = ending.run().get(Stage.TABLE);
+        Optional<Storage> primary = ending.run().get(StoryWorld.TABLE);
         say("every promise held; the table "
-                + primary.map(it -> "is on " + Stage.nameOf(it)).orElse("is gone"));
+                + primary.map(it -> "is on " + StoryWorld.nameOf(it)).orElse("is gone"));
     }
 
     private long timesSeen(String path) {

@@ -1,39 +1,39 @@
 package dev.decant.sim.story;
 
-import dev.decant.core.row.Storage;
+import dev.decant.protocol.row.Storage;
 import dev.decant.sim.Member;
-import dev.decant.sim.check.Auditor;
+import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.store.Call;
-import dev.decant.sim.store.Fate;
-import dev.decant.sim.store.Saboteur;
+import dev.decant.sim.store.CallOutcome;
+import dev.decant.sim.store.FaultInjector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** Calls that a story lies in wait for: {@code trap WHO VERB WHAT FATE [always]}. */
-final class Traps implements Saboteur {
+final class Traps implements FaultInjector {
     private static final class Trap {
-        final Words words;
+        final StoryCommand words;
         final List<Member<?>> unsprung;
         final List<Member<?>> members;
 
-        Trap(Words words, List<Member<?>> members) {
+        Trap(StoryCommand words, List<Member<?>> members) {
             this.words = words;
             this.members = members;
             unsprung = new ArrayList<>(members);
         }
     }
 
-    private final Stage stage;
+    private final StoryWorld stage;
     private final List<Trap> traps = new ArrayList<>();
 
-    Traps(Stage stage) {
+    Traps(StoryWorld stage) {
         this.stage = stage;
     }
 
-    void set(Words words) {
-        traps.add(
-                new Trap(words, Stage.matching(words.word(1), stage.deployment().members())));
+    void set(StoryCommand words) {
+        traps.add(new Trap(
+                words, StoryWorld.matching(words.word(1), stage.deployment().members())));
     }
 
     void clear() {
@@ -46,13 +46,13 @@ final class Traps implements Saboteur {
     }
 
     @Override
-    public Optional<Fate> fateOf(Call call) {
+    public Optional<CallOutcome> fateOf(Call call) {
         for (Trap trap : traps) {
             List<Member<?>> prey = trap.words.has("always") ? trap.members : trap.unsprung;
             if (matches(trap.words, call) && prey.stream().anyMatch(member -> member.machine() == call.caller())) {
                 trap.unsprung.removeIf(member -> member.machine() == call.caller());
-                Fate fate = Words.constant(Fate.class, trap.words.word(4));
-                if (fate == Fate.HELD) {
+                CallOutcome fate = StoryCommand.constant(CallOutcome.class, trap.words.word(4));
+                if (fate == CallOutcome.HELD) {
                     call.caller().pause(Faults.UNTIL_RECOVERED);
                 }
                 return Optional.of(fate);
@@ -62,17 +62,17 @@ final class Traps implements Saboteur {
     }
 
     /** What is a storage, the start of a sheet's name, or the step that a fact records. */
-    private static boolean matches(Words trap, Call call) {
+    private static boolean matches(StoryCommand trap, Call call) {
         String what = trap.word(3);
-        if (call.verb() != Words.constant(Call.Verb.class, trap.word(2))) {
+        if (call.verb() != StoryCommand.constant(Call.Verb.class, trap.word(2))) {
             return false;
         }
         if (call.target() instanceof Storage storage) {
-            return Stage.nameOf(storage).equals(what);
+            return StoryWorld.nameOf(storage).equals(what);
         }
         // The news lies on the facts' shelf, and stories tell the two apart.
         return call.target().toString().replace("facts#!", "").startsWith(what)
-                || Auditor.stepsIn(call).stream()
+                || InvariantChecker.stepsIn(call).stream()
                         .anyMatch(fact -> fact.step().toString().equals(what));
     }
 }

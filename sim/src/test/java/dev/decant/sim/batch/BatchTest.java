@@ -5,30 +5,30 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.decant.core.Event;
-import dev.decant.core.Limits;
-import dev.decant.core.batch.BadPlan;
-import dev.decant.core.batch.Batch;
-import dev.decant.core.batch.Batch.Counts;
-import dev.decant.core.batch.Batch.State;
-import dev.decant.core.catalog.Step;
-import dev.decant.core.catalog.TableRef;
-import dev.decant.core.flow.Async;
-import dev.decant.core.plan.Adviser;
-import dev.decant.core.plan.Plan;
-import dev.decant.core.plan.Proposal;
-import dev.decant.core.port.Unavailable;
-import dev.decant.core.role.ServerRole;
-import dev.decant.core.row.Key;
-import dev.decant.core.tables.TableStatus;
+import dev.decant.mover.config.Limits;
+import dev.decant.operations.batch.InvalidPlan;
+import dev.decant.operations.batch.MoveBatch;
+import dev.decant.operations.batch.MoveBatch.Counts;
+import dev.decant.operations.batch.MoveBatch.State;
+import dev.decant.operations.plan.MoveAdvisor;
+import dev.decant.operations.plan.MovePlan;
+import dev.decant.operations.plan.PlanProposal;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.operations.tables.TableStatus;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.support.Async;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.Member;
 import dev.decant.sim.World;
 import dev.decant.sim.store.Call;
-import dev.decant.sim.store.Fate;
+import dev.decant.sim.store.CallOutcome;
+import dev.decant.sim.store.FaultRates;
 import dev.decant.sim.store.Ring;
 import dev.decant.sim.store.Store;
-import dev.decant.sim.store.Weather;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +68,7 @@ class BatchTest {
         }
 
         @Override
-        public long stretchBytes() {
+        public long chunkBytes() {
             return 10_000;
         }
     };
@@ -118,7 +118,7 @@ class BatchTest {
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void outlivesItsServerAndEveryMover(long seed) {
         start(seed);
-        world.store().setWeather(Weather.CHOPPY);
+        world.store().setFaultRates(FaultRates.CHOPPY);
         apply(EAST, allToCold());
         for (int crash = 0; crash < 12; crash++) {
             Member<?> victim =
@@ -137,8 +137,8 @@ class BatchTest {
     @ValueSource(ints = {EAST, WEST})
     void twoPlansThatRaceForOneNameAreBothCarriedOut(int rivalSite) {
         start(1);
-        Plan small = Plan.parse("batch b\nt0 placement=cold retain=0s");
-        Plan large = Plan.parse(allToCold().replace("t0 placement=cold retain=0s", ""));
+        MovePlan small = MovePlan.parse("batch b\nt0 placement=cold retain=0s");
+        MovePlan large = MovePlan.parse(allToCold().replace("t0 placement=cold retain=0s", ""));
         world.await(CompletableFuture.allOf(
                 deployment.serversOf(EAST).get(0).ask(server -> server.batches().apply(small, "one")),
                 deployment
@@ -156,7 +156,7 @@ class BatchTest {
     void aPlanThatFailedHalfWayAndIsAppliedWithAnotherCommentLosesNoLine() {
         start(1);
         world.store()
-                .setSaboteur(call -> Optional.of(Fate.REFUSED)
+                .setSaboteur(call -> Optional.of(CallOutcome.REFUSED)
                         .filter(it ->
                                 call.verb() == Call.Verb.WRITE && call.target().equals("batches")));
         assertThatThrownBy(() -> apply(EAST, allToCold())).hasCauseInstanceOf(Unavailable.class);
@@ -195,11 +195,11 @@ class BatchTest {
         // The simulator takes any failure but a refusal for a bug, so it is turned into a value first.
         Throwable failure = ask(
                 EAST,
-                server -> server.batches().apply(Plan.parse(plan), "test").handle((batch, it) -> Async.cause(it)));
+                server -> server.batches().apply(MovePlan.parse(plan), "test").handle((batch, it) -> Async.cause(it)));
         world.runFor(Duration.ofSeconds(5));
 
-        List<Plan.Problem> problems = ((BadPlan) failure).problems();
-        assertThat(problems).extracting(Plan.Problem::line).containsExactly(2, 3, 4, 5);
+        List<MovePlan.Problem> problems = ((InvalidPlan) failure).problems();
+        assertThat(problems).extracting(MovePlan.Problem::line).containsExactly(2, 3, 4, 5);
         assertThat(problems.get(3).message()).contains("would overfill cold");
         assertThat(movesOrdered).isEmpty();
     }
@@ -252,7 +252,7 @@ class BatchTest {
 
         assertThat(movesOrdered.subList(0, 3)).contains("t11");
         assertThat(status(EAST).progress().problems())
-                .extracting(Plan.Problem::line)
+                .extracting(MovePlan.Problem::line)
                 .containsExactly(12);
     }
 
@@ -297,7 +297,7 @@ class BatchTest {
         ask(WEST, server -> server.documents().get(TableRef.named("t3"), Key.of("0")));
         world.runFor(Duration.ofSeconds(10));
 
-        Plan archive = propose(adviser -> adviser.archive(Duration.ofMinutes(1), Optional.empty()));
+        MovePlan archive = propose(adviser -> adviser.archive(Duration.ofMinutes(1), Optional.empty()));
         assertThat(archive.moves())
                 .extracting(move -> move.table().name())
                 .hasSize(TABLES - 1)
@@ -332,16 +332,16 @@ class BatchTest {
                 server -> Async.forEach(keys, 16, key -> server.documents().put(TableRef.named(table), key, DOCUMENT)));
     }
 
-    private Plan propose(Function<Adviser, Proposal> advice) {
-        return Plan.parse(
+    private MovePlan propose(Function<MoveAdvisor, PlanProposal> advice) {
+        return MovePlan.parse(
                 ask(EAST, server -> server.plans().propose("test", advice)).plan());
     }
 
     private void apply(int site, String plan) {
-        ask(site, server -> server.batches().apply(Plan.parse(plan), "test"));
+        ask(site, server -> server.batches().apply(MovePlan.parse(plan), "test"));
     }
 
-    private Batch status(int site) {
+    private MoveBatch status(int site) {
         return ask(site, server -> server.batches().status("b"));
     }
 

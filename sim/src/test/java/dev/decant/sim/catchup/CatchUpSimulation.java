@@ -1,7 +1,7 @@
 package dev.decant.sim.catchup;
 
-import dev.decant.sim.machine.Dice;
-import dev.decant.sim.machine.Timeline;
+import dev.decant.sim.machine.EventQueue;
+import dev.decant.sim.machine.SeededRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -30,8 +30,8 @@ final class CatchUpSimulation {
     private static final Duration STORM = Duration.ofMinutes(3);
     private static final Duration CALM = Duration.ofMinutes(10);
 
-    final Timeline time = new Timeline();
-    final Dice dice;
+    final EventQueue time = new EventQueue();
+    final SeededRandom random;
     final Evidence hidden;
     final List<SimulatedReplica> replicas = new ArrayList<>();
     boolean cut;
@@ -47,16 +47,16 @@ final class CatchUpSimulation {
 
     /** @param hidden null for the whole protocol */
     CatchUpSimulation(long seed, Evidence hidden) {
-        this.dice = new Dice(seed);
+        this.random = new SeededRandom(seed);
         this.hidden = hidden;
-        this.missedWrites = dice.oneOf(0.0, 0.1, 0.4);
+        this.missedWrites = random.oneOf(0.0, 0.1, 0.4);
         IntStream.range(0, 6).forEach(n -> replicas.add(new SimulatedReplica(this, n / 3, "node" + n)));
     }
 
     /** The first promise that was broken. */
     Optional<String> run() {
         repeat(Duration.ofMillis(50), Duration.ofSeconds(5), this::write);
-        repeat(Duration.ofMillis(20), Duration.ofSeconds(dice.oneOf(5, 20, 60)), this::injectFault);
+        repeat(Duration.ofMillis(20), Duration.ofSeconds(random.oneOf(5, 20, 60)), this::injectFault);
         pass(STORM);
         cut = false;
         pass(CALM);
@@ -73,20 +73,20 @@ final class CatchUpSimulation {
     private void repeat(Duration least, Duration most, Runnable action) {
         if (time.now() < STORM.toNanos()) {
             action.run();
-            time.after(dice.between(least, most), () -> repeat(least, most, action));
+            time.after(random.between(least, most), () -> repeat(least, most, action));
         }
     }
 
     /** A replica that misses it gets no hint. */
     private void write() {
         int write = writes++;
-        int site = dice.nextInt(2);
+        int site = random.nextInt(2);
         long deadline = time.now() + REQUEST_TIMEOUT.toNanos();
         int[] acks = {0};
         for (SimulatedReplica replica : replicas) {
-            time.after(dice.between(Duration.ofMillis(1), REQUEST_TIMEOUT.multipliedBy(2)), () -> {
+            time.after(random.between(Duration.ofMillis(1), REQUEST_TIMEOUT.multipliedBy(2)), () -> {
                 boolean local = replica.site == site;
-                boolean arrives = (local || !cut) && !dice.chance(missedWrites);
+                boolean arrives = (local || !cut) && !random.chance(missedWrites);
                 if (arrives && replica.take(write) && local && ++acks[0] == 2 && time.now() < deadline) {
                     acknowledged.get(site).set(write);
                     check();
@@ -97,11 +97,11 @@ final class CatchUpSimulation {
 
     /** Mostly in one site, where faults have to meet to matter. */
     private void injectFault() {
-        SimulatedReplica victim = replicas.get(dice.nextInt(dice.chance(0.8) ? 3 : 6));
+        SimulatedReplica victim = replicas.get(random.nextInt(random.chance(0.8) ? 3 : 6));
         long others = replicas.stream()
                 .filter(replica -> replica != victim && replica.lacksWhatItHad())
                 .count();
-        switch (dice.nextInt(others < MOST_LOST_DISKS ? 9 : 5)) {
+        switch (random.nextInt(others < MOST_LOST_DISKS ? 9 : 5)) {
             case 0 -> cut = !cut;
             case 1 -> victim.kill();
             case 2 -> victim.losePower();

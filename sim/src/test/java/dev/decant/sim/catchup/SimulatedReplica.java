@@ -1,9 +1,9 @@
 package dev.decant.sim.catchup;
 
-import dev.decant.core.catchup.CatchUpProtocol;
-import dev.decant.core.flow.Async;
-import dev.decant.core.port.ReplicaPeers;
-import dev.decant.core.port.Unavailable;
+import dev.decant.protocol.catchup.CatchUpProtocol;
+import dev.decant.protocol.port.ReplicaPeers;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
 import dev.decant.sim.catchup.CatchUpSimulation.Evidence;
 import java.time.Duration;
 import java.util.BitSet;
@@ -61,7 +61,7 @@ final class SimulatedReplica {
     void kill() {
         run = null;
         int start = ++starts;
-        world.time.after(world.dice.between(Duration.ofMillis(10), SLOWEST_STEP), () -> {
+        world.time.after(world.random.between(Duration.ofMillis(10), SLOWEST_STEP), () -> {
             if (start == starts) {
                 run = new Run();
                 run.catchUp(new CatchUpProtocol(run, proof == Proof.DAMAGED));
@@ -84,7 +84,7 @@ final class SimulatedReplica {
 
     void findDamagedFile() {
         BitSet rest = new BitSet();
-        disk.stream().filter(write -> world.dice.chance(0.7)).forEach(rest::set);
+        disk.stream().filter(write -> world.random.chance(0.7)).forEach(rest::set);
         replaceDisk(rest, Proof.DAMAGED);
     }
 
@@ -190,7 +190,7 @@ final class SimulatedReplica {
         /** Never completes if this run has ended by then. */
         private <T> CompletableFuture<T> later(Duration atMost, Supplier<T> step) {
             CompletableFuture<Void> due = new CompletableFuture<>();
-            world.time.after(world.dice.between(atMost.dividedBy(100), atMost), () -> {
+            world.time.after(world.random.between(atMost.dividedBy(100), atMost), () -> {
                 if (run == this) {
                     due.complete(null);
                 }

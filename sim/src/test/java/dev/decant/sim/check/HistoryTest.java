@@ -3,11 +3,11 @@ package dev.decant.sim.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Page;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Version;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowPage;
+import dev.decant.protocol.row.Version;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class HistoryTest {
     private static final int EAST = 0;
     private static final int WEST = 1;
-    private static final int LIFE = 1;
+    private static final int INCARNATION = 1;
     private static final Key KEY = new Key(10, "k");
 
     private final History history = new History("t", List.of("east", "west"));
@@ -39,7 +39,7 @@ class HistoryTest {
         Row old = acknowledge(EAST, 1);
         History.Start start = history.start(EAST);
         acknowledge(EAST, 2);
-        history.read(start, LIFE, KEY, Optional.of(old));
+        history.read(start, INCARNATION, KEY, Optional.of(old));
     }
 
     @Test
@@ -69,13 +69,13 @@ class HistoryTest {
     void aWriteMustGoAboveWhatItsSiteHasSeen() {
         acknowledge(EAST, 2);
         acknowledge(WEST, 1);
-        expect("P2", () -> history.acknowledged(history.delete(EAST, KEY), LIFE, version(1)));
+        expect("P2", () -> history.acknowledged(history.delete(EAST, KEY), INCARNATION, version(1)));
     }
 
     @Test
     void aDeletedDocumentMustNotComeBack() {
         Row old = acknowledge(EAST, 1);
-        history.acknowledged(history.delete(EAST, KEY), LIFE, version(2));
+        history.acknowledged(history.delete(EAST, KEY), INCARNATION, version(2));
         read(EAST, null);
         expect("P2", () -> read(EAST, old));
     }
@@ -104,21 +104,21 @@ class HistoryTest {
     }
 
     @Test
-    void aNewLifeStartsEmpty() {
+    void aNewIncarnationStartsEmpty() {
         Row old = acknowledge(EAST, 1);
-        history.read(history.start(EAST), LIFE + 1, KEY, Optional.empty());
-        expect("P4", () -> history.read(history.start(EAST), LIFE + 1, KEY, Optional.of(old)));
+        history.read(history.start(EAST), INCARNATION + 1, KEY, Optional.empty());
+        expect("P4", () -> history.read(history.start(EAST), INCARNATION + 1, KEY, Optional.of(old)));
     }
 
     @Test
-    void onlyADeletionOfItsOwnLifeExplainsWhyAServedTableIsGone() {
+    void onlyADeletionOfItsOwnIncarnationExplainsWhyAServedTableIsGone() {
         history.notFound(history.start(EAST));
         acknowledge(EAST, 1);
         expect("P4", () -> history.notFound(history.start(EAST)));
-        history.deletionSent(LIFE);
+        history.deletionSent(INCARNATION);
         history.notFound(history.start(EAST));
 
-        history.read(history.start(EAST), LIFE + 1, KEY, Optional.empty());
+        history.read(history.start(EAST), INCARNATION + 1, KEY, Optional.empty());
         expect("P4", () -> history.notFound(history.start(EAST)));
         expect("P4", () -> read(EAST, row(1)));
     }
@@ -126,31 +126,33 @@ class HistoryTest {
     @Test
     void aScanHasEachKeyThatItCoversOnce() {
         Row row = acknowledge(EAST, 1);
-        scan(new Page(List.of(), KEY.hash()));
-        expect("P2", () -> scan(new Page(List.of(), KEY.hash() + 1)));
-        expect("scan", () -> scan(new Page(List.of(row, row), Span.ALL.to())));
-        expect("scan", () -> scan(new Page(List.of(row), KEY.hash())));
-        expect("scan", () -> scan(new Page(List.of(), 0)));
+        scan(new RowPage(List.of(), KEY.hash()));
+        expect("P2", () -> scan(new RowPage(List.of(), KEY.hash() + 1)));
+        expect("scan", () -> scan(new RowPage(List.of(row, row), HashRange.ALL.to())));
+        expect("scan", () -> scan(new RowPage(List.of(row), KEY.hash())));
+        expect("scan", () -> scan(new RowPage(List.of(), 0)));
     }
 
     @Test
     void aReadNeedNotHappenToBeCaught() {
         acknowledge(EAST, 2);
-        history.expectAtLeastFloors(EAST, LIFE, key -> Optional.of(version(2)), () -> "a server");
-        expect("P2", () -> history.expectAtLeastFloors(EAST, LIFE, key -> Optional.of(version(1)), () -> "a server"));
+        history.expectAtLeastFloors(EAST, INCARNATION, key -> Optional.of(version(2)), () -> "a server");
+        expect(
+                "P2",
+                () -> history.expectAtLeastFloors(EAST, INCARNATION, key -> Optional.of(version(1)), () -> "a server"));
     }
 
     private Row acknowledge(int site, int number) {
-        history.acknowledged(history.put(site, KEY, "" + number), LIFE, version(number));
+        history.acknowledged(history.put(site, KEY, "" + number), INCARNATION, version(number));
         return row(number);
     }
 
     private void read(int site, Row row) {
-        history.read(history.start(site), LIFE, KEY, Optional.ofNullable(row));
+        history.read(history.start(site), INCARNATION, KEY, Optional.ofNullable(row));
     }
 
-    private void scan(Page page) {
-        history.scanned(history.start(EAST), LIFE, Span.ALL, page);
+    private void scan(RowPage page) {
+        history.scanned(history.start(EAST), INCARNATION, HashRange.ALL, page);
     }
 
     private static Row row(int number) {

@@ -3,15 +3,15 @@ package dev.decant.sim.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.decant.core.port.Line;
-import dev.decant.core.port.Ports;
-import dev.decant.core.port.Sheet;
-import dev.decant.core.port.Unavailable;
-import dev.decant.core.row.Key;
-import dev.decant.core.row.Row;
-import dev.decant.core.row.Span;
-import dev.decant.core.row.Storage;
-import dev.decant.core.row.Version;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.row.Version;
 import dev.decant.sim.World;
 import java.time.Duration;
 import java.util.List;
@@ -22,8 +22,8 @@ import org.junit.jupiter.api.Test;
 
 /** The contract suite shows that this store is as good as the real one. These tests show that it is as bad. */
 class StoreTest {
-    private static final Sheet SHEET = Sheet.everywhere("sheet");
-    private static final Line LINE = new Line("a", 1, new byte[0]);
+    private static final MetadataPartition PARTITION = MetadataPartition.everywhere("sheet");
+    private static final MetadataRow LINE = new MetadataRow("a", 1, new byte[0]);
     private static final Storage OLD = new Storage("0".repeat(32), "hot", 1);
     private static final Storage NEW = new Storage("1".repeat(32), "hot", 4);
 
@@ -34,8 +34,8 @@ class StoreTest {
 
     @Test
     void aFailedWriteHidesOnOneReplicaUntilAReadMeetsItAndThenStays() {
-        store.setSaboteur(call -> call.verb() == Call.Verb.WRITE ? Optional.of(Fate.GHOST) : Optional.empty());
-        assertThatThrownBy(() -> world.await(east.ledger().write(SHEET, List.of(LINE))))
+        store.setSaboteur(call -> call.verb() == Call.Verb.WRITE ? Optional.of(CallOutcome.GHOST) : Optional.empty());
+        assertThatThrownBy(() -> world.await(east.metadata().write(PARTITION, List.of(LINE))))
                 .hasCauseInstanceOf(Unavailable.class);
         world.runFor(Duration.ofDays(3));
         assertThat(lines(east)).isEmpty();
@@ -52,8 +52,8 @@ class StoreTest {
     @Test
     void aWriteDuringACutIsLostWithItsHintUntilItIsSettled() {
         store.replication().setCut(0, 1, true);
-        world.await(east.ledger().write(SHEET, List.of(LINE)));
-        assertThatThrownBy(() -> world.await(west.ledger().settle(SHEET, "", 9)))
+        world.await(east.metadata().write(PARTITION, List.of(LINE)));
+        assertThatThrownBy(() -> world.await(west.metadata().settle(PARTITION, "", 9)))
                 .hasCauseInstanceOf(Unavailable.class);
         world.runFor(Duration.ofSeconds(1));
         store.replication().loseHints();
@@ -61,35 +61,35 @@ class StoreTest {
         world.runFor(Duration.ofHours(1));
         assertThat(lines(west)).isEmpty();
 
-        world.await(west.ledger().settle(SHEET, "", 9));
+        world.await(west.metadata().settle(PARTITION, "", 9));
         assertThat(lines(west)).containsExactly(LINE);
     }
 
     @Test
     void anErasureIsForgotten() {
-        world.await(east.ledger().erase(SHEET, "a", "z", 1));
-        world.await(east.ledger().write(SHEET, List.of(LINE)));
+        world.await(east.metadata().erase(PARTITION, "a", "z", 1));
+        world.await(east.metadata().write(PARTITION, List.of(LINE)));
         assertThat(lines(east)).isEmpty();
 
         world.runFor(Duration.ofHours(1));
-        world.await(east.ledger().write(SHEET, List.of(LINE)));
+        world.await(east.metadata().write(PARTITION, List.of(LINE)));
         assertThat(lines(east)).containsExactly(LINE);
     }
 
     @Test
     void aLoadMissesRowsAndAComparisonDoubtsJustThose() {
         List<Row> rows = plant(100);
-        store.setWeather(Weather.CHOPPY);
-        world.await(east.bulk().load(OLD, NEW, Span.ALL, Long.MAX_VALUE));
+        store.setFaultRates(FaultRates.CHOPPY);
+        world.await(east.bulk().load(OLD, NEW, HashRange.ALL, Long.MAX_VALUE));
 
         List<Long> missing = rows.stream()
                 .filter(row -> store.assured(0, NEW, row.key()).isEmpty())
                 .map(row -> row.key().hash())
                 .toList();
         assertThat(missing).isNotEmpty().hasSizeLessThan(rows.size());
-        assertThat(world.await(east.bulk().compare(OLD, NEW, Span.ALL, Long.MAX_VALUE))
+        assertThat(world.await(east.bulk().compare(OLD, NEW, HashRange.ALL, Long.MAX_VALUE))
                         .doubts())
-                .extracting(Span::from)
+                .extracting(HashRange::from)
                 .containsExactlyInAnyOrderElementsOf(missing);
         assertThat(store.visible(1, NEW)).isEmpty();
     }
@@ -97,14 +97,14 @@ class StoreTest {
     @Test
     void aPageThatIsTooLargeFails() {
         plant(100);
-        store.setWeather(Weather.CALM.withPageBytes(50));
-        assertThatThrownBy(() -> world.await(east.rows().scan(OLD, Span.ALL, 50)))
+        store.setFaultRates(FaultRates.CALM.withPageBytes(50));
+        assertThatThrownBy(() -> world.await(east.rows().scan(OLD, HashRange.ALL, 50)))
                 .hasCauseInstanceOf(Unavailable.class);
-        assertThat(world.await(east.rows().scan(OLD, Span.ALL, 5)).rows()).hasSize(5);
+        assertThat(world.await(east.rows().scan(OLD, HashRange.ALL, 5)).rows()).hasSize(5);
     }
 
-    private List<Line> lines(Ports ports) {
-        return world.await(ports.ledger().read(SHEET, "", 9));
+    private List<MetadataRow> lines(Ports ports) {
+        return world.await(ports.metadata().read(PARTITION, "", 9));
     }
 
     private List<Row> plant(int count) {

@@ -1,8 +1,8 @@
 package dev.decant.lab.faults.scenario;
 
-import dev.decant.cluster.Member;
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.lab.faults.Logs;
-import dev.decant.lab.faults.Trial;
+import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.load.Stats;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,26 +15,26 @@ import java.util.function.Supplier;
 public final class BadDisks {
     private static final int REPLICAS = 3;
 
-    private final Trial trial;
+    private final ScenarioRun trial;
     /** Apart from the trial's, so that a seed always gives the same kinds of fault on the same nodes. */
     private final SplittableRandom random;
 
     private final Map<DiskFault.Kind, Integer> counts = new TreeMap<>();
     private int drawn;
 
-    private BadDisks(Trial trial) {
+    private BadDisks(ScenarioRun trial) {
         this.trial = trial;
         this.random = new SplittableRandom(trial.programme().seed());
     }
 
     /** Every set of replicas in every site has one bad disk at a time, and clients should hardly notice. */
-    public static void oneAtATime(Trial trial) {
+    public static void oneAtATime(ScenarioRun trial) {
         BadDisks disks = new BadDisks(trial);
         trial.expectServed("with one bad disk at a time", disks.run(disks::oneInEachSet, 4), 0.99);
     }
 
     /** Two replicas of the same rows go bad together, often beside a stale third. Their site may then refuse. */
-    public static void twoAtOnce(Trial trial) {
+    public static void twoAtOnce(ScenarioRun trial) {
         BadDisks disks = new BadDisks(trial);
         trial.note("with two bad disks at once: " + disks.run(disks::twoInOneSet, 2));
     }
@@ -47,9 +47,9 @@ public final class BadDisks {
             play(faults);
             done += faults.size();
             faults.forEach(fault -> counts.merge(fault.kind(), 1, Integer::sum));
-            Stats lap = trial.lap();
-            served = served.plus(lap);
-            trial.note("%d faults so far; %s".formatted(done, lap));
+            Stats sample = trial.sample();
+            served = served.plus(sample);
+            trial.note("%d faults so far; %s".formatted(done, sample));
         }
         trial.note("faults: " + counts);
         return served;
@@ -59,7 +59,7 @@ public final class BadDisks {
     private List<DiskFault> oneInEachSet() {
         List<DiskFault> faults = new ArrayList<>();
         for (String site : trial.sites()) {
-            List<Member> nodes = trial.stage().nodes(site, "hot");
+            List<ClusterProcess> nodes = trial.stage().nodes(site, "hot");
             for (int index = random.nextInt(REPLICAS); index < nodes.size(); index += REPLICAS) {
                 faults.add(prepare(nodes, index));
             }
@@ -69,11 +69,11 @@ public final class BadDisks {
 
     private List<DiskFault> twoInOneSet() {
         String site = trial.sites().get(random.nextInt(trial.sites().size()));
-        List<Member> nodes = trial.stage().nodes(site, "hot");
+        List<ClusterProcess> nodes = trial.stage().nodes(site, "hot");
         int first = random.nextInt(nodes.size());
         List<DiskFault> faults = List.of(prepare(nodes, first), prepare(nodes, first + 1));
         if (random.nextInt(3) > 0) {
-            Member third = nodes.get((first + 2) % nodes.size());
+            ClusterProcess third = nodes.get((first + 2) % nodes.size());
             trial.stage().kill(third);
             trial.pass(2, 5);
             trial.stage().revive(List.of(third));
@@ -83,7 +83,7 @@ public final class BadDisks {
     }
 
     /** One of each kind comes first, so that a short run has the gravest, and a long one leaves none out. */
-    private DiskFault prepare(List<Member> nodes, int index) {
+    private DiskFault prepare(List<ClusterProcess> nodes, int index) {
         DiskFault.Kind[] kinds = DiskFault.Kind.values();
         DiskFault.Kind kind = kinds[drawn < kinds.length ? drawn : random.nextInt(kinds.length)];
         drawn++;
@@ -92,7 +92,7 @@ public final class BadDisks {
     }
 
     private void play(List<DiskFault> faults) {
-        List<Member> others = new ArrayList<>(trial.cluster().processes(Member.Role.STORAGE));
+        List<ClusterProcess> others = new ArrayList<>(trial.cluster().processes(ClusterProcess.Role.STORAGE));
         others.removeIf(node -> faults.stream().anyMatch(fault -> fault.befalls(node)));
         Logs bystanders = new Logs(trial.cluster(), others);
         if (faults.stream().anyMatch(fault -> fault.kind() == DiskFault.Kind.HINTS)) {

@@ -1,13 +1,13 @@
 package dev.decant.lab.faults.scenario;
 
 import com.datastax.oss.driver.api.core.AllNodesFailedException;
+import dev.decant.cassandra.DriverNetwork;
+import dev.decant.cassandra.DriverSettings;
 import dev.decant.cassandra.RingConfig;
-import dev.decant.cassandra.Sessions;
-import dev.decant.cassandra.Wiring;
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
-import dev.decant.cluster.Member.Role;
-import dev.decant.lab.faults.Trial;
+import dev.decant.lab.faults.ScenarioRun;
 import java.util.List;
 
 /** The storage secret and the certificate authority are replaced under traffic and moves, as docs/security.md says. */
@@ -15,7 +15,7 @@ public final class CredentialChange {
     private CredentialChange() {}
 
     /** The stage has rendered the first of the three steps. */
-    public static void run(Trial trial) {
+    public static void run(ScenarioRun trial) {
         LocalCluster cluster = trial.cluster();
         String site = trial.sites().get(0);
         RingConfig before = cluster.storage(site).rings().get("hot");
@@ -27,7 +27,7 @@ public final class CredentialChange {
             for (Role role : List.of(Role.STORAGE, Role.SERVER, Role.MOVER)) {
                 restartInTurn(trial, role);
             }
-            trial.expectServed("through step " + step, trial.lap(), 0.999);
+            trial.expectServed("through step " + step, trial.sample(), 0.999);
             trial.await("moves to go on", () -> trial.operators().promoted() > promoted);
             trial.expect(
                     admits(site, before) == (step < 3),
@@ -36,11 +36,11 @@ public final class CredentialChange {
     }
 
     /** One process of each site at a time. */
-    private static void restartInTurn(Trial trial, Role role) {
+    private static void restartInTurn(ScenarioRun trial, Role role) {
         LocalCluster cluster = trial.cluster();
         for (int turn = 0; turn < cluster.processes(role, trial.lastSite()).size(); turn++) {
             int index = turn;
-            List<Member> members = trial.sites().stream()
+            List<ClusterProcess> members = trial.sites().stream()
                     .map(site -> cluster.processes(role, site).get(index))
                     .toList();
             members.parallelStream().forEach(member -> cluster.terminate(member.name()));
@@ -51,7 +51,7 @@ public final class CredentialChange {
 
     private static boolean admits(String site, RingConfig ring) {
         try {
-            Sessions.builder(site, ring, Wiring.OWN).build().close();
+            DriverSettings.builder(site, ring, DriverNetwork.OWN).build().close();
             return true;
         } catch (AllNodesFailedException refused) {
             return false;

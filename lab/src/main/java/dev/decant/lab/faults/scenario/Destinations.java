@@ -1,11 +1,11 @@
 package dev.decant.lab.faults.scenario;
 
-import dev.decant.cluster.Member;
-import dev.decant.cluster.Member.Role;
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.lab.faults.Disk;
 import dev.decant.lab.faults.Logs;
-import dev.decant.lab.faults.Subject;
-import dev.decant.lab.faults.Trial;
+import dev.decant.lab.faults.ScenarioRun;
+import dev.decant.lab.faults.ScenarioTable;
 import dev.decant.lab.load.Move;
 import dev.decant.lab.load.Stats;
 import java.time.Duration;
@@ -16,7 +16,7 @@ public final class Destinations {
 
     private Destinations() {}
 
-    public static void dead(Trial trial) {
+    public static void dead(ScenarioRun trial) {
         Move move = startAndPause(trial);
         trial.sites().forEach(site -> trial.stage().nodes(site, "cold").forEach(trial.stage()::kill));
         copyInVain(trial, move);
@@ -28,9 +28,9 @@ public final class Destinations {
      * One site's destination is dead for a while after the copy, and the source's writes do not cross between sites.
      * Only that site's own sweep can then bring its latest writes along.
      */
-    private static void deadInOneSite(Trial trial) {
-        Subject subject = trial.subject(1);
-        List<Member> destination = trial.stage().nodes(trial.lastSite(), "cold");
+    private static void deadInOneSite(ScenarioRun trial) {
+        ScenarioTable subject = trial.subject(1);
+        List<ClusterProcess> destination = trial.stage().nodes(trial.lastSite(), "cold");
         // The move goes no further than its copy while the destination lags.
         trial.cluster().lag("cold", Duration.ofMinutes(10));
         trial.pass(3, 3);
@@ -53,17 +53,17 @@ public final class Destinations {
         trial.load().audit();
     }
 
-    public static void full(Trial trial) {
-        Member node = trial.stage().nodes(trial.lastSite(), "cold").get(0);
+    public static void full(ScenarioRun trial) {
+        ClusterProcess node = trial.stage().nodes(trial.lastSite(), "cold").get(0);
         Disk disk = trial.stage().smallDisk(node);
         Move move = startAndPause(trial);
         Disks.whileFull(trial, node, disk, () -> copyInVain(trial, move));
     }
 
     /** A site's paused movers hold the move back, so that the copy cannot win the race with the fault. */
-    private static Move startAndPause(Trial trial) {
-        Subject subject = trial.subject(0);
-        List<Member> movers =
+    private static Move startAndPause(ScenarioRun trial) {
+        ScenarioTable subject = trial.subject(0);
+        List<ClusterProcess> movers =
                 trial.cluster().processes(Role.MOVER, trial.sites().get(0));
         movers.forEach(mover -> trial.cluster().pause(mover.name()));
         Move move = subject.tell(subject.start("cold", true), "pause");
@@ -73,9 +73,9 @@ public final class Destinations {
         return move;
     }
 
-    private static void copyInVain(Trial trial, Move move) {
-        Subject subject = trial.subject(0);
-        Stats normal = trial.lap();
+    private static void copyInVain(ScenarioRun trial, Move move) {
+        ScenarioTable subject = trial.subject(0);
+        Stats normal = trial.sample();
         subject.tell(move, "resume");
         trial.pass(8, 60);
         Move stuck = subject.await(
@@ -84,7 +84,7 @@ public final class Destinations {
         trial.expect(!stuck.reached("mirroring"), "the move came to depend on a destination that takes no writes");
         Move cancel = subject.await(subject.cancel(move), "promoted");
         trial.note("its cancel is " + cancel.state());
-        Stats stats = trial.lap();
+        Stats stats = trial.sample();
         trial.expectServed("while the destination was out", stats, 1);
         trial.demand(
                 stats.writes().millisAt(99) <= 3 * normal.writes().millisAt(99),

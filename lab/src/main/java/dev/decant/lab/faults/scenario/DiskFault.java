@@ -1,10 +1,10 @@
 package dev.decant.lab.faults.scenario;
 
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
 import dev.decant.lab.faults.Disk;
 import dev.decant.lab.faults.Logs;
-import dev.decant.lab.faults.Trial;
+import dev.decant.lab.faults.ScenarioRun;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -40,16 +40,16 @@ final class DiskFault {
     private static final int SPARE_MIB_WHEN_FILLING = 16;
     private static final int SPARE_MIB_AFTERWARDS = 2048;
 
-    private final Trial trial;
+    private final ScenarioRun trial;
     private final LocalCluster cluster;
     private final RandomGenerator random;
-    private final Member node;
+    private final ClusterProcess node;
     private final Disk disk;
     private Kind kind;
     private Path copy;
     private Path damaged;
 
-    private DiskFault(Trial trial, RandomGenerator random, Kind kind, Member node) {
+    private DiskFault(ScenarioRun trial, RandomGenerator random, Kind kind, ClusterProcess node) {
         this.trial = trial;
         this.cluster = trial.cluster();
         this.random = random;
@@ -59,7 +59,8 @@ final class DiskFault {
     }
 
     /** Does what must come before, and is no fault yet. */
-    static DiskFault prepare(Trial trial, RandomGenerator random, Kind kind, Member node, Member neighbour) {
+    static DiskFault prepare(
+            ScenarioRun trial, RandomGenerator random, Kind kind, ClusterProcess node, ClusterProcess neighbour) {
         DiskFault fault = new DiskFault(trial, random, kind, node);
         if (fault.kind == Kind.FULL && !Disk.canMount(Path.of(node.dataDir() + ".trial"))) {
             fault.kind = Kind.DATA;
@@ -77,11 +78,11 @@ final class DiskFault {
         return kind;
     }
 
-    boolean befalls(Member member) {
+    boolean befalls(ClusterProcess member) {
         return member.name().equals(node.name());
     }
 
-    private void copy(Member of) {
+    private void copy(ClusterProcess of) {
         cluster.pause(of.name());
         copy = new Disk(of).snapshot();
         cluster.resume(of.name());

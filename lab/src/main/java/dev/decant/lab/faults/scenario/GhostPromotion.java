@@ -1,19 +1,19 @@
 package dev.decant.lab.faults.scenario;
 
 import com.datastax.oss.driver.api.core.data.ByteUtils;
-import dev.decant.cluster.Member;
-import dev.decant.cluster.Member.Role;
-import dev.decant.core.catalog.Catalog;
-import dev.decant.core.catalog.Fact;
-import dev.decant.core.catalog.Step;
-import dev.decant.core.port.Line;
-import dev.decant.core.port.Sheet;
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.lab.faults.Cql;
 import dev.decant.lab.faults.Disk;
-import dev.decant.lab.faults.Subject;
-import dev.decant.lab.faults.Trial;
+import dev.decant.lab.faults.ScenarioRun;
+import dev.decant.lab.faults.ScenarioTable;
 import dev.decant.lab.load.Move;
-import dev.decant.lab.load.Persist;
+import dev.decant.lab.load.RetryingCalls;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -37,17 +37,17 @@ public final class GhostPromotion {
 
     private GhostPromotion() {}
 
-    public static void run(Trial trial) {
-        Subject early = trial.subject(0);
-        Subject late = trial.subject(1);
+    public static void run(ScenarioRun trial) {
+        ScenarioTable early = trial.subject(0);
+        ScenarioTable late = trial.subject(1);
         Move first = early.start("cold", true);
         Move second = late.start("cold", true);
         early.await(first, "consistent");
         late.await(second, "consistent");
 
-        List<Member> nodes = trial.stage().nodes(trial.sites().get(0), "hot");
-        Member haunted = nodes.get(2);
-        Line ghost;
+        List<ClusterProcess> nodes = trial.stage().nodes(trial.sites().get(0), "hot");
+        ClusterProcess haunted = nodes.get(2);
+        MetadataRow ghost;
         try (Cql cql = new Cql(nodes.get(0))) {
             ghost = promotionOf(cql, first);
             plant(trial, cql, haunted, Map.of(first, ghost, second, promotionOf(cql, second)));
@@ -56,7 +56,7 @@ public final class GhostPromotion {
         Move further = late.await(late.start("cold", true), "consistent");
 
         // Another site's movers are paused, so that the cancel cannot finish before the ghost comes out.
-        List<Member> movers = trial.cluster().processes(Role.MOVER, trial.lastSite());
+        List<ClusterProcess> movers = trial.cluster().processes(Role.MOVER, trial.lastSite());
         movers.forEach(mover -> trial.cluster().pause(mover.name()));
         Move cancel = early.cancel(first);
         trial.expect(!isIn(nodes.get(0), first, ghost), "the promotion came out before its replica was back");
@@ -78,17 +78,17 @@ public final class GhostPromotion {
         late.await(further, "purged");
     }
 
-    private static Line promotionOf(Cql cql, Move move) {
+    private static MetadataRow promotionOf(Cql cql, Move move) {
         return lines(cql, move).stream()
                 .map(Fact::of)
                 .filter(fact ->
                         fact instanceof Fact.Reached && fact.rank().moveId().equals(move.id()))
-                .map(fact -> new Fact.Reached(((Fact.Reached) fact).order(), Step.PROMOTED).toLine())
+                .map(fact -> new Fact.Reached(((Fact.Reached) fact).order(), Step.PROMOTED).toRow())
                 .findFirst()
                 .orElseThrow();
     }
 
-    private static void plant(Trial trial, Cql cql, Member node, Map<Move, Line> ghosts) {
+    private static void plant(ScenarioRun trial, Cql cql, ClusterProcess node, Map<Move, MetadataRow> ghosts) {
         cql.define("CREATE KEYSPACE %s WITH replication = {'class': 'NetworkTopologyStrategy', '%s': 3}"
                 .formatted(SCRATCH, node.site()));
         cql.define("CREATE TABLE " + SCRATCH
@@ -98,10 +98,14 @@ public final class GhostPromotion {
         ghosts.forEach(
                 (move, line) -> updates.add("UPDATE %s.lines USING TIMESTAMP %d SET value = %s WHERE %s AND key = '%s';"
                         .formatted(
-                                SCRATCH, line.stamp(), ByteUtils.toHexString(line.value()), sheet(move), line.key())));
+                                SCRATCH,
+                                line.stamp(),
+                                ByteUtils.toHexString(line.value()),
+                                partition(move),
+                                line.key())));
         trial.await("the promotions to be in a file", () -> {
             cql.run("BEGIN UNLOGGED BATCH " + String.join(" ", updates) + " APPLY BATCH");
-            Persist.sleep(Duration.ofSeconds(2));
+            RetryingCalls.sleep(Duration.ofSeconds(2));
             return files(node, SCRATCH).stream()
                     .anyMatch(file -> file.toString().endsWith("TOC.txt"));
         });
@@ -113,31 +117,33 @@ public final class GhostPromotion {
         trial.note("two promotions lie on " + node.name() + " alone");
     }
 
-    private static boolean isIn(Member node, Move move, Line ghost) {
+    private static boolean isIn(ClusterProcess node, Move move, MetadataRow ghost) {
         try (Cql cql = new Cql(node)) {
             return lines(cql, move).stream().anyMatch(line -> line.key().equals(ghost.key()));
         }
     }
 
-    private static List<Line> lines(Cql cql, Move move) {
-        return cql.run("SELECT key, writetime(value), value FROM " + CATALOG + ".lines WHERE " + sheet(move)).stream()
-                .map(row -> new Line(row.getString(0), row.getLong(1), ByteUtils.getArray(row.getByteBuffer(2))))
+    private static List<MetadataRow> lines(Cql cql, Move move) {
+        return cql
+                .run("SELECT key, writetime(value), value FROM " + CATALOG + ".lines WHERE " + partition(move))
+                .stream()
+                .map(row -> new MetadataRow(row.getString(0), row.getLong(1), ByteUtils.getArray(row.getByteBuffer(2))))
                 .toList();
     }
 
-    private static String sheet(Move move) {
-        Sheet sheet = Catalog.sheetOf(move.table());
-        return "shelf = '%s' AND sheet = '%s'".formatted(sheet.shelf(), sheet.name());
+    private static String partition(Move move) {
+        MetadataPartition partition = Catalog.partitionOf(move.table());
+        return "shelf = '%s' AND sheet = '%s'".formatted(partition.group(), partition.name());
     }
 
-    private static Path tableFolder(Member node, String keyspace) {
+    private static Path tableFolder(ClusterProcess node, String keyspace) {
         return Disk.list(Path.of(node.dataDir(), "data", keyspace)).stream()
                 .filter(folder -> folder.getFileName().toString().startsWith("lines-"))
                 .findFirst()
                 .orElseThrow();
     }
 
-    private static List<Path> files(Member node, String keyspace) {
+    private static List<Path> files(ClusterProcess node, String keyspace) {
         return Disk.list(tableFolder(node, keyspace)).stream()
                 .filter(file -> Files.isRegularFile(file) && !file.toString().endsWith(".log"))
                 .toList();

@@ -1,14 +1,14 @@
 package dev.decant.lab.faults.scenario;
 
-import dev.decant.cluster.Member;
-import dev.decant.cluster.Member.Role;
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.lab.faults.Cql;
 import dev.decant.lab.faults.Disk;
 import dev.decant.lab.faults.Logs;
-import dev.decant.lab.faults.Trial;
+import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Load;
-import dev.decant.lab.load.Reviews;
+import dev.decant.lab.load.ReviewDocuments;
 import dev.decant.lab.load.Site;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -27,14 +27,15 @@ public final class PlantedDifferences {
 
     private PlantedDifferences() {}
 
-    public static void run(Trial trial) {
+    public static void run(ScenarioRun trial) {
         trial.rest();
         Logs logs = new Logs(trial.cluster());
-        List<Member> movers = trial.cluster().processes(Role.MOVER);
+        List<ClusterProcess> movers = trial.cluster().processes(Role.MOVER);
         List<Table> tables = PLACEMENTS.stream()
                 .map(placement -> new Table("planted-" + placement, placement, 16, DOCUMENTS))
                 .toList();
-        Member forgetful = trial.stage().nodes(trial.sites().get(0), "cold").get(0);
+        ClusterProcess forgetful =
+                trial.stage().nodes(trial.sites().get(0), "cold").get(0);
         try (Load planted = trial.besides("planted", tables)) {
             planted.createTables();
             movers.forEach(mover -> trial.cluster().pause(mover.name()));
@@ -62,7 +63,7 @@ public final class PlantedDifferences {
         trial.resume();
     }
 
-    private static void plant(Trial trial, Load planted) {
+    private static void plant(ScenarioRun trial, Load planted) {
         trial.cluster().cut(trial.lastSite());
         for (String ring : PLACEMENTS) {
             try (Cql cql =
@@ -75,11 +76,11 @@ public final class PlantedDifferences {
     }
 
     /** The first site's nodes are killed, and the others are asked to stop. */
-    private static void restartInTurn(Trial trial, Member forgetful) {
-        List<Member> nodes = trial.cluster().processes(Role.STORAGE).stream()
+    private static void restartInTurn(ScenarioRun trial, ClusterProcess forgetful) {
+        List<ClusterProcess> nodes = trial.cluster().processes(Role.STORAGE).stream()
                 .filter(node -> PLACEMENTS.contains(node.ring()))
                 .toList();
-        for (Member node : nodes) {
+        for (ClusterProcess node : nodes) {
             if (node.site().equals(forgetful.site())) {
                 trial.stage().kill(node);
             } else {
@@ -90,13 +91,13 @@ public final class PlantedDifferences {
             }
             trial.stage().revive(List.of(node));
         }
-        trial.note("through the restarts: " + trial.lap());
+        trial.note("through the restarts: " + trial.sample());
     }
 
-    private static void expectMissing(Trial trial, Table table) {
+    private static void expectMissing(ScenarioRun trial, Table table) {
         Site site = trial.load().clients().get(trial.sites().size() - 1).site();
-        String path =
-                "/v1/tables/" + table.name() + "/docs/" + URLEncoder.encode(Reviews.key(0), StandardCharsets.UTF_8);
+        String path = "/v1/tables/" + table.name() + "/docs/"
+                + URLEncoder.encode(ReviewDocuments.key(0), StandardCharsets.UTF_8);
         trial.await(
                 "a planted row to be missing from " + table.name(),
                 () -> site.call("GET", path, "").join().status() == 404);

@@ -1,10 +1,10 @@
 package dev.decant.lab.faults.scenario;
 
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.Member;
-import dev.decant.cluster.Member.Role;
-import dev.decant.lab.faults.Trial;
-import dev.decant.lab.load.Persist;
+import dev.decant.lab.faults.ScenarioRun;
+import dev.decant.lab.load.RetryingCalls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,7 @@ public final class Soak {
 
     private Soak() {}
 
-    public static void run(Trial trial) {
+    public static void run(ScenarioRun trial) {
         Map<String, Integer> faults = new TreeMap<>();
         long lastProgress = System.nanoTime();
         while (trial.operators().promoted() < trial.programme().soakMoves()) {
@@ -29,11 +29,11 @@ public final class Soak {
                 round.add(inject(trial));
             }
             round.forEach(fault -> faults.merge(fault, 1, Integer::sum));
-            Persist.sleep(Duration.ofSeconds(trial.random().nextInt(2, 16)));
+            RetryingCalls.sleep(Duration.ofSeconds(trial.random().nextInt(2, 16)));
             trial.endFaults();
             trial.note("%s; %,d moves so far; %s"
-                    .formatted(round, trial.operators().promoted(), trial.lap()));
-            Persist.sleep(Duration.ofSeconds(trial.random().nextInt(1, 6)));
+                    .formatted(round, trial.operators().promoted(), trial.sample()));
+            RetryingCalls.sleep(Duration.ofSeconds(trial.random().nextInt(1, 6)));
             lastProgress = trial.operators().promoted() > before ? System.nanoTime() : lastProgress;
             if (System.nanoTime() - lastProgress > LONGEST_STANDSTILL.toNanos()) {
                 throw new IllegalStateException(
@@ -43,12 +43,12 @@ public final class Soak {
         trial.note("faults: " + faults);
     }
 
-    private static String inject(Trial trial) {
+    private static String inject(ScenarioRun trial) {
         LocalCluster cluster = trial.cluster();
-        List<Member> running = cluster.processes().stream()
+        List<ClusterProcess> running = cluster.processes().stream()
                 .filter(member -> cluster.isRunning(member.name()))
                 .toList();
-        Member victim = running.get(trial.random().nextInt(running.size()));
+        ClusterProcess victim = running.get(trial.random().nextInt(running.size()));
         String role = victim.role().name().toLowerCase(Locale.ROOT);
         switch (trial.random().nextInt(9)) {
             case 0, 1 -> {

@@ -1,14 +1,14 @@
 package dev.decant.lab.faults.scenario;
 
-import dev.decant.cluster.Member;
-import dev.decant.cluster.Member.Role;
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.lab.faults.Cql;
 import dev.decant.lab.faults.Disk;
-import dev.decant.lab.faults.Form;
 import dev.decant.lab.faults.Logs;
-import dev.decant.lab.faults.Trial;
+import dev.decant.lab.faults.ScenarioLength;
+import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.load.Move;
-import dev.decant.lab.load.Persist;
+import dev.decant.lab.load.RetryingCalls;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -26,32 +26,32 @@ public final class StrandedWrites {
     private static final Duration FOR_LONG = Duration.ofMinutes(10);
     private static final Duration READABLE_WITHIN = Duration.ofSeconds(30);
 
-    private final Trial trial;
+    private final ScenarioRun trial;
     private final boolean hints;
 
-    private StrandedWrites(Trial trial, boolean hints) {
+    private StrandedWrites(ScenarioRun trial, boolean hints) {
         this.trial = trial;
         this.hints = hints;
     }
 
-    public static void withHints(Trial trial) {
+    public static void withHints(ScenarioRun trial) {
         StrandedWrites script = new StrandedWrites(trial, true);
         script.onTwoTables("early", moves -> script.lagBeforeTheMove(moves, false));
-        if (trial.form() == Form.LONG) {
+        if (trial.form() == ScenarioLength.LONG) {
             script.onTwoTables("paused", moves -> script.lagBeforeTheMove(moves, true));
         }
         script.onTwoTables("late", script::lagDuringTheHandshake);
     }
 
     /** On nodes that keep no hints, which is to lose them all without the restart that would give it away. */
-    public static void withoutHints(Trial trial) {
+    public static void withoutHints(ScenarioRun trial) {
         StrandedWrites script = new StrandedWrites(trial, false);
         script.onTwoTables("paused", moves -> script.lagBeforeTheMove(moves, true));
-        if (trial.form() == Form.LONG) {
+        if (trial.form() == ScenarioLength.LONG) {
             script.onTwoTables("early", moves -> script.lagBeforeTheMove(moves, false));
             script.onTwoTables("late", script::lagDuringTheHandshake);
         }
-        for (Member node : trial.stage().nodes(trial.sites().get(0), "hot")) {
+        for (ClusterProcess node : trial.stage().nodes(trial.sites().get(0), "hot")) {
             trial.expect(Disk.list(new Disk(node).path().resolve("hints")).isEmpty(), node.name() + " kept hints");
         }
     }
@@ -79,7 +79,8 @@ public final class StrandedWrites {
         trial.note("as the lag ends a move is " + waiting.state() + ", and waits for: " + waiting.waitingFor());
 
         Logs logs = new Logs(trial.cluster());
-        Member server = trial.cluster().processes(Role.SERVER, trial.lastSite()).get(0);
+        ClusterProcess server =
+                trial.cluster().processes(Role.SERVER, trial.lastSite()).get(0);
         if (pauseAServer) {
             trial.cluster().pause(server.name());
         }
@@ -115,7 +116,7 @@ public final class StrandedWrites {
      */
     private void lagDuringTheHandshake(List<WatchedMove> moves) {
         String last = trial.lastSite();
-        Movers.holdLastSiteAfterCreated(
+        MoverPauses.holdLastSiteAfterCreated(
                 trial,
                 () -> moves.forEach(move -> move.start(last, true)),
                 () -> moves.stream().map(WatchedMove::status).toList());
@@ -128,9 +129,9 @@ public final class StrandedWrites {
                 moves.stream().noneMatch(move -> move.status().isConfirmed("mirroring", last)),
                 "the writes came after their site's handshake");
 
-        Member server = trial.cluster().processes(Role.SERVER, last).get(0);
+        ClusterProcess server = trial.cluster().processes(Role.SERVER, last).get(0);
         trial.cluster().pause(server.name());
-        Movers.resume(trial, last);
+        MoverPauses.resume(trial, last);
         moves.forEach(
                 move -> trial.await("a move to be copied", () -> move.status().reached("copied")));
         trial.cluster().resume(server.name());
@@ -160,7 +161,7 @@ public final class StrandedWrites {
 
     /** Until all the moves have been consistent, or for so long. */
     private static boolean watch(List<WatchedMove> moves, Duration time) {
-        return Persist.await(
+        return RetryingCalls.await(
                 time,
                 () -> moves.stream()
                                 .filter(WatchedMove::auditIfConsistent)

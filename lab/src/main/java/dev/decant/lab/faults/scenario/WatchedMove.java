@@ -1,7 +1,7 @@
 package dev.decant.lab.faults.scenario;
 
-import dev.decant.lab.faults.Subject;
-import dev.decant.lab.faults.Trial;
+import dev.decant.lab.faults.ScenarioRun;
+import dev.decant.lab.faults.ScenarioTable;
 import dev.decant.lab.history.Entry.Settled;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.history.Verb;
@@ -24,11 +24,11 @@ final class WatchedMove implements AutoCloseable {
 
     private static final int KEYS = 200;
 
-    private final Trial trial;
+    private final ScenarioRun trial;
     private final Table table;
     private final Optional<String> retain;
     private final Load load;
-    private final Subject subject;
+    private final ScenarioTable subject;
     private Traffic traffic;
     private Move move;
     private long written;
@@ -36,7 +36,7 @@ final class WatchedMove implements AutoCloseable {
     private boolean audited;
 
     /** Returns when every site has the table's documents. */
-    WatchedMove(Trial trial, String name, Optional<String> retain) {
+    WatchedMove(ScenarioRun trial, String name, Optional<String> retain) {
         this.trial = trial;
         this.table = new Table(name, "hot", 4, trial.form().of(1_000, 100_000));
         this.retain = retain;
@@ -44,7 +44,7 @@ final class WatchedMove implements AutoCloseable {
         this.subject = trial.subjectOf(load);
         load.createTables();
         load.preload();
-        load.settle(trial.limit(Trial.REPLICATION_SETTLES));
+        load.settle(trial.limit(ScenarioRun.REPLICATION_SETTLES));
     }
 
     void startTrafficIn(List<String> sites) {

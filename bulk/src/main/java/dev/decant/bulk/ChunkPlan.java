@@ -1,0 +1,61 @@
+package dev.decant.bulk;
+
+import dev.decant.bulk.BulkNode.Load;
+import dev.decant.bulk.BulkNode.Sample;
+import dev.decant.bulk.BulkNode.Tally;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Storage;
+
+/** The start of a span that one call takes on: who holds it at both ends, and about how much is in it. */
+record ChunkPlan(ReplicaReader source, ReplicaReader target, HashRange range, long rows, long bytes) {
+    /** Hashes are uniform, so a few rows tell how far a number of bytes will go. Only the cost rests on the estimate. */
+    private record Density(double rowsPerHash, double bytesPerHash) {
+        static Density of(ReplicaReader storage) {
+            RangeOwnership.Run first = storage.layout().runs().get(0);
+            Sample sample = storage.nodes()
+                    .askAny(first.holders().replicas(), node -> node.sample(storage.group(), first.range()));
+            double sampled = sample.end() - first.range().from();
+            // One more, or a sample that met no row would promise that there are none.
+            Tally met = sample.tally().plus(new Tally(1, 0));
+            // The first rows may be much smaller than the rest. Files never mislead that way, but hold old versions
+            // too.
+            double inFiles = sample.shardBytes()
+                    / 2.0
+                    / storage.group().storage().rangeOf(0).to();
+            return new Density(met.rows() / sampled, Math.max(met.weight() / sampled, inFiles));
+        }
+
+        Density max(Density other) {
+            return new Density(Math.max(rowsPerHash, other.rowsPerHash), Math.max(bytesPerHash, other.bytesPerHash));
+        }
+    }
+
+    static ChunkPlan ofLoad(ReplicaReader source, ReplicaReader target, HashRange range, long bytes) {
+        return of(source, target, range, bytes, Density.of(source));
+    }
+
+    /** A comparison reads both storages, and either may have far more rows than the other. */
+    static ChunkPlan ofComparison(ReplicaReader source, ReplicaReader target, HashRange range, long bytes) {
+        return of(source, target, range, bytes, Density.of(source).max(Density.of(target)));
+    }
+
+    private static ChunkPlan of(
+            ReplicaReader source, ReplicaReader target, HashRange range, long bytes, Density density) {
+        Storage to = target.group().storage();
+        double rowsPerHash = density.rowsPerHash();
+        double bytesPerHash = density.bytesPerHash();
+        long end = Math.min(source.layout().end(), target.layout().end());
+        // Large shards go one by one: a file of one partition overlaps no other, and need not be compacted soon.
+        HashRange shard = to.rangeOf(to.shardOf(range.from()));
+        if ((shard.to() - shard.from()) * bytesPerHash > Math.max(bytes / 3.0, Load.SMALL_BYTES)) {
+            end = Math.min(end, shard.to());
+        }
+        long width = end - range.from();
+        // Taking up to half as much again spares a last call, and a last file, for a sliver.
+        if (width * bytesPerHash > 1.5 * bytes) {
+            width = Math.min(width, Math.max(1, (long) (bytes / bytesPerHash)));
+        }
+        return new ChunkPlan(source, target, range.endingAt(range.from() + width), (long) (width * rowsPerHash), (long)
+                (width * bytesPerHash));
+    }
+}

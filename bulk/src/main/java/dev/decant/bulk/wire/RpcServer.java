@@ -1,0 +1,174 @@
+package dev.decant.bulk.wire;
+
+import static java.lang.System.Logger.Level.DEBUG;
+import static java.lang.System.Logger.Level.WARNING;
+
+import dev.decant.bulk.wire.RpcConnection.Signal;
+import dev.decant.protocol.port.Unavailable;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** Answers {@link RpcClient}s' calls from one object, with a thread for each connection. */
+public final class RpcServer implements AutoCloseable {
+    static final int PULSE_MILLIS = 250;
+
+    private static final System.Logger LOG = System.getLogger(RpcServer.class.getName());
+    private static final int MAX_CONNECTIONS = 512;
+    private static final Duration TO_PROVE_THE_SECRET = Duration.ofSeconds(5);
+
+    private final Object target;
+    private final Map<String, Method> methods;
+    private final List<String> secrets;
+    private final ServerSocket server;
+    private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+    private final ScheduledExecutorService pulse =
+            Executors.newSingleThreadScheduledExecutor(RpcThreads.named("bulk-pulse"));
+
+    public <T> RpcServer(InetSocketAddress address, RpcCredentials access, Class<T> service, T target)
+            throws IOException {
+        this.target = target;
+        this.methods = Arrays.stream(service.getMethods()).collect(Collectors.toMap(Method::getName, method -> method));
+        this.secrets = access.secrets();
+        server = access.tls().isPresent()
+                ? access.tls().get().getServerSocketFactory().createServerSocket()
+                : new ServerSocket();
+        server.setReuseAddress(true);
+        server.bind(address, MAX_CONNECTIONS);
+        pulse.scheduleWithFixedDelay(
+                () -> sessions.forEach(Session::pulse), PULSE_MILLIS, PULSE_MILLIS, TimeUnit.MILLISECONDS);
+        RpcThreads.named("bulk-accept").newThread(this::accept).start();
+    }
+
+    public int port() {
+        return server.getLocalPort();
+    }
+
+    private void accept() {
+        while (!server.isClosed()) {
+            try {
+                Session session = new Session(server.accept());
+                if (sessions.size() < MAX_CONNECTIONS) {
+                    sessions.add(session);
+                    RpcThreads.named("bulk-call").newThread(session::serve).start();
+                } else {
+                    session.close();
+                }
+            } catch (IOException e) {
+                LOG.log(DEBUG, "a bulk connection was not accepted", e);
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        pulse.shutdownNow();
+        server.close();
+        sessions.forEach(Session::close);
+    }
+
+    private final class Session {
+        private final Socket socket;
+        private final ReusableBuffer parcel = new ReusableBuffer();
+        private RpcConnection connection;
+        private boolean working;
+        private long deadline = System.nanoTime() + TO_PROVE_THE_SECRET.toNanos();
+
+        Session(Socket socket) {
+            this.socket = socket;
+        }
+
+        void serve() {
+            try {
+                connection = new RpcConnection(socket, RpcConnection.End.CALLEE, secrets);
+                setWorking(false);
+                while (true) {
+                    Method method = methods.get((String) RpcCodec.read(String.class, connection.receiveValues()));
+                    answer(method, RpcCodec.readAll(method.getGenericParameterTypes(), connection.receiveValues()));
+                    connection.flush();
+                }
+            } catch (IOException | ReflectiveOperationException e) {
+                LOG.log(DEBUG, "a bulk connection ended", e);
+            } finally {
+                close();
+            }
+        }
+
+        private void answer(Method method, Object[] arguments) throws IOException, ReflectiveOperationException {
+            int last = arguments.length - 1;
+            boolean fillsParcel = last >= 0 && method.getParameterTypes()[last] == ReusableBuffer.class;
+            if (fillsParcel) {
+                arguments[last] = parcel.clear();
+            }
+            try {
+                Object result = invoke(method, arguments);
+                connection.send(Signal.DONE);
+                connection.sendValues(result);
+                if (fillsParcel) {
+                    connection.send(parcel);
+                }
+            } catch (InvocationTargetException e) {
+                report(method, e.getCause());
+            }
+        }
+
+        private Object invoke(Method method, Object[] arguments) throws ReflectiveOperationException {
+            setWorking(true);
+            try {
+                return method.invoke(target, arguments);
+            } finally {
+                setWorking(false);
+            }
+        }
+
+        private void report(Method method, Throwable failure) throws IOException, ReflectiveOperationException {
+            if (failure instanceof BadChecksum bad) {
+                connection.send(Signal.CORRUPT);
+                connection.sendValues(bad.storage, bad.key);
+                return;
+            }
+            if (!(failure instanceof Unavailable)) {
+                LOG.log(WARNING, "the bulk call " + method.getName() + " failed", failure);
+            }
+            connection.send(Signal.FAILED);
+            connection.sendValues(failure instanceof Unavailable ? failure.getMessage() : failure.toString());
+        }
+
+        private synchronized void setWorking(boolean working) {
+            this.working = working;
+            deadline = System.nanoTime() + RpcClient.LONGEST_CALL.toNanos();
+        }
+
+        /** Tells a waiting caller that its call is in hand, and lets go of a caller that is idle or stuck. */
+        synchronized void pulse() {
+            try {
+                if (working) {
+                    connection.send(Signal.WORKING);
+                    connection.flush();
+                } else if (System.nanoTime() - deadline > 0) {
+                    close();
+                }
+            } catch (IOException callerLeft) {
+                close();
+            }
+        }
+
+        void close() {
+            sessions.remove(this);
+            RpcConnection.close(socket);
+        }
+    }
+}

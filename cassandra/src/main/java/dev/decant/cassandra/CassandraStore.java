@@ -1,0 +1,77 @@
+package dev.decant.cassandra;
+
+import dev.decant.bulk.BulkRingConfig;
+import dev.decant.bulk.wire.RpcCredentials;
+import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.RowStore;
+import dev.decant.protocol.row.PlacementName;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The ports over Cassandra, for one process. Once open, it is confined to the process's {@link ProtocolLoop}. It connects to the
+ * rings of its configuration and to no others, so nothing that is stored or sent can draw their credentials elsewhere.
+ */
+public final class CassandraStore {
+    private final Map<String, RingSession> rings = new LinkedHashMap<>();
+    private final Map<String, RpcCredentials> bulkAccess = new HashMap<>();
+    private final MetadataStore metadata;
+    private final RowStore rows;
+    private final StoreConfig config;
+
+    private CassandraStore(StoreConfig config, ProtocolLoop loop, DriverNetwork wiring) {
+        this.config = config;
+        config.rings().forEach((name, ring) -> {
+            rings.put(name, new RingSession(name, config, loop, wiring));
+            if (ring.bulk() != null) {
+                bulkAccess.put(
+                        name,
+                        new RpcCredentials(
+                                ring.bulk().secret(),
+                                Optional.ofNullable(ring.tls()).map(DriverSettings::context)));
+            }
+        });
+        RingSession catalog = rings.get(config.catalogRing());
+        CatalogFormat format = new CatalogFormat(catalog);
+        metadata = new CqlMetadataStore(
+                loop,
+                new KeyspaceClient(Schema.CATALOG, catalog, loop, format::check),
+                new KeyspaceClient(Schema.catalogOf(config.site()), catalog, loop, format::check));
+        rows = new CqlRowStore(loop, rings);
+    }
+
+    /** Does not wait for any ring: calls to one fail until it answers. Any thread may open a store. */
+    public static CassandraStore open(StoreConfig config, ProtocolLoop loop, DriverNetwork wiring) {
+        return new CassandraStore(config, loop, wiring);
+    }
+
+    public MetadataStore metadata() {
+        return metadata;
+    }
+
+    public RowStore rows() {
+        return rows;
+    }
+
+    /** What a {@link dev.decant.bulk.BulkClient} needs to know of a placement. Any thread may ask. */
+    public Optional<BulkRingConfig> bulkRing(String placement) {
+        String ring = PlacementName.parse(placement).ring();
+        return Optional.ofNullable(bulkAccess.get(ring))
+                .map(access -> new BulkRingConfig(
+                        Schema.keyspaceOf(placement), config.rings().get(ring).bulkAddresses(), access));
+    }
+
+    public StoreConfig config() {
+        return config;
+    }
+
+    /** The result completes on a thread of the driver. Keep {@link DriverNetwork#io} running until then. */
+    public CompletableFuture<Void> close() {
+        return CompletableFuture.allOf(
+                rings.values().stream().map(RingSession::close).toArray(CompletableFuture[]::new));
+    }
+}

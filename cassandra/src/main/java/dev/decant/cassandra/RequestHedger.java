@@ -1,0 +1,240 @@
+package dev.decant.cassandra;
+
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Picks the node for each call, and asks another if it fails or falls silent. Every call must be safe to repeat.
+ *
+ * <p>A call goes to the node that owes the fewest answers, so a paused node stops getting calls at once. What it has
+ * swallowed is sent again only because it answers <em>nothing</em>: a busy node still answers something, so overload
+ * does not double the load. A call that is merely slow is sent again only within a small allowance.
+ *
+ * <p>Even a busy node is silent while it collects garbage, and sending its whole queue again each time would keep a ring
+ * behind for good. So a silence counts only once it is also long beside what answers are taking anyway.
+ *
+ * <p>A node that answers again has a backlog to work off, and is spared for twice as long as it was away.
+ */
+final class RequestHedger<N, R> {
+    private static final Duration GLANCE = Duration.ofMillis(5);
+    private static final long SHUN_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MAX_SPARED_NANOS = Duration.ofSeconds(30).toNanos();
+    /** A spared node still helps out, once each of the others owes this many answers more. */
+    private static final int SPARED_HANDICAP = 32;
+
+    private static final int MAX_ATTEMPTS = 3;
+    private static final int SLOW_PATIENCES = 20;
+    private static final int CALLS_PER_SLOW_HEDGE = 50;
+    private static final int MAX_ALLOWANCE = 20 * CALLS_PER_SLOW_HEDGE;
+
+    private static final int USUAL_ANSWERS_OF_SILENCE = 2;
+    private static final double USUAL_STEP = 17 / 16.0;
+    /** Of a call's timeout, so that there is time left to ask another node. */
+    private static final int LONGEST_SILENCE_ONE_IN = 5;
+
+    private final ProtocolLoop loop;
+    private final Predicate<Throwable> isAnswer;
+    /** A running median of how long an answer takes. */
+    private final Map<StatementProfile, Double> usualNanos = new EnumMap<>(StatementProfile.class);
+
+    private final Map<N, Peer> peers = new HashMap<>();
+    /** Attempts that may yet be hedged, oldest first. */
+    private final Set<Attempt> watched = new LinkedHashSet<>();
+
+    private boolean watching;
+    private int allowance = MAX_ALLOWANCE;
+
+    /** @param isAnswer which failures are a healthy node's answer, so that no other is asked */
+    RequestHedger(ProtocolLoop loop, Predicate<Throwable> isAnswer) {
+        this.loop = loop;
+        this.isAnswer = isAnswer;
+    }
+
+    CompletableFuture<R> ask(Collection<N> nodes, StatementProfile pace, Function<N, CompletionStage<R>> send) {
+        allowance = Math.min(MAX_ALLOWANCE, allowance + 1);
+        Call call = new Call(nodes, pace, send);
+        if (!call.tryAnother()) {
+            call.result.completeExceptionally(new Unavailable("the ring has no node in this site"));
+        }
+        return call.result;
+    }
+
+    private void watch(Attempt attempt) {
+        watched.add(attempt);
+        if (!watching) {
+            watching = true;
+            loop.after(GLANCE, this::glance);
+        }
+    }
+
+    private void glance() {
+        long now = loop.nanos();
+        for (Attempt attempt : List.copyOf(watched)) {
+            if (attempt.call.result.isDone() || isOverdue(attempt, now)) {
+                watched.remove(attempt);
+                attempt.call.tryAnother();
+            }
+        }
+        watching = !watched.isEmpty();
+        if (watching) {
+            loop.after(GLANCE, this::glance);
+        }
+    }
+
+    private boolean isOverdue(Attempt attempt, long now) {
+        StatementProfile pace = attempt.call.pace;
+        long waited = now - attempt.sentAt;
+        if (Math.min(waited, now - attempt.peer.answeredAt) > USUAL_ANSWERS_OF_SILENCE * usual(pace)) {
+            attempt.peer.shun(now);
+            return true;
+        }
+        if (waited > SLOW_PATIENCES * pace.patienceNanos && allowance >= CALLS_PER_SLOW_HEDGE) {
+            allowance -= CALLS_PER_SLOW_HEDGE;
+            return true;
+        }
+        return false;
+    }
+
+    private double usual(StatementProfile pace) {
+        return Math.max(usualNanos.getOrDefault(pace, 0.0), (double) pace.patienceNanos / USUAL_ANSWERS_OF_SILENCE);
+    }
+
+    private void learn(StatementProfile pace, long tookNanos) {
+        double usual = usual(pace);
+        double most = (double) pace.timeout.toNanos() / LONGEST_SILENCE_ONE_IN / USUAL_ANSWERS_OF_SILENCE;
+        usualNanos.put(pace, Math.min(most, tookNanos > usual ? usual * USUAL_STEP : usual / USUAL_STEP));
+    }
+
+    private final class Peer {
+        /** Breaks ties differently in each process, so that idle servers do not all pick one node. */
+        final int preference = loop.random().nextInt(1024);
+
+        int owed;
+        long answeredAt = loop.nanos();
+        long shunnedUntil = answeredAt;
+        long sparedUntil = answeredAt;
+        boolean away;
+        long awaySince;
+
+        void shun(long now) {
+            shunnedUntil = now + SHUN_NANOS;
+            awaySince = away ? awaySince : now;
+            away = true;
+        }
+
+        void answered(long now) {
+            long spared = away ? Math.min(2 * (now - awaySince), MAX_SPARED_NANOS) : 0;
+            sparedUntil = now + Math.max(spared, sparedUntil - now);
+            answeredAt = now;
+            shunnedUntil = now;
+            away = false;
+        }
+
+        long cost(long now) {
+            long load = owed + (now - sparedUntil < 0 ? SPARED_HANDICAP : 0);
+            return (now - shunnedUntil < 0 ? 1L << 40 : 0) + (load << 10) + preference;
+        }
+    }
+
+    private final class Attempt {
+        final Call call;
+        final N node;
+        final Peer peer;
+        final long sentAt = loop.nanos();
+
+        Attempt(Call call, N node) {
+            this.call = call;
+            this.node = node;
+            this.peer = peers.get(node);
+        }
+
+        void ended(R answer, Throwable failure) {
+            watched.remove(this);
+            peer.owed--;
+            call.open--;
+            if (failure == null) {
+                peer.answered(loop.nanos());
+                // What a paused node says on waking has been answered by others, and tells nothing of the ring.
+                if (!call.result.isDone()) {
+                    learn(call.pace, loop.nanos() - sentAt);
+                }
+                call.result.complete(answer);
+                return;
+            }
+            if (isAnswer.test(failure)) {
+                peer.answered(loop.nanos());
+                call.result.completeExceptionally(failure);
+                return;
+            }
+            peer.shun(loop.nanos());
+            // A node that waited in vain for a distant replica now knows to pass it over. No other node does yet.
+            boolean wiser = call.pace == StatementProfile.FAR && loop.nanos() - sentAt > call.pace.patienceNanos;
+            if (!(wiser ? call.tryOn(node) : call.tryAnother()) && call.open == 0) {
+                call.result.completeExceptionally(failure);
+            }
+        }
+    }
+
+    private final class Call {
+        final Collection<N> nodes;
+        final StatementProfile pace;
+        final Function<N, CompletionStage<R>> send;
+        final CompletableFuture<R> result = new CompletableFuture<>();
+        final List<N> tried = new ArrayList<>(1);
+        final long startedAt = loop.nanos();
+        int open;
+
+        Call(Collection<N> nodes, StatementProfile pace, Function<N, CompletionStage<R>> send) {
+            this.nodes = nodes;
+            this.pace = pace;
+            this.send = send;
+        }
+
+        boolean tryAnother() {
+            N node = cheapestUntried(loop.nanos());
+            return node != null && tryOn(node);
+        }
+
+        boolean tryOn(N node) {
+            boolean spent = tried.size() == MAX_ATTEMPTS || loop.nanos() - startedAt > pace.timeout.toNanos() / 2;
+            if (spent || result.isDone()) {
+                return false;
+            }
+            Attempt attempt = new Attempt(this, node);
+            tried.add(node);
+            attempt.peer.owed++;
+            open++;
+            if (tried.size() < nodes.size()) {
+                watch(attempt);
+            }
+            send.apply(node).whenComplete((answer, failure) -> loop.execute(() -> attempt.ended(answer, failure)));
+            return true;
+        }
+
+        private N cheapestUntried(long now) {
+            N best = null;
+            long least = Long.MAX_VALUE;
+            for (N node : nodes) {
+                long cost = peers.computeIfAbsent(node, unused -> new Peer()).cost(now);
+                if (cost < least && !tried.contains(node)) {
+                    best = node;
+                    least = cost;
+                }
+            }
+            return best;
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package dev.decant.cassandra;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.CqlSessionBuilder;
+import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.Statement;
+import com.datastax.oss.driver.api.core.metadata.Metadata;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This site's part of one ring. It connects in the background, so that a dead ring holds up no other. */
+final class RingSession {
+    private static final Logger LOG = LoggerFactory.getLogger(RingSession.class);
+    private static final Duration RECONNECT = Duration.ofMillis(500);
+    private static final int PREPARE_ATTEMPTS = 3;
+
+    private final String name;
+    private final String site;
+    private final ProtocolLoop loop;
+    private final Supplier<CqlSessionBuilder> builder;
+    private final RequestHedger<Node, AsyncResultSet> hedging;
+
+    /** The attempt to connect that is under way, or the last one. */
+    private CompletableFuture<CqlSession> connection = new CompletableFuture<>();
+
+    private CqlSession session;
+    private boolean warned;
+    private boolean closed;
+    private Metadata known;
+    private List<Node> nodes = List.of();
+
+    RingSession(String name, StoreConfig config, ProtocolLoop loop, DriverNetwork wiring) {
+        this.name = name;
+        this.site = config.site();
+        this.loop = loop;
+        this.builder = () -> DriverSettings.builder(site, config.rings().get(name), wiring);
+        this.hedging = new RequestHedger<>(loop, ReadRefusals::isRefusal);
+        connect();
+    }
+
+    private void connect() {
+        builder.get().buildAsync().whenCompleteAsync(this::connected, loop);
+    }
+
+    private void connected(CqlSession opened, Throwable failure) {
+        if (closed) {
+            connection.completeExceptionally(new Unavailable("ring " + name + " is closed"));
+            if (opened != null) {
+                opened.closeAsync();
+            }
+        } else if (opened != null) {
+            LOG.info("connected to ring {}", name);
+            session = opened;
+            connection.complete(opened);
+        } else {
+            Unavailable reason = unavailable(failure);
+            if (!warned) {
+                LOG.warn("{}; still trying", reason.getMessage());
+                warned = true;
+            }
+            // Only the first attempt is waited for. From then on, callers hear at once that the ring is away.
+            connection.completeExceptionally(reason);
+            connection = new CompletableFuture<>();
+            loop.after(RECONNECT, this::connect);
+        }
+    }
+
+    CompletableFuture<PreparedStatement> prepare(String cql) {
+        if (session == null && warned) {
+            return CompletableFuture.failedFuture(new Unavailable("ring " + name + " has no node that answers"));
+        }
+        CompletableFuture<PreparedStatement> prepared = new CompletableFuture<>();
+        connection.whenComplete((opened, failure) -> {
+            if (opened == null) {
+                prepared.completeExceptionally(failure);
+            } else {
+                prepare(cql, PREPARE_ATTEMPTS, prepared);
+            }
+        });
+        return prepared;
+    }
+
+    /** The driver takes the nodes in turn, so a second attempt gets past a paused one. */
+    private void prepare(String cql, int attempts, CompletableFuture<PreparedStatement> result) {
+        session.prepareAsync(cql)
+                .whenCompleteAsync(
+                        (prepared, failure) -> {
+                            if (prepared != null) {
+                                result.complete(prepared);
+                            } else if (attempts > 1) {
+                                prepare(cql, attempts - 1, result);
+                            } else {
+                                result.completeExceptionally(unavailable(failure));
+                            }
+                        },
+                        loop);
+    }
+
+    /** Fails with the driver's own exception. The statement was prepared here, so there is a session. */
+    CompletableFuture<AsyncResultSet> execute(Statement<?> statement, StatementProfile pace) {
+        Statement<?> timed = pace == StatementProfile.QUICK ? statement : statement.setTimeout(pace.timeout);
+        return hedging.ask(coordinators(statement), pace, node -> session.executeAsync(timed.setNode(node)));
+    }
+
+    private Collection<Node> coordinators(Statement<?> statement) {
+        Metadata metadata = session.getMetadata();
+        if (metadata != known) {
+            known = metadata;
+            nodes = ofThisSite(metadata.getNodes().values());
+        }
+        if (nodes.size() <= Schema.REPLICAS || metadata.getTokenMap().isEmpty()) {
+            return nodes;
+        }
+        List<Node> replicas = ofThisSite(
+                metadata.getTokenMap().get().getReplicas(statement.getRoutingKeyspace(), statement.getRoutingKey()));
+        return replicas.isEmpty() ? nodes : replicas;
+    }
+
+    private List<Node> ofThisSite(Collection<Node> all) {
+        return all.stream().filter(node -> site.equals(node.getDatacenter())).toList();
+    }
+
+    Unavailable unavailable(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof Unavailable already
+                ? already
+                : new Unavailable("ring " + name + " in " + site + ": " + DriverSettings.reason(cause), cause);
+    }
+
+    CompletableFuture<Void> close() {
+        closed = true;
+        return session == null
+                ? CompletableFuture.completedFuture(null)
+                : session.closeAsync().toCompletableFuture();
+    }
+}

@@ -1,0 +1,43 @@
+package dev.decant.cli.verb;
+
+import picocli.CommandLine.Option;
+
+/** The session of a verb that changes something. */
+class ChangeSession extends Session {
+    @Option(names = "--dry-run", description = "Say what would happen, and change nothing.")
+    private boolean dryRun;
+
+    private record Rehearsal(boolean dryRun, String would) {}
+
+    final boolean isDryRun() {
+        return dryRun;
+    }
+
+    /**
+     * Whether to go ahead. In a dry run it says what would happen instead.
+     *
+     * @param action follows "would" or "will", as in "delete table reviews"
+     */
+    boolean proceedsTo(String action) {
+        if (dryRun) {
+            show(new Rehearsal(true, action), rehearsal -> "Would " + action + ".");
+        }
+        return !dryRun;
+    }
+
+    /** The session of a verb that destroys something, and so asks first. */
+    static final class Destructive extends ChangeSession {
+        @Option(
+                names = {"-y", "--yes"},
+                description = "Do not ask for confirmation.")
+        private boolean confirmed;
+
+        @Override
+        boolean proceedsTo(String action) {
+            if (!isDryRun() && !confirmed) {
+                terminal().confirm(action);
+            }
+            return super.proceedsTo(action);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package dev.decant.cli.verb;
+
+import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ProgressBar;
+import dev.decant.cli.terminal.Terminal;
+import dev.decant.cli.terminal.Units;
+import dev.decant.client.Call;
+import dev.decant.client.DecantException.Unanswered;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import picocli.CommandLine.Option;
+
+/** Follows work that goes on in the cluster. Ending the watch, even by Ctrl-C, never ends the work. */
+class ProgressWatcher {
+    private static final Duration POLL = Duration.ofMillis(250);
+    private static final Duration LONGEST_SILENCE = Duration.ofMinutes(1);
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            description = "Stop waiting after this long, with exit code 4.")
+    private Duration timeout;
+
+    /** Where the work stands. Its amount is null if it cannot be measured, and its remark if there is none. */
+    record Reading(String phase, Amount amount, String remark) {
+        static Reading of(Object phase) {
+            return new Reading(phase.toString(), null, null);
+        }
+    }
+
+    record Amount(long bytes, double fraction, Double etaSeconds) {}
+
+    /** Polls, and shows progress, until the work is done. */
+    final <T> T until(Terminal terminal, Call<T> poll, Predicate<T> done, Function<T, Reading> reader) {
+        var gauge = new ProgressBar();
+        long began = System.nanoTime();
+        long heard = began;
+        try {
+            while (true) {
+                try {
+                    T work = poll.execute();
+                    heard = System.nanoTime();
+                    Reading reading = reader.apply(work);
+                    terminal.progress(reading.phase(), line(reading, gauge, (heard - began) / 1e9));
+                    if (done.test(work)) {
+                        return work;
+                    }
+                    if (timeout != null && heard - began > timeout.toNanos()) {
+                        throw Exit.STILL_RUNNING.because("still at '" + reading.phase() + "' after "
+                                + Units.seconds(timeout.toSeconds()) + ". It goes on without this command");
+                    }
+                } catch (Unanswered silence) {
+                    long now = System.nanoTime();
+                    if (now - heard > LONGEST_SILENCE.toNanos()
+                            || (timeout != null && now - began > timeout.toNanos())) {
+                        throw silence;
+                    }
+                    terminal.progress("silence", silence.getMessage() + "; trying again");
+                }
+                LockSupport.parkNanos(POLL.toNanos());
+            }
+        } finally {
+            terminal.endProgress();
+        }
+    }
+
+    final boolean hasTimeout() {
+        return timeout != null;
+    }
+
+    private static String line(Reading reading, ProgressBar gauge, double seconds) {
+        Amount amount = reading.amount();
+        String measure =
+                amount == null ? "" : gauge.read(seconds, amount.bytes(), amount.fraction(), amount.etaSeconds());
+        String remark = reading.remark() == null ? "" : reading.remark();
+        return "%6s  %-10s  %s  %s"
+                .formatted(Units.seconds(seconds), reading.phase(), measure, remark)
+                .stripTrailing();
+    }
+
+    /** For a verb that starts work, and follows it only if asked. */
+    static final class IfAsked extends ProgressWatcher {
+        @Option(
+                names = {"-w", "--wait"},
+                description = "Show progress until it is done. Ctrl-C stops only the watching.")
+        private boolean wait;
+
+        boolean isAsked() {
+            return wait || hasTimeout();
+        }
+    }
+}

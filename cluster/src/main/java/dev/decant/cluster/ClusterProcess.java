@@ -1,0 +1,64 @@
+package dev.decant.cluster;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.decant.cluster.layout.Ring;
+import dev.decant.cluster.layout.Service;
+import java.nio.file.Path;
+
+/**
+ * One process of a local cluster, as {@code cluster.json} lists it. Only servers have a {@code url}; only storage nodes
+ * have a {@code ring}, a {@code dataDir} and {@code cql}.
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record ClusterProcess(
+        String name,
+        Role role,
+        String site,
+        long pid,
+        String address,
+        String url,
+        String ring,
+        String dataDir,
+        String cql) {
+
+    public enum Role {
+        @JsonProperty("storage")
+        STORAGE,
+        @JsonProperty("server")
+        SERVER,
+        @JsonProperty("mover")
+        MOVER
+    }
+
+    static ClusterProcess storage(Ring ring, Ring.Node node, Path data) {
+        return new ClusterProcess(
+                node.name(),
+                Role.STORAGE,
+                node.site(),
+                0,
+                node.address(),
+                null,
+                ring.name(),
+                data.toString(),
+                node.cql());
+    }
+
+    static ClusterProcess service(Service service, boolean secure) {
+        boolean server = service.kind() == Service.Kind.SERVER;
+        return new ClusterProcess(
+                service.name(),
+                server ? Role.SERVER : Role.MOVER,
+                service.site(),
+                0,
+                service.address(),
+                server ? service.url(secure) : null,
+                null,
+                null,
+                null);
+    }
+
+    ClusterProcess withPid(long newPid) {
+        return new ClusterProcess(name, role, site, newPid, address, url, ring, dataDir, cql);
+    }
+}

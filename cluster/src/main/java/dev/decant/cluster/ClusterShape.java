@@ -1,0 +1,228 @@
+package dev.decant.cluster;
+
+import dev.decant.cluster.faults.Addresses;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine.Option;
+
+/** What a local cluster consists of. Begins as the default of {@code decant cluster up}; each setter returns this. */
+public final class ClusterShape {
+    public static final List<String> PLACEMENTS = List.of("hot", "cold");
+
+    /** Ten minutes each way. */
+    private static final Duration MAX_DELAY = Duration.ofMinutes(20);
+
+    private static final List<String> SITES =
+            List.of("us-east", "us-west", "eu-west", "ap-south", "eu-north", "ap-east", "sa-east", "af-south");
+
+    @Option(names = "--sites", paramLabel = "N", description = "Sites (default: ${DEFAULT-VALUE}).")
+    private int sites = 4;
+
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description = "Storage nodes in each site of each ring (default: ${DEFAULT-VALUE}).")
+    private int nodes = 3;
+
+    @Option(
+            names = "--servers",
+            paramLabel = "N",
+            description = "API servers in each site (default: ${DEFAULT-VALUE}).")
+    private int servers = 2;
+
+    @Option(names = "--movers", paramLabel = "N", description = "Movers in each site (default: ${DEFAULT-VALUE}).")
+    private int movers = 2;
+
+    @Option(
+            names = "--delay",
+            paramLabel = "DURATION",
+            converter = ClusterCommand.Signed.class,
+            description = "The round trip between sites (default: 80ms).")
+    private Duration delay = Duration.ofMillis(80);
+
+    @Option(
+            names = "--lease",
+            paramLabel = "DURATION",
+            converter = ClusterCommand.Signed.class,
+            description = "How long a server may trust its cache (default: 10s).")
+    private Duration lease = Duration.ofSeconds(10);
+
+    @Option(names = "--shared-ring", description = "Both placements on one ring, named hot.")
+    private boolean sharedRing;
+
+    @Option(names = "--catalog-ring", description = "The catalog on a ring of its own, and not on hot.")
+    private boolean catalogRing;
+
+    @Option(names = "--secure", description = "TLS on every connection, and a password toward storage.")
+    private boolean secure;
+
+    @Option(names = "--cql-only", description = "Copy and sweep through CQL, as on rings without the bulk service.")
+    private boolean cqlOnly;
+
+    @Option(names = "--node-heap", paramLabel = "MiB", description = "A storage node's heap (default: by the machine).")
+    private int nodeHeapMiB;
+
+    @Option(
+            names = "--frugal",
+            description = "Less CPU in the first minutes, less speed after (default: on few cores).")
+    private boolean frugal;
+
+    private boolean hints = true;
+
+    public ClusterShape sites(int count) {
+        sites = count;
+        return this;
+    }
+
+    public ClusterShape nodes(int count) {
+        nodes = count;
+        return this;
+    }
+
+    public ClusterShape servers(int count) {
+        servers = count;
+        return this;
+    }
+
+    public ClusterShape movers(int count) {
+        movers = count;
+        return this;
+    }
+
+    public ClusterShape delay(Duration roundTrip) {
+        delay = roundTrip;
+        return this;
+    }
+
+    public ClusterShape lease(Duration length) {
+        lease = length;
+        return this;
+    }
+
+    public ClusterShape sharedRing(boolean shared) {
+        sharedRing = shared;
+        return this;
+    }
+
+    public ClusterShape catalogRing(boolean own) {
+        catalogRing = own;
+        return this;
+    }
+
+    public ClusterShape secure(boolean tls) {
+        secure = tls;
+        return this;
+    }
+
+    public ClusterShape cqlOnly(boolean only) {
+        cqlOnly = only;
+        return this;
+    }
+
+    public ClusterShape nodeHeapMiB(int heap) {
+        nodeHeapMiB = heap;
+        return this;
+    }
+
+    /** Processes that start cheaply and never get fast, as on a small machine: for clusters that are not timed. */
+    public ClusterShape frugal(boolean cheap) {
+        frugal = cheap;
+        return this;
+    }
+
+    /** Without hints, what a node cannot send to another at once is never sent: for fault tests. */
+    public ClusterShape hints(boolean kept) {
+        hints = kept;
+        return this;
+    }
+
+    boolean keepsHints() {
+        return hints;
+    }
+
+    boolean isFrugal() {
+        return frugal;
+    }
+
+    public List<String> siteNames() {
+        return SITES.subList(0, sites);
+    }
+
+    public int nodes() {
+        return nodes;
+    }
+
+    public int servers() {
+        return servers;
+    }
+
+    public int movers() {
+        return movers;
+    }
+
+    public Duration delay() {
+        return delay;
+    }
+
+    public Duration lease() {
+        return lease;
+    }
+
+    boolean secure() {
+        return secure;
+    }
+
+    boolean cqlOnly() {
+        return cqlOnly;
+    }
+
+    int nodeHeapMiB() {
+        return nodeHeapMiB;
+    }
+
+    public String ringOf(String placement) {
+        return sharedRing ? "hot" : placement;
+    }
+
+    public String ringOfCatalog() {
+        return catalogRing ? "catalog" : "hot";
+    }
+
+    List<String> ringNames() {
+        return Stream.concat(PLACEMENTS.stream().map(this::ringOf), Stream.of(ringOfCatalog()))
+                .distinct()
+                .toList();
+    }
+
+    int storageNodes() {
+        return sites * nodes * ringNames().size();
+    }
+
+    int serversAndMovers() {
+        return sites * (servers + movers);
+    }
+
+    void check() {
+        requireWithin("--sites", sites, 1, Addresses.MAX_SITES);
+        requireWithin("--nodes", nodes, 1, Addresses.MAX_PER_SITE);
+        requireWithin("--servers", servers, 0, Addresses.MAX_PER_SITE);
+        requireWithin("--movers", movers, 0, Addresses.MAX_PER_SITE);
+        requireWithin("a site's processes", (storageNodes() + serversAndMovers()) / sites, 1, Addresses.MAX_PER_SITE);
+        requireWithin("the lease in seconds", lease.toSeconds(), 1, 3600);
+        if (nodeHeapMiB != 0) {
+            requireWithin("--node-heap", nodeHeapMiB, 192, 31 * 1024);
+        }
+        checkDelay(delay);
+    }
+
+    static void checkDelay(Duration roundTrip) {
+        requireWithin("the delay in milliseconds", roundTrip.toMillis(), 0, MAX_DELAY.toMillis());
+    }
+
+    private static void requireWithin(String what, long count, long least, long most) {
+        if (count < least || count > most) {
+            throw new ClusterException("%s must be from %d to %d, not %d".formatted(what, least, most, count));
+        }
+    }
+}

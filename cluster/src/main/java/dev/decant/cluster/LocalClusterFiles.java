@@ -1,0 +1,105 @@
+package dev.decant.cluster;
+
+import dev.decant.cassandra.StoreConfig;
+import dev.decant.cluster.faults.Addresses;
+import dev.decant.cluster.faults.FaultHooks;
+import dev.decant.cluster.faults.WanProxy;
+import dev.decant.cluster.layout.CredentialRotation;
+import dev.decant.cluster.layout.Credentials;
+import dev.decant.cluster.layout.LaunchOptions;
+import dev.decant.cluster.layout.NodeFiles;
+import dev.decant.cluster.layout.ProcessFiles;
+import dev.decant.cluster.layout.Ring;
+import dev.decant.cluster.layout.Service;
+import dev.decant.cluster.layout.ServiceFiles;
+import dev.decant.cluster.layout.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The files of a local cluster. It starts nothing. */
+final class LocalClusterFiles {
+    static final String LINK = "link";
+
+    private final ClusterFolder folder;
+    private final ClusterShape shape;
+    private final HeapSizing sizing;
+    private final Topology topology;
+    private Credentials credentials;
+
+    LocalClusterFiles(ClusterFolder folder, ClusterShape shape) throws IOException {
+        this.folder = folder;
+        this.shape = shape;
+        this.sizing = new HeapSizing(shape, MachineResources.ofThisProcess());
+        this.topology = new AddressAssignment(shape, Addresses.draw(new SecureRandom())).topology();
+        this.credentials = Credentials.keptIn(folder.secrets(), shape.secure());
+    }
+
+    void write() throws IOException {
+        writeProcesses();
+        ClusterFile.of(topology, credentials, folder::data)
+                .withDelay(shape.delay())
+                .write(folder.clusterFile());
+    }
+
+    void rotateCredentials() throws IOException {
+        CredentialRotation.advance(folder.secrets());
+        credentials = Credentials.keptIn(folder.secrets(), shape.secure());
+        writeProcesses();
+    }
+
+    private void writeProcesses() throws IOException {
+        List<Path> jars = Jars.frozen(Jars.ofDecant(), folder.jars());
+        writeNodes();
+        writeLink(jars);
+        for (Service service : topology.services()) {
+            LaunchOptions launch = rigged(service.name(), service.address(), jars);
+            new ServiceFiles(topology, credentials, service)
+                    .render(sizing.of(service), launch, "dev.decant.cluster.faults.FaultInjectedService")
+                    .writeTo(launch.folder());
+        }
+    }
+
+    /** How this process, which makes the schema, reaches the rings. */
+    StoreConfig storage() {
+        Service maker = new Service(Service.Kind.MOVER, "init", topology.sites().get(0), "localhost", 0);
+        return new ServiceFiles(topology, credentials, maker).storage(folder.secrets());
+    }
+
+    private void writeNodes() throws IOException {
+        List<Path> jars = new ArrayList<>(Jars.ofNode());
+        jars.add(Jars.ofCluster());
+        List<Path> classPath = Jars.frozen(jars, folder.jars());
+        for (Ring ring : topology.rings()) {
+            for (Ring.Node node : ring.nodes()) {
+                LaunchOptions launch = rigged(node.name(), node.address(), classPath);
+                new NodeFiles(topology, credentials, ring, node, folder.data(node.name()), folder.run(node.name()))
+                        .render(sizing.node(), launch, Jars.heapMeter())
+                        .writeTo(launch.folder());
+                if (!shape.keepsHints()) {
+                    Files.writeString(
+                            launch.folder().resolve("cassandra.yaml"),
+                            "hinted_handoff_enabled: false\n",
+                            StandardOpenOption.APPEND);
+                }
+            }
+        }
+    }
+
+    private void writeLink(List<Path> jars) throws IOException {
+        List<String> arguments = new ArrayList<>(List.of(folder.switches().toString()));
+        topology.rings().forEach(ring -> ring.nodes().forEach(node -> arguments.add(node.address())));
+        LaunchOptions launch = new LaunchOptions(folder.config(LINK), jars, List.of("-XX:MaxDirectMemorySize=1g"));
+        new ProcessFiles()
+                .command(sizing.link().options(), launch, WanProxy.class.getName(), arguments)
+                .writeTo(launch.folder());
+    }
+
+    private LaunchOptions rigged(String name, String address, List<Path> classPath) {
+        return new LaunchOptions(folder.config(name), classPath, FaultHooks.options(address, folder.switches()));
+    }
+}

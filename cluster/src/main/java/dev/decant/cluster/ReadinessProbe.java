@@ -1,0 +1,50 @@
+package dev.decant.cluster;
+
+import dev.decant.cluster.layout.Ring;
+import dev.decant.cluster.layout.Service;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.URI;
+import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+
+/** Asks a process of a local cluster whether it is ready. */
+record ReadinessProbe(Optional<SSLContext> tls) {
+    private static final int TIMEOUT_MILLIS = 2000;
+
+    boolean isReady(ClusterProcess member) {
+        return switch (member.role()) {
+            case STORAGE -> listens(member.address(), Ring.CQL_PORT);
+            case SERVER -> saysReady(member.address(), Service.Kind.SERVER.port(0));
+            case MOVER -> saysReady(member.address(), Service.Kind.MOVER.port(0));
+        };
+    }
+
+    static boolean listens(String address, int port) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(address, port), TIMEOUT_MILLIS);
+            return true;
+        } catch (IOException notYet) {
+            return false;
+        }
+    }
+
+    private boolean saysReady(String address, int port) {
+        URI uri = URI.create("%s://%s:%d/readyz".formatted(tls.isPresent() ? "https" : "http", address, port));
+        try {
+            HttpURLConnection call = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+            tls.ifPresent(context -> ((HttpsURLConnection) call).setSSLSocketFactory(context.getSocketFactory()));
+            call.setConnectTimeout(TIMEOUT_MILLIS);
+            call.setReadTimeout(TIMEOUT_MILLIS);
+            int status = call.getResponseCode();
+            call.disconnect();
+            return status == HttpURLConnection.HTTP_OK;
+        } catch (IOException notYet) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package dev.decant.cluster.deploy;
+
+import dev.decant.cluster.ClusterException;
+import dev.decant.cluster.ClusterFile;
+import dev.decant.cluster.ClusterFolder;
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.Jars;
+import dev.decant.cluster.layout.Credentials;
+import dev.decant.cluster.layout.LaunchOptions;
+import dev.decant.cluster.layout.NodeFiles;
+import dev.decant.cluster.layout.ProcessFiles;
+import dev.decant.cluster.layout.Ring;
+import dev.decant.cluster.layout.Service;
+import dev.decant.cluster.layout.ServiceFiles;
+import dev.decant.cluster.layout.Template;
+import dev.decant.cluster.layout.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Writes {@code hosts/HOST/} for every host, {@code secrets/} and {@code cluster.json}. */
+final class DeploymentWriter {
+    private static final String MAIN = "dev.decant.cli.Decant";
+
+    private final TopologyFile file;
+    private final TopologyFile.Paths paths;
+    private final Topology topology;
+    private final Credentials credentials;
+    private final Path out;
+    private final Path heapMeter = Jars.heapMeter().getFileName();
+    /** For each host's control script: the name, role and port of its processes. */
+    private final Map<String, List<String>> processesByHost = new LinkedHashMap<>();
+
+    DeploymentWriter(TopologyFile file, Path out) throws IOException {
+        this.file = file;
+        this.paths = file.paths();
+        this.topology = file.topology();
+        this.out = out.toAbsolutePath().normalize();
+        this.credentials = Credentials.keptIn(this.out.resolve("secrets"), !file.plaintext());
+    }
+
+    /** Returns how many hosts there are. */
+    int write() throws IOException {
+        ClusterFile listing = ClusterFile.of(topology, credentials, node -> Path.of(paths.data(), node));
+        replace(listing);
+        for (Ring ring : topology.rings()) {
+            for (Ring.Node node : ring.nodes()) {
+                writeNode(ring, node);
+            }
+        }
+        for (Service service : topology.services()) {
+            writeService(service);
+        }
+        for (String host : processesByHost.keySet()) {
+            writeControl(host);
+        }
+        return processesByHost.size();
+    }
+
+    /** Nothing streams to a new node or away from an old one, so a ring with other nodes would miss rows. */
+    private void replace(ClusterFile listing) throws IOException {
+        Path listed = out.resolve("cluster.json");
+        if (Files.exists(listed)) {
+            Map<String, List<String>> after = nodesByRing(listing);
+            nodesByRing(ClusterFile.read(listed)).forEach((ring, before) -> {
+                if (!before.equals(after.getOrDefault(ring, before))) {
+                    throw new ClusterException(
+                            "ring " + ring + " had other nodes when " + out + " was rendered. Add a new"
+                                    + " ring and move its tables there; or, if it never ran, render into a new folder");
+                }
+            });
+            ClusterFolder.delete(out.resolve("hosts"));
+        }
+        listing.write(listed);
+    }
+
+    private static Map<String, List<String>> nodesByRing(ClusterFile listing) {
+        return listing.processes().stream()
+                .filter(member -> member.role() == ClusterProcess.Role.STORAGE)
+                .collect(Collectors.groupingBy(
+                        ClusterProcess::ring,
+                        Collectors.mapping(node -> node.name() + "@" + node.address(), Collectors.toList())));
+    }
+
+    private void writeNode(Ring ring, Ring.Node node) throws IOException {
+        Path jars = Path.of(paths.release(), "lib", "node");
+        LaunchOptions launch = launch(node.name(), List.of(jars.resolve("*")));
+        Path data = Path.of(paths.data(), node.name());
+        ProcessFiles files = new NodeFiles(topology, credentials, ring, node, data, Path.of(paths.state(), node.name()))
+                .render(file.sizeOf(ring), launch, jars.resolve(heapMeter));
+        place(files, node.address(), node.name(), "storage", Ring.CQL_PORT);
+    }
+
+    private void writeService(Service service) throws IOException {
+        LaunchOptions launch = launch(service.name(), List.of(Path.of(paths.release(), "lib", "*")));
+        ProcessFiles files =
+                new ServiceFiles(topology, credentials, service).render(file.sizeOf(service), launch, MAIN);
+        place(files, service.address(), service.name(), service.kind().toString(), service.port());
+    }
+
+    private LaunchOptions launch(String process, List<Path> classPath) {
+        return new LaunchOptions(Path.of(paths.config(), process), classPath, List.of());
+    }
+
+    private void place(ProcessFiles files, String host, String process, String role, int port) throws IOException {
+        String unit = new Template("unit.service")
+                .with("name", process)
+                .with("role", role)
+                .with("arguments", Path.of(paths.config(), process, ProcessFiles.ARGUMENTS))
+                .with("data", paths.data())
+                .with("state", paths.state())
+                .text();
+        files.writeTo(folderOf(host).resolve(process));
+        Path units = Files.createDirectories(folderOf(host).resolve("systemd"));
+        Files.writeString(units.resolve("decant-" + process + ".service"), unit);
+        processesByHost.computeIfAbsent(host, any -> new ArrayList<>()).add(process + " " + role + " " + port);
+    }
+
+    private void writeControl(String host) throws IOException {
+        String script = new Template("control.sh")
+                .with("host", host)
+                .with("processes", String.join("\n", processesByHost.get(host)))
+                .with("config", paths.config())
+                .with("state", paths.state())
+                .with("logs", paths.logs())
+                .text();
+        Path control = Files.writeString(folderOf(host).resolve("control"), script);
+        Files.setPosixFilePermissions(control, PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
+
+    private Path folderOf(String host) {
+        return out.resolve("hosts").resolve(host);
+    }
+}

@@ -1,2 +1,0 @@
-/** Reading, writing and scanning a table's live set, under a lease. */
-package dev.decant.core.documents;

@@ -1,2 +1,0 @@
-/** The whole protocol, on the JDK alone. */
-package dev.decant.core;

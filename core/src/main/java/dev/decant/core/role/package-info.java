@@ -1,2 +1,0 @@
-/** The two kinds of process, wired by hand. Production and the simulator differ only in the ports that they pass. */
-package dev.decant.core.role;

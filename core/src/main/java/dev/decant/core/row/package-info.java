@@ -1,2 +1,0 @@
-/** What a storage holds, and the one order that all storages of a table share. */
-package dev.decant.core.row;

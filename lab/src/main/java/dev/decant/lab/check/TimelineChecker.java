@@ -1,0 +1,203 @@
+package dev.decant.lab.check;
+
+import dev.decant.lab.history.Entry.Access;
+import dev.decant.lab.history.Entry.Settled;
+import dev.decant.lab.history.Outcome;
+import dev.decant.lab.history.Verb;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+
+/**
+ * Replays one key on one clock. Each site has <em>floors</em>: the greatest version acknowledged there, and the
+ * greatest read there. An operation is held to the floors as they stood when it began, and raises them when it ends.
+ * Versions order the writes, so nothing is searched for, and the cost is that of a sort.
+ *
+ * <p>A 404 has no version. It is given the least that could explain it: that of a delete, begun by then, at or above
+ * the floor. A delete with an unknown outcome may have any version, so it counts as just above the floor.
+ */
+final class TimelineChecker {
+
+    /** A version, and the operation that showed it. The empty version is "never written". */
+    private record Floor(String version, Access shownBy) {
+        static final Floor NONE = new Floor("", null);
+
+        Floor max(Floor other) {
+            return other.version.compareTo(version) > 0 ? other : this;
+        }
+    }
+
+    /** An access or a settling, with the floors that it found. */
+    private static final class Step {
+        final Access access;
+        final long start;
+        final long end;
+        Floor acknowledged;
+        Floor read;
+        Floor settled;
+
+        Step(Access access, long start, long end) {
+            this.access = access;
+            this.start = start;
+            this.end = end;
+        }
+    }
+
+    private static final String JUST_ABOVE = "\0";
+
+    private final KeyHistory strand;
+    private final Map<Long, String> versionOfWrite;
+    private final Verdict verdict;
+    private final Floor[] acknowledged;
+    private final Floor[] read;
+    private final TreeSet<String> deletes = new TreeSet<>();
+    private boolean unknownDelete;
+    private Floor acknowledgedAnywhere = Floor.NONE;
+    private Floor settled = Floor.NONE;
+    private Floor last = Floor.NONE;
+
+    TimelineChecker(KeyHistory strand, Map<Long, String> versionOfWrite, Verdict verdict) {
+        this.strand = strand;
+        this.versionOfWrite = versionOfWrite;
+        this.verdict = verdict;
+        acknowledged = new Floor[strand.cast().sites().size()];
+        Arrays.fill(acknowledged, Floor.NONE);
+        read = acknowledged.clone();
+        Access any = strand.accesses().get(0);
+        if (strand.cast().preloaded()
+                && any.key() < strand.cast().tables().get(any.table()).docs()) {
+            settled = new Floor(JUST_ABOVE, null);
+        }
+    }
+
+    /** Lets this delete explain a 404 from now on. */
+    void allow(Access delete) {
+        if (delete.outcome() == Outcome.DONE) {
+            deletes.add(delete.version());
+        } else if (delete.outcome().mayLand()) {
+            allowAnyDelete();
+        }
+    }
+
+    void allowAnyDelete() {
+        unknownDelete = true;
+    }
+
+    void check() {
+        List<Step> byEnd = new ArrayList<>();
+        strand.accesses().forEach(access -> byEnd.add(new Step(access, access.start(), access.end())));
+        for (Settled settling : strand.settlings()) {
+            byEnd.add(new Step(null, settling.start(), settling.end()));
+        }
+        List<Step> byStart = new ArrayList<>(byEnd);
+        byStart.sort(Comparator.comparingLong(step -> step.start));
+        // The sort is stable, which keeps a batch's operations in their order.
+        byEnd.sort(Comparator.comparingLong(step -> step.end));
+        int begun = 0;
+        for (Step ending : byEnd) {
+            while (begun < byStart.size() && byStart.get(begun).start <= ending.end) {
+                begin(byStart.get(begun++));
+            }
+            end(ending);
+        }
+    }
+
+    private void begin(Step step) {
+        if (step.access == null) {
+            step.acknowledged = acknowledgedAnywhere;
+            return;
+        }
+        step.acknowledged = acknowledged[step.access.site()];
+        step.read = read[step.access.site()];
+        step.settled = settled;
+        if (step.access.verb() == Verb.DELETE) {
+            allow(step.access);
+        }
+    }
+
+    private void end(Step step) {
+        if (step.access == null) {
+            settled = settled.max(step.acknowledged);
+        } else if (step.access.verb().writes()) {
+            endWrite(step);
+        } else if (step.access.outcome().succeeded()) {
+            endRead(step);
+        }
+    }
+
+    private void endWrite(Step step) {
+        Access write = step.access;
+        boolean done = write.outcome() == Outcome.DONE;
+        // An unanswered put shows its version only if someone reads it.
+        String version = done ? write.version() : versionOfWrite.get(write.write());
+        if (version == null) {
+            return;
+        }
+        Floor known = step.acknowledged.max(step.read);
+        if (version.compareTo(known.version()) <= 0) {
+            report(Rule.LOW_VERSION, write, known);
+        } else if (done && version.compareTo(earlierInBatch(write).version()) <= 0) {
+            report(Rule.BATCH_ORDER, write, last);
+        }
+        if (done) {
+            last = new Floor(version, write);
+            acknowledged[write.site()] = acknowledged[write.site()].max(last);
+            acknowledgedAnywhere = acknowledgedAnywhere.max(last);
+        }
+    }
+
+    private void endRead(Step step) {
+        Access access = step.access;
+        Floor inBatch = earlierInBatch(access);
+        if (isBelow(access, step.acknowledged)) {
+            report(Rule.STALE_READ, access, step.acknowledged);
+        } else if (isBelow(access, step.read)) {
+            report(Rule.READ_WENT_BACK, access, step.read);
+        } else if (isBelow(access, step.settled)) {
+            report(Rule.LOST_WRITE, access, step.settled);
+        } else if (isBelow(access, inBatch)) {
+            report(Rule.BATCH_ORDER, access, inBatch);
+        }
+        last = new Floor(
+                versionSeen(
+                        access,
+                        step.acknowledged.max(step.read).max(step.settled).max(inBatch)),
+                access);
+        read[access.site()] = read[access.site()].max(last);
+    }
+
+    private boolean isBelow(Access access, Floor floor) {
+        return versionSeen(access, floor).compareTo(floor.version()) < 0;
+    }
+
+    private String versionSeen(Access access, Floor floor) {
+        return access.outcome() == Outcome.DONE ? access.version() : explainAbsence(floor.version());
+    }
+
+    /** The least version that a 404 can stand for, or "never written" if no delete is high enough. */
+    private String explainAbsence(String floor) {
+        if (floor.isEmpty() || deletes.contains(floor)) {
+            return floor;
+        }
+        if (unknownDelete) {
+            return floor.endsWith(JUST_ABOVE) ? floor : floor + JUST_ABOVE;
+        }
+        String delete = deletes.ceiling(floor);
+        return delete == null ? "" : delete;
+    }
+
+    private Floor earlierInBatch(Access access) {
+        boolean same = last.shownBy() != null && last.shownBy().request() == access.request();
+        return same ? last : Floor.NONE;
+    }
+
+    private void report(Rule rule, Access access, Floor floor) {
+        verdict.breaks(
+                rule,
+                () -> strand.describe(access) + "; after "
+                        + (floor.shownBy() == null ? "the preload" : strand.describe(floor.shownBy())));
+    }
+}

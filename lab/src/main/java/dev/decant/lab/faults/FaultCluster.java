@@ -1,0 +1,122 @@
+package dev.decant.lab.faults;
+
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.ClusterProcess.Role;
+import dev.decant.cluster.ClusterShape;
+import dev.decant.cluster.LocalCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A local cluster that scenarios take turns on, and that remembers what was done to it so that it can be undone. */
+public final class FaultCluster implements AutoCloseable {
+
+    private final ClusterShape shape;
+    private final LocalCluster cluster;
+    private final Set<String> mayBeDead = ConcurrentHashMap.newKeySet();
+    private final Set<Path> mounts = new HashSet<>();
+    private final Thread closeOnExit = new Thread(this::dismantle);
+
+    FaultCluster(Path dir, ClusterShape shape) {
+        this.shape = shape;
+        this.cluster = LocalCluster.up(dir, shape);
+        Runtime.getRuntime().addShutdownHook(closeOnExit);
+        if (cluster.file().tls().isPresent()) {
+            // Clients read their authorities once, so the next one must be on file before they start.
+            cluster.rotateCredentials();
+        }
+    }
+
+    public LocalCluster cluster() {
+        return cluster;
+    }
+
+    public Duration lease() {
+        return shape.lease();
+    }
+
+    public List<ClusterProcess> nodes(String site, String ring) {
+        return cluster.processes(Role.STORAGE, site).stream()
+                .filter(node -> node.ring().equals(ring))
+                .toList();
+    }
+
+    ClusterProcess nodeOf(String site, String placement) {
+        return nodes(site, shape.ringOf(placement)).get(0);
+    }
+
+    public void kill(ClusterProcess member) {
+        mayBeDead.add(member.name());
+        cluster.kill(member.name());
+    }
+
+    /** Since it was last ready. */
+    public boolean wasKilled(ClusterProcess member) {
+        return mayBeDead.contains(member.name());
+    }
+
+    /** Starts these together, and waits until all are ready. */
+    public void revive(List<ClusterProcess> members) {
+        members.forEach(member -> cluster.start(member.name()));
+        members.forEach(member -> cluster.awaitReady(member.name()));
+        members.forEach(member -> mayBeDead.remove(member.name()));
+    }
+
+    /** Restarts the node on a small file system of its own, which can be filled without harm to the machine. */
+    public Disk smallDisk(ClusterProcess node) {
+        Disk disk = new Disk(node);
+        if (mounts.add(disk.path())) {
+            kill(node);
+            disk.mount();
+            revive(List.of(node));
+        }
+        return disk;
+    }
+
+    /** Processes that have died although no scenario killed them. */
+    List<String> diedAlone() {
+        return dead().stream()
+                .map(ClusterProcess::name)
+                .filter(name -> !mayBeDead.contains(name))
+                .toList();
+    }
+
+    /** Ends every fault, and returns when all is ready. */
+    void restore() {
+        cluster.heal();
+        cluster.delay(shape.delay());
+        for (ClusterProcess member : cluster.processes()) {
+            if (cluster.isRunning(member.name())) {
+                cluster.resume(member.name());
+            }
+            if (member.role() != Role.STORAGE) {
+                cluster.skew(member.name(), Duration.ZERO);
+            }
+        }
+        revive(dead());
+        cluster.processes().forEach(member -> cluster.awaitReady(member.name()));
+        mayBeDead.clear();
+    }
+
+    private List<ClusterProcess> dead() {
+        return cluster.processes().stream()
+                .filter(member -> !cluster.isRunning(member.name()))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        Runtime.getRuntime().removeShutdownHook(closeOnExit);
+        cluster.close();
+        dismantle();
+    }
+
+    private void dismantle() {
+        cluster.down();
+        mounts.forEach(Disk::unmount);
+        Disk.delete(cluster.dir());
+    }
+}

@@ -1,0 +1,99 @@
+package dev.decant.lab.faults;
+
+import dev.decant.cluster.ClusterException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Runs scenarios on as few clusters as it can. A cluster on which one has failed is not used again.
+ *
+ * @param dir holds the clusters, and afterwards each scenario's story and any evidence
+ * @param seed chooses the operators' and the soak's moves; real processes never repeat a run exactly
+ * @param soakMoves how many moves each soak must see promoted
+ * @param diskFaults how many faults each scenario of bad disks deals, if not its usual number
+ * @param cqlOnly whether moves do without the bulk service
+ */
+public record ScenarioRunner(
+        ScenarioLength form, Path dir, long seed, int soakMoves, OptionalInt diskFaults, boolean cqlOnly) {
+
+    /** An overload would starve the other lanes too, so it runs alone. */
+    private static final ReadWriteLock MACHINE = new ReentrantReadWriteLock(true);
+
+    /** @param lanes how many clusters run side by side */
+    public List<Result> run(List<Scenario> scenarios, int lanes, Consumer<String> progress) {
+        Deque<Scenario> waiting = new ConcurrentLinkedDeque<>(scenarios.stream()
+                .sorted(Comparator.comparing(each -> each.layout))
+                .toList());
+        List<CompletableFuture<List<Result>>> running = IntStream.range(0, lanes)
+                .mapToObj(lane -> CompletableFuture.supplyAsync(
+                        () -> runLane(lane, waiting, progress), task -> new Thread(task).start()))
+                .toList();
+        return running.stream()
+                .flatMap(lane -> lane.join().stream())
+                .sorted(Comparator.comparing(Result::scenario))
+                .toList();
+    }
+
+    /** Lanes take from the two ends of the queue, so that few of them have to change their layout. */
+    private List<Result> runLane(int lane, Deque<Scenario> waiting, Consumer<String> progress) {
+        List<Result> results = new ArrayList<>();
+        Scenario next = take(lane, waiting);
+        while (next != null) {
+            Layout layout = next.layout;
+            try (FaultCluster stage = new FaultCluster(
+                    dir.resolve("cluster-" + lane), layout.shape(form).cqlOnly(cqlOnly))) {
+                Result result;
+                do {
+                    result = runOne(next, stage, progress);
+                    progress.accept(result.toString());
+                    results.add(result);
+                    next = take(lane, waiting);
+                } while (next != null && next.layout == layout && result.status() != Result.Status.FAILED);
+            } catch (ClusterException e) {
+                Result result = new Result(next, Result.Status.FAILED, "no cluster", List.of(e.getMessage()), 0, dir);
+                progress.accept(result.toString());
+                results.add(result);
+                next = take(lane, waiting);
+            }
+        }
+        return results;
+    }
+
+    private static Scenario take(int lane, Deque<Scenario> waiting) {
+        return lane % 2 == 0 ? waiting.pollFirst() : waiting.pollLast();
+    }
+
+    private Result runOne(Scenario scenario, FaultCluster stage, Consumer<String> progress) {
+        if (scenario.needsMount() && !Disk.canMount(dir.resolve("mount-" + scenario))) {
+            return new Result(
+                    scenario,
+                    Result.Status.SKIPPED,
+                    "it needs the right to mount a small file system",
+                    List.of(),
+                    0,
+                    dir);
+        }
+        Lock machine = scenario == Scenario.OVERLOAD ? MACHINE.writeLock() : MACHINE.readLock();
+        machine.lock();
+        try {
+            return new ScenarioRun(scenario, this, stage, progress).run();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            machine.unlock();
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package dev.decant.mover.capacity;
+
+import dev.decant.mover.config.Placement;
+import dev.decant.protocol.port.BulkTransfer.Disk;
+import dev.decant.protocol.row.PlacementName;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The disk space that each ring has left in this site, as moves are promised their share of it. A move's source counts
+ * for nothing: it is retained. A ring that does not report its disks is taken to have room.
+ */
+public final class DiskBudget {
+    /** Three replicas, and no hope of compression. */
+    private static final int DISK_BYTES_PER_BYTE = 3;
+
+    /** Compaction needs room, and tables go on growing. */
+    private static final double SPARE = 0.15;
+
+    private final Map<String, Long> used = new HashMap<>();
+    private final Map<String, Long> free = new HashMap<>();
+    private final Map<String, Long> promised = new HashMap<>();
+
+    /** Placements on one ring each have their own used bytes, and the same free ones. */
+    public DiskBudget(List<Placement> placements, Map<String, Disk> disks) {
+        for (Placement placement : placements) {
+
+            Optional.ofNullable(disks.get(placement.name())).ifPresent(disk -> {
+                used.merge(placement.ring(), disk.usedBytes(), Long::sum);
+                free.put(placement.ring(), disk.freeBytes());
+            });
+        }
+    }
+
+    /** All the disk of the placement's ring, used or free. */
+    public Optional<Long> capacity(String placement) {
+        String ring = PlacementName.parse(placement).ring();
+        return Optional.ofNullable(free.get(ring)).map(bytes -> bytes + used.get(ring));
+    }
+
+    /** In a table's logical bytes. */
+    public long room(String placement) {
+        String ring = PlacementName.parse(placement).ring();
+        return capacity(placement)
+                .map(all -> (free.get(ring) - (long) (SPARE * all)) / DISK_BYTES_PER_BYTE)
+                .map(room -> Math.max(0, room - promised.getOrDefault(ring, 0L)))
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Why a table of this size does not fit, if it does not. */
+    public Optional<String> objection(String placement, long bytes) {
+        long room = room(placement);
+        return bytes <= room
+                ? Optional.empty()
+                : Optional.of("it would overfill %s: the table has %s, and ring %s has room for %s more"
+                        .formatted(
+                                placement,
+                                HumanUnits.bytes(bytes),
+                                PlacementName.parse(placement).ring(),
+                                HumanUnits.bytes(room)));
+    }
+
+    public void promise(String placement, long bytes) {
+        promised.merge(PlacementName.parse(placement).ring(), bytes, Long::sum);
+    }
+}

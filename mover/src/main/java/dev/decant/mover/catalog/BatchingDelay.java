@@ -1,0 +1,45 @@
+package dev.decant.mover.catalog;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * How many tables a process is working on. A statement costs about twenty times what a line in it does, so in a crowd it
+ * pays to wait for company. A table that is alone has nobody to wait for.
+ */
+public final class BatchingDelay {
+    private static final int FEW = 4;
+    private static final int MANY = 64;
+    private static final int WAVES_A_STEP = 6;
+
+    private final Supplier<Duration> longest;
+    private int size;
+
+    public BatchingDelay(Supplier<Duration> longest) {
+        this.longest = longest;
+    }
+
+    public void enter() {
+        size++;
+    }
+
+    public void leave() {
+        size--;
+    }
+
+    public <T> CompletableFuture<T> during(CompletableFuture<T> work) {
+        enter();
+        return work.whenComplete((result, failure) -> leave());
+    }
+
+    /** About how much longer all that gathering makes one step of a move. */
+    public Duration step() {
+        return gather().multipliedBy(WAVES_A_STEP);
+    }
+
+    /** How long to gather: not at all among few, and longest among many. */
+    public Duration gather() {
+        return Duration.ofNanos(longest.get().toNanos() * Math.max(0, Math.min(size, MANY) - FEW) / (MANY - FEW));
+    }
+}

@@ -1,0 +1,64 @@
+package dev.decant.mover.catalog;
+
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.support.Async;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A ledger that, in a {@link BatchingDelay}, holds calls back and lets them go together, so that they can share statements. */
+public final class BatchingMetadataStore implements MetadataStore {
+    private final ProtocolLoop loop;
+    private final MetadataStore metadata;
+    private final BatchingDelay batchingDelay;
+    private CompletableFuture<Void> wave = Async.done();
+
+    public BatchingMetadataStore(ProtocolLoop loop, MetadataStore metadata, BatchingDelay batchingDelay) {
+        this.loop = loop;
+        this.metadata = metadata;
+        this.batchingDelay = batchingDelay;
+    }
+
+    /** Not for leases, nor for anything else that a client's request waits for. */
+    public static Ports over(Ports ports, BatchingDelay batchingDelay) {
+        MetadataStore waves = new BatchingMetadataStore(ports.loop(), ports.metadata(), batchingDelay);
+        return new Ports(
+                ports.loop(), waves, ports.rows(), ports.bulk(), ports.changeLog(), ports.wakeup(), ports.events());
+    }
+
+    @Override
+    public CompletableFuture<Void> write(MetadataPartition partition, List<MetadataRow> lines) {
+        return send(() -> metadata.write(partition, lines));
+    }
+
+    @Override
+    public CompletableFuture<Void> erase(MetadataPartition partition, String first, String last, long stamp) {
+        return send(() -> metadata.erase(partition, first, last, stamp));
+    }
+
+    @Override
+    public CompletableFuture<List<MetadataRow>> read(MetadataPartition partition, String from, int limit) {
+        return send(() -> metadata.read(partition, from, limit));
+    }
+
+    @Override
+    public CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit) {
+        return send(() -> metadata.settle(partition, from, limit));
+    }
+
+    private <T> CompletableFuture<T> send(Supplier<CompletableFuture<T>> call) {
+        if (wave.isDone()) {
+            Duration gather = batchingDelay.gather();
+            if (gather.isZero()) {
+                return call.get();
+            }
+            wave = Async.sleep(loop, gather);
+        }
+        return wave.thenCompose(breaking -> call.get());
+    }
+}

@@ -1,0 +1,237 @@
+package dev.decant.mover.config;
+
+import dev.decant.protocol.ProtocolLimits;
+import java.time.Duration;
+
+/** Every bound and period of servers and movers, in one place. The simulator overrides some, so that rare paths run. */
+public interface Limits extends ProtocolLimits {
+    Limits STANDARD = new Limits() {};
+
+    // Requests
+
+    /** How long an operator's request waits behind others about the same table. */
+    default Duration orderWait() {
+        return Duration.ofSeconds(20);
+    }
+
+    // Pages
+
+    /** What one comparison by the bulk port covers. */
+    default long chunkBytes() {
+        return 16 << 20;
+    }
+
+    /** What one load covers. Each makes a file. */
+    default long loadBytes() {
+        return 2 * chunkBytes();
+    }
+
+    /** What either covers before anything is known of a table's size. For most tables that is all. */
+    default long firstChunkBytes() {
+        return Math.max(1, chunkBytes() / 8);
+    }
+
+    /** A table is cut into slices of about this size, each with its own checkpoint. */
+    default long sliceBytes() {
+        return 64 << 20;
+    }
+
+    /** A table of this many slices is shared with the site's other movers. */
+    default int slicesToShare() {
+        return 16;
+    }
+
+    default int keysPerLookUp() {
+        return 100;
+    }
+
+    // Pace. A byte counts once when it is copied, and again when it is swept.
+
+    /** The steps of a move until its promotion weigh on clients about as much as this many bytes, and so does a purge. */
+    default long bytesWorthSteps() {
+        return 1 << 20;
+    }
+
+    /** By how much a copy may raise clients' 99th percentile. */
+    default double tolerableSlowdown() {
+        return 1.15;
+    }
+
+    /** A site's rate before its movers have heard what clients make of it. */
+    default long firstBytesPerSecond() {
+        return 32 << 20;
+    }
+
+    /** Clients may be slow for reasons of their own, and a move must end all the same. */
+    default long leastBytesPerSecond() {
+        return 2 << 20;
+    }
+
+    default long mostBytesPerSecond() {
+        return 64L << 30;
+    }
+
+    /** How often a long copy takes a break of a few seconds, to hear what clients see without it. */
+    default Duration listenEvery() {
+        return Duration.ofMinutes(3);
+    }
+
+    // Movers
+
+    /** Pages or stretches that one mover has in flight. */
+    default int lanes() {
+        return 8;
+    }
+
+    /** Moves toward one ring that one mover lets out of the queue. This also caps the tables on two storages. */
+    default int movesAtOnce() {
+        return 1024;
+    }
+
+    /** The same for large tables, which queue apart. */
+    default int largeMovesAtOnce() {
+        return 8;
+    }
+
+    default long largeTableBytes() {
+        return 64 << 20;
+    }
+
+    /** Tables that one mover works on at the same time. */
+    default int turnsAtOnce() {
+        return 2048;
+    }
+
+    /** The same where they go in waves, and share statements. */
+    default int callsInWaves() {
+        return 1024;
+    }
+
+    /** How long a mover with many tables under way gathers its calls to the catalog, and its announcements. */
+    default Duration moversWave() {
+        return Duration.ofMillis(500);
+    }
+
+    /** The same for a server with many orders to take. Somebody is waiting for each. */
+    default Duration serversWave() {
+        return Duration.ofMillis(80);
+    }
+
+    default Duration newsPollBusy() {
+        return Duration.ofMillis(20);
+    }
+
+    default Duration newsPollIdle() {
+        return Duration.ofMillis(100);
+    }
+
+    default Duration agendaPoll() {
+        return Duration.ofSeconds(10);
+    }
+
+    /** A mover that has been silent this long gets no share of the work. */
+    default Duration moverSilence() {
+        return Duration.ofSeconds(3);
+    }
+
+    default Duration lastRetry() {
+        return Duration.ofSeconds(16);
+    }
+
+    /** A step that other sites have not confirmed after this long is sent to them again. */
+    default Duration sendAgainAfter() {
+        return Duration.ofSeconds(5);
+    }
+
+    /** How often a mover looks at a table that waits for an operator, for its turn, or for time to pass. */
+    default Duration slowPoll() {
+        return Duration.ofSeconds(60);
+    }
+
+    default Duration secondPurgeAfter() {
+        return Duration.ofMinutes(10);
+    }
+
+    default int scannedTablesPerSecond() {
+        return 50;
+    }
+
+    /** The rest between two scans of the whole catalog, and between two repairs of a ring without change logs. */
+    default Duration roundRest() {
+        return Duration.ofSeconds(30);
+    }
+
+    // Plans and batches
+
+    default int movesPerBatch() {
+        return 100_000;
+    }
+
+    /** For a plan. Each takes a small scan, on the server that clients are using. */
+    default int tablesMeasuredAtOnce() {
+        return 32;
+    }
+
+    /** Moves of one batch that are ordered and not yet promoted. */
+    default int batchWindow() {
+        return 2048;
+    }
+
+    /** Of those, how many may still be queued. Any move that an operator orders by hand waits behind them. */
+    default int batchQueue() {
+        return 384;
+    }
+
+    /** The same for its large tables. */
+    default int batchWindowOfLarge() {
+        return 64;
+    }
+
+    default Duration batchRound() {
+        return Duration.ofSeconds(1);
+    }
+
+    /** How long after a move's retention a batch looks whether it has been purged. */
+    default Duration purgeLook() {
+        return Duration.ofSeconds(2);
+    }
+
+    /** How often a process reads the placements, and a mover the operator's cap. */
+    default Duration placementPoll() {
+        return Duration.ofSeconds(1);
+    }
+
+    default Duration usagePeriod() {
+        return Duration.ofSeconds(5);
+    }
+
+    // Repair
+
+    default long routineRepairBytesPerSecond() {
+        return 256 << 10;
+    }
+
+    default long urgentRepairBytesPerSecond() {
+        return 16 << 20;
+    }
+
+    /** How often the change logs are followed. In a longer round more keys share a statement, and more are repeats. */
+    default Duration repairRound() {
+        return Duration.ofSeconds(60);
+    }
+
+    /** A write is in three logs, and each mover that reads one of them settles it. So few movers share a ring. */
+    default int logsPerMover() {
+        return 16;
+    }
+
+    /** The rest between two slow repairs of all that a ring with change logs holds. */
+    default Duration fullRepairRest() {
+        return Duration.ofHours(1);
+    }
+
+    /** A repair of whole tables gives up at a failure if no table has succeeded for this long. */
+    default Duration repairPatience() {
+        return Duration.ofHours(1);
+    }
+}

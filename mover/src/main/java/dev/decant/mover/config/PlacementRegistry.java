@@ -1,0 +1,160 @@
+package dev.decant.mover.config;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.PeriodicTask;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * The placements of the configuration file, and those that operators have added or closed since. This only decides
+ * where new storages may go. Safety does not rest on it, as a storage itself says where it lies.
+ */
+public final class PlacementRegistry {
+    private static final MetadataPartition PARTITION = MetadataPartition.everywhere("placements");
+
+    private final Ports ports;
+    private final Limits limits;
+    private final PeriodicTask polling;
+    private final Map<String, Placement> configured = new TreeMap<>();
+    private final Map<String, MetadataRow> stored = new TreeMap<>();
+    private Map<String, Placement> known;
+    private boolean loaded;
+
+    public PlacementRegistry(Ports ports, Limits limits, List<Placement> configured) {
+        this.ports = ports;
+        this.limits = limits;
+        this.polling = new PeriodicTask(ports, limits::placementPoll, this::refresh);
+        configured.forEach(it -> this.configured.put(it.name(), it));
+        known = merge();
+    }
+
+    /** The second one fetches a change that was lost on its way from another site. */
+    public List<PeriodicTask> routines() {
+        return List.of(polling, new PeriodicTask(ports, limits::slowPoll, this::settle));
+    }
+
+    public PeriodicTask routine() {
+        return polling;
+    }
+
+    public boolean isLoaded() {
+        return loaded;
+    }
+
+    public List<Placement> all() {
+        return List.copyOf(known.values());
+    }
+
+    /** Full names, as everywhere but in what operators send and see. */
+    public List<String> names() {
+        return List.copyOf(known.keySet());
+    }
+
+    /** The names of those that take new storages. */
+    public List<String> open() {
+        return opened().map(Placement::name).toList();
+    }
+
+    /** The full name of the open placement that an operator means. */
+    public Optional<String> resolve(String given) {
+        return opened().filter(it -> it.isCalled(given)).map(Placement::name).findFirst();
+    }
+
+    /** What to tell an operator whose name does not {@link #resolve}. */
+    public String choices() {
+        return "placement must be one of: " + opened().map(Placement::shortName).collect(joining(", "));
+    }
+
+    /** Refuses a short name that is in use on another ring, and another profile for a keyspace that has been made. */
+    public CompletableFuture<Void> requireCompatible(Placement wanted) {
+        return settle().thenRun(() -> known.values().stream()
+                .filter(it -> it.name().equals(wanted.name())
+                        ? it.cold() != wanted.cold()
+                        : it.shortName().equals(wanted.shortName()) && !it.closed())
+                .findFirst()
+                .ifPresent(it -> {
+                    throw new RequestRefused(
+                            RequestRefused.Kind.CONFLICT,
+                            "placement-exists",
+                            "placement %s is, or was, a %s one on ring %s: choose another name"
+                                    .formatted(it.shortName(), it.cold() ? "cold" : "hot", it.ring()));
+                }));
+    }
+
+    /**
+     * Needs every site, and is done when every process has had time to hear of it. The checks only tell the operator
+     * about a rival, if there is one by then.
+     */
+    public CompletableFuture<Void> add(Placement placement) {
+        return requireCompatible(placement)
+                .thenCompose(settled -> write(List.of(placement)))
+                .thenCompose(everywhere ->
+                        Async.sleep(ports.loop(), limits.placementPoll().multipliedBy(2)))
+                .thenCompose(heard -> requireCompatible(placement));
+    }
+
+    /** Closes all that are so called, or one that had lost the name would get it. */
+    public CompletableFuture<Void> close(String given) {
+        return settle().thenCompose(settled -> write(known.values().stream()
+                .filter(it -> it.isCalled(given))
+                .map(Placement::close)
+                .toList()));
+    }
+
+    /** Only after {@link #settle}, so that the stamp is above that of every change that was acknowledged anywhere. */
+    private CompletableFuture<Void> write(List<Placement> changed) {
+        List<MetadataRow> lines = changed.stream()
+                .map(it -> new MetadataRow(it.name(), stampOf(it.name()) + 1, it.toBytes()))
+                .toList();
+        return ports.metadata().write(PARTITION, lines).thenCompose(written -> settle());
+    }
+
+    private long stampOf(String name) {
+        return stored.containsKey(name) ? stored.get(name).stamp() : 0;
+    }
+
+    private Stream<Placement> opened() {
+        return known.values().stream().filter(it -> !it.closed());
+    }
+
+    private CompletableFuture<Void> refresh() {
+        return MetadataReads.all(ports, PARTITION, limits.partitionPageLines()).thenAccept(this::learn);
+    }
+
+    private CompletableFuture<Void> settle() {
+        return MetadataReads.all(
+                        (from, limit) -> ports.metadata().settle(PARTITION, from, limit), limits.partitionPageLines())
+                .thenAccept(this::learn);
+    }
+
+    /** Reads may end out of order, so this keeps the line that the store would. */
+    private void learn(List<MetadataRow> lines) {
+        lines.forEach(line -> stored.merge(line.key(), line, BinaryOperator.maxBy(MetadataRow.PRECEDENCE)));
+        known = merge();
+        loaded = true;
+    }
+
+    /** Of open ones with one short name, a configured one has it, or else the first by name. The rest count as closed. */
+    private Map<String, Placement> merge() {
+        Map<String, Placement> all = new LinkedHashMap<>(configured);
+        stored.forEach((name, line) -> all.put(name, Placement.of(name, line.value())));
+        Set<String> taken = new HashSet<>();
+        all.replaceAll((name, it) -> it.closed() || taken.add(it.shortName()) ? it : it.close());
+        return new TreeMap<>(all);
+    }
+}

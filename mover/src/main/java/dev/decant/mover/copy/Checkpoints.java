@@ -1,0 +1,125 @@
+package dev.decant.mover.copy;
+
+import dev.decant.mover.config.Settings;
+import dev.decant.protocol.catalog.CopyTotals;
+import dev.decant.protocol.move.RangePass;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.RecordCodec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** How far each slice of a pass has come. Every checkpoint is true by itself, and losing one only costs time. */
+public final class Checkpoints {
+    private static final Duration KEEP = Duration.ofDays(14);
+
+    /**
+     * Slice {@code index} of {@code slices} is done up to the hash {@code next}.
+     *
+     * @param share the part of the table that the site's whole pass covers
+     */
+    public record Checkpoint(String site, double share, int slices, int index, long next, CopyTotals tally) {
+        Checkpoint advance(long end, CopyTotals more) {
+            return new Checkpoint(site, share, slices, index, end, tally.plus(more));
+        }
+    }
+
+    private final Ports ports;
+    private final Settings settings;
+
+    public Checkpoints(Ports ports, Settings settings) {
+        this.ports = ports;
+        this.settings = settings;
+    }
+
+    Checkpoint start(RangePass pass, int slices, int index) {
+        return new Checkpoint(
+                settings.site(),
+                pass.range().fraction(),
+                slices,
+                index,
+                pass.slice(index, slices).from(),
+                CopyTotals.NONE);
+    }
+
+    private static byte[] encode(Checkpoint at) {
+        RecordCodec.Out value = RecordCodec.out()
+                .text(at.site())
+                .number(Double.doubleToLongBits(at.share()))
+                .number(at.slices())
+                .number(at.index())
+                .number(at.next());
+        return at.tally().write(value).seal();
+    }
+
+    CompletableFuture<Void> save(RangePass pass, Checkpoint at) {
+        MetadataRow line = new MetadataRow(keyOf(pass, at.slices(), at.index()), 1 + (at.next() >> 14), encode(at));
+        return ports.metadata().write(partitionOf(pass.job()), List.of(line));
+    }
+
+    CompletableFuture<Checkpoint> of(RangePass pass, int slices, int index) {
+        return MetadataReads.line(ports, partitionOf(pass.job()), keyOf(pass, slices, index))
+                .thenApply(line -> line.map(Checkpoints::read).orElse(start(pass, slices, index)));
+    }
+
+    /** Into how many slices the pass has been cut, if it has begun. */
+    CompletableFuture<Optional<Integer>> slicesOf(RangePass pass) {
+        String prefix = prefixOf(pass);
+        return ports.metadata()
+                .read(partitionOf(pass.job()), prefix, 1)
+                .thenApply(lines -> lines.stream()
+                        .filter(line -> line.key().startsWith(prefix))
+                        .map(line -> read(line).slices())
+                        .findFirst());
+    }
+
+    /** Every site's checkpoints of the job's passes with this label. */
+    public CompletableFuture<List<Checkpoint>> everywhere(String job, String label) {
+        List<Checkpoint> found = new ArrayList<>();
+        MetadataReads.Pages pages = (from, limit) -> ports.metadata().read(partitionOf(job), from, limit);
+        return MetadataReads.walk(pages, label + "/", settings.limits().partitionPageLines(), page -> {
+                    List<MetadataRow> ours = page.stream()
+                            .filter(line -> line.key().startsWith(label + "/"))
+                            .toList();
+                    ours.forEach(line -> found.add(read(line)));
+                    return CompletableFuture.completedFuture(ours.size() == page.size());
+                })
+                .thenApply(ended -> found);
+    }
+
+    private String prefixOf(RangePass pass) {
+        return String.join(
+                "/",
+                pass.label(),
+                settings.site(),
+                pass.kind().name(),
+                pass.from().id(),
+                pass.to().id(),
+                "");
+    }
+
+    private String keyOf(RangePass pass, int slices, int index) {
+        return prefixOf(pass) + slices + "/" + index;
+    }
+
+    private static Checkpoint read(MetadataRow line) {
+        return RecordCodec.read(
+                line.value(),
+                in -> new Checkpoint(
+                        in.text(),
+                        Double.longBitsToDouble(in.number()),
+                        in.integer(),
+                        in.integer(),
+                        in.number(),
+                        CopyTotals.read(in)));
+    }
+
+    private static MetadataPartition partitionOf(String job) {
+        return MetadataPartition.everywhere("checkpoints/" + job).keptFor(KEEP);
+    }
+}

@@ -1,0 +1,122 @@
+package dev.decant.mover.copy;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.CorruptRow;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.ShardId;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Makes storages agree on single keys, given by their hashes. Keys of one shard share their statements. */
+final class KeyCopier {
+    private final Ports ports;
+    private final Limits limits;
+
+    KeyCopier(Ports ports, Limits limits) {
+        this.ports = ports;
+        this.limits = limits;
+    }
+
+    /** The hashes in order, in groups that each lie in one shard of both storages and fit one statement. */
+    List<List<Long>> group(List<Long> hashes, Storage one, Storage other) {
+        Storage finer = one.shards() > other.shards() ? one : other;
+        List<List<Long>> groups = new ArrayList<>();
+        List<Long> last = List.of();
+        for (long hash : hashes.stream().sorted().distinct().toList()) {
+            if (last.isEmpty()
+                    || last.size() == limits.keysPerLookUp()
+                    || finer.shardOf(last.get(0)) != finer.shardOf(hash)) {
+                last = new ArrayList<>();
+                groups.add(last);
+            }
+            last.add(hash);
+        }
+        return groups;
+    }
+
+    CompletableFuture<Void> sweep(Storage from, Storage to, List<Long> group) {
+        return halving(
+                group,
+                hashes -> lookUp(from, hashes)
+                        .thenCompose(source ->
+                                lookUp(to, hashes).thenCompose(target -> reconcile(from, source, to, target))));
+    }
+
+    CompletableFuture<Void> settle(Storage storage, List<Long> group) {
+        return halving(
+                group,
+                hashes -> ports.rows()
+                        .settle(ShardId.of(storage, hashes.get(0)), hashes)
+                        .thenAccept(rows -> {}));
+    }
+
+    /**
+     * Gives each storage the rows that it lacks. The old one gets them too, so that it is known to be whole should the
+     * move be rolled back. These are ordinary writes, which also reach the other sites.
+     */
+    CompletableFuture<Void> reconcile(Storage from, List<Row> source, Storage to, List<Row> target) {
+        List<Row> forTarget = Row.lackingIn(target, source);
+        List<Row> forSource = Safeguard.SWEEP_BOTH_WAYS.holds() ? Row.lackingIn(source, target) : List.of();
+        requireIntact(from, source, forSource);
+        requireIntact(to, target, forTarget);
+        if (!forTarget.isEmpty()) {
+            ports.events().record(Event.SWEEP_FOUND_ROWS, "", forTarget.size() + " rows for " + to);
+        }
+        // The source gets only what clients wrote, and a full ring must not stop its tables from leaving.
+        return CompletableFuture.allOf(fill(to, forTarget), write(from, forSource));
+    }
+
+    /** Asks for room first: a node takes any ordinary write, until its disk is full and it ends. */
+    CompletableFuture<Void> fill(Storage target, List<Row> rows) {
+        if (rows.isEmpty() || !ports.bulk().serves(target.placement())) {
+            return write(target, rows);
+        }
+        LongSummaryStatistics hashes =
+                rows.stream().mapToLong(row -> row.key().hash()).summaryStatistics();
+        long bytes = rows.stream().mapToLong(Row::bytes).sum();
+        return ports.bulk()
+                .requireRoom(target, new HashRange(hashes.getMin(), hashes.getMax() + 1), bytes)
+                .thenCompose(fits -> write(target, rows));
+    }
+
+    /** Deletion markers go along: without them, an older document that arrives late would come back to life. */
+    private CompletableFuture<Void> write(Storage storage, List<Row> rows) {
+        List<Row> carried = Safeguard.KEEP_DELETION_MARKERS.holds()
+                ? rows
+                : rows.stream().filter(row -> !row.isDeletion()).toList();
+        return carried.isEmpty() ? Async.done() : ports.rows().write(storage, carried);
+    }
+
+    /** Whatever is not about to be replaced is about to be copied, or promoted. */
+    private static void requireIntact(Storage storage, List<Row> rows, List<Row> replacements) {
+        rows.stream()
+                .filter(row -> !row.isIntact()
+                        && replacements.stream().noneMatch(it -> it.key().equals(row.key())))
+                .forEach(row -> CorruptRow.check(storage, row));
+    }
+
+    private CompletableFuture<List<Row>> lookUp(Storage storage, List<Long> hashes) {
+        return ports.rows().lookUp(ShardId.of(storage, hashes.get(0)), hashes);
+    }
+
+    /** Rows that are too large for one answer fail every time. */
+    private CompletableFuture<Void> halving(List<Long> hashes, Function<List<Long>, CompletableFuture<Void>> call) {
+        return call.apply(hashes).exceptionallyCompose(failure -> {
+            if (hashes.size() == 1) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            int half = hashes.size() / 2;
+            return halving(hashes.subList(0, half), call)
+                    .thenCompose(done -> halving(hashes.subList(half, hashes.size()), call));
+        });
+    }
+}

@@ -1,0 +1,262 @@
+package dev.decant.mover.copy;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.copy.Checkpoints.Checkpoint;
+import dev.decant.mover.membership.MoverMembership;
+import dev.decant.mover.pacing.Pace;
+import dev.decant.protocol.catalog.CopyTotals;
+import dev.decant.protocol.move.Copier;
+import dev.decant.protocol.move.RangePass;
+import dev.decant.protocol.port.BulkTransfer.Chunk;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.protocol.support.PeriodicTask;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Runs passes. The first stretch tells a table's size, as hashes are uniform. A small table ends there, having written
+ * nothing but its rows. A larger one is cut into slices with checkpoints, and a huge one is offered to the crew.
+ */
+public final class PassRunner implements Copier {
+    private static final int MAX_SLICES = 1024;
+    private static final long UNKNOWN = -1;
+    /** What a key that is looked up by itself counts as, in the pace. */
+    private static final long KEY_BYTES = 1024;
+    /** Statements about single keys spend their time on the way, mostly to other sites. */
+    private static final int LOOK_UPS_A_CALL = 16;
+
+    private static final int LOOK_UPS_AT_ONCE = 128;
+
+    private final Ports ports;
+    private final Limits limits;
+    private final MoverMembership membership;
+    private final Pace pace;
+    private final Checkpoints checkpoints;
+    private final KeyCopier keys;
+    private final ConcurrencyLimiter lookUps = new ConcurrencyLimiter(() -> LOOK_UPS_AT_ONCE);
+    private final Set<RangePass> helped = new HashSet<>();
+    private long copiedBytes;
+
+    public PassRunner(Ports ports, Settings settings, MoverMembership membership, Pace pace) {
+        this.ports = ports;
+        this.limits = settings.limits();
+        this.membership = membership;
+        this.pace = pace;
+        this.checkpoints = new Checkpoints(ports, settings);
+        this.keys = new KeyCopier(ports, limits);
+    }
+
+    @Override
+    public CompletableFuture<CopyTotals> run(RangePass pass, BooleanSupplier wanted) {
+        return begin(pass, wanted).thenApply(tally -> {
+            if (pass.kind() != RangePass.Kind.SETTLE) {
+                ports.events().record(Event.PASS_DONE, pass.subject(), pass.label() + ": " + tally);
+            }
+            return tally;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> sweep(Storage from, Storage to, List<Long> hashes) {
+        return paced(keys.group(hashes, from, to), group -> keys.sweep(from, to, group));
+    }
+
+    @Override
+    public CompletableFuture<Void> settle(Storage storage, List<Long> hashes) {
+        return paced(keys.group(hashes, storage, storage), group -> keys.settle(storage, group));
+    }
+
+    private CompletableFuture<Void> paced(List<List<Long>> groups, Function<List<Long>, CompletableFuture<Void>> work) {
+        return Async.forEach(
+                groups,
+                LOOK_UPS_A_CALL,
+                group -> pace.pay(() -> group.size() * KEY_BYTES)
+                        .thenCompose(paid -> lookUps.pass(() -> work.apply(group))));
+    }
+
+    /** Does this mover's slices of the passes that others offer. */
+    public PeriodicTask helping() {
+        return new PeriodicTask(ports, limits::heartbeat, () -> {
+            helped.retainAll(membership.wanted());
+            membership.wanted().stream().filter(helped::add).toList().forEach(this::help);
+            return Async.done();
+        });
+    }
+
+    public long copiedBytes() {
+        return copiedBytes;
+    }
+
+    @Override
+    public Optional<String> obstacle() {
+        return pace.isThrottling() ? Optional.of("its turn: the copy is throttled") : Optional.empty();
+    }
+
+    private CompletableFuture<CopyTotals> begin(RangePass pass, BooleanSupplier wanted) {
+        RangeCopier rangeCopier = new RangeCopier(ports, limits, pass);
+        Checkpoint[] at = {checkpoints.start(pass, 1, 0)};
+        BooleanSupplier tooEarlyToTell =
+                () -> at[0].next() < pass.range().to() && at[0].tally().bytes() < limits.pageBytes();
+        return Async.repeatWhile(
+                        tooEarlyToTell,
+                        () -> advance(rangeCopier, at[0], pass.range(), UNKNOWN, wanted)
+                                .thenAccept(next -> at[0] = next))
+                .thenCompose(sampled -> at[0].next() == pass.range().to()
+                        ? CompletableFuture.completedFuture(at[0].tally())
+                        : resumeOrCut(pass, at[0], wanted));
+    }
+
+    /** Asked only now, as most tables are small. A pass that is resumed has done its first stretch in vain. */
+    private CompletableFuture<CopyTotals> resumeOrCut(RangePass pass, Checkpoint sample, BooleanSupplier wanted) {
+        return checkpoints.slicesOf(pass).thenCompose(begun -> {
+            begun.ifPresent(slices -> ports.events().record(Event.PASS_RESUMED, pass.subject(), pass.label()));
+            return begun.map(slices -> runSlices(pass, slices, wanted)).orElseGet(() -> cut(pass, sample, wanted));
+        });
+    }
+
+    /** The sample becomes the start of the first slice, so no slice is smaller than it. */
+    private CompletableFuture<CopyTotals> cut(RangePass pass, Checkpoint sample, BooleanSupplier wanted) {
+        double samples = sample.share() / sample.tally().covered();
+        double wantedSlices = Math.ceil(samples * sample.tally().bytes() / limits.sliceBytes());
+        // A power of two, so that slices end where shards do.
+        int slices =
+                Integer.highestOneBit((int) Math.max(1, Math.min(Math.min(wantedSlices, samples - 1), MAX_SLICES)));
+        Checkpoint first = checkpoints.start(pass, slices, 0).advance(sample.next(), sample.tally());
+        return checkpoints.save(pass, first).thenCompose(saved -> runSlices(pass, slices, wanted));
+    }
+
+    /** Its own slices first, then the others' from the far end, so that it never depends on a helper. */
+    private CompletableFuture<CopyTotals> runSlices(RangePass pass, int slices, BooleanSupplier wanted) {
+        boolean shared = slices >= limits.slicesToShare() && pass.kind() != RangePass.Kind.SETTLE;
+        List<Integer> order = new ArrayList<>(shared ? own(pass, slices) : all(slices));
+        if (shared) {
+            all(slices).stream()
+                    .map(i -> slices - 1 - i)
+                    .filter(i -> !isOwn(pass, i))
+                    .forEach(order::add);
+            ports.events().record(Event.PASS_SHARED, pass.subject(), slices + " slices");
+            membership.offer(pass);
+        }
+        CopyTotals[] total = {CopyTotals.NONE};
+        return Async.forEach(
+                        order,
+                        pace.lanes(),
+                        index -> runSlice(pass, slices, index, wanted)
+                                .thenAccept(tally -> total[0] = total[0].plus(tally)))
+                .whenComplete((ended, failure) -> membership.withdraw(pass))
+                .thenApply(ended -> total[0]);
+    }
+
+    /** A helper that fails just stops: the owner comes to the same slice, and tells the operator why. */
+    private void help(RangePass pass) {
+        BooleanSupplier wanted = () -> membership.wanted().contains(pass);
+        checkpoints
+                .slicesOf(pass)
+                .thenCompose(begun -> begun.map(slices -> Async.forEach(
+                                own(pass, slices), pace.lanes(), index -> runSlice(pass, slices, index, wanted)))
+                        .orElse(Async.done()))
+                .exceptionally(failure -> {
+                    PeriodicTask.reportIfBug(ports, pass.subject(), failure);
+                    return null;
+                });
+    }
+
+    private CompletableFuture<CopyTotals> runSlice(RangePass pass, int slices, int index, BooleanSupplier wanted) {
+        HashRange slice = pass.slice(index, slices);
+        RangeCopier rangeCopier = new RangeCopier(ports, limits, pass);
+        return checkpoints.of(pass, slices, index).thenCompose(start -> {
+            Checkpoint[] at = {start};
+            return Async.repeatWhile(
+                            () -> at[0].next() < slice.to(),
+                            () -> advance(rangeCopier, at[0], slice, sizeOf(slices, at[0].tally()), wanted)
+                                    .thenCompose(next -> {
+                                        at[0] = next;
+                                        return Async.bestEffort(checkpoints.save(pass, next));
+                                    }))
+                    .thenApply(ended -> at[0].tally());
+        });
+    }
+
+    /** @param tableBytes about how large the table is. One that is being copied has its sweep still before it */
+    private CompletableFuture<Checkpoint> advance(
+            RangeCopier rangeCopier, Checkpoint at, HashRange range, long tableBytes, BooleanSupplier wanted) {
+        HashRange rest = range.startingAt(at.next());
+        long reach = Math.min(
+                rangeCopier.reach(tableBytes == UNKNOWN), Math.max(limits.firstChunkBytes(), pace.mostBytesAtOnce()));
+        CopyTotals soFar = at.tally();
+        long expected = soFar.covered() == 0
+                ? reach
+                : (long) Math.min(reach, soFar.bytes() * rest.fraction() / soFar.covered());
+        CompletableFuture<Chunk> chunk = new CompletableFuture<>();
+        Supplier<CompletableFuture<Chunk>> next =
+                () -> endIfUnwanted(chunk, wanted) ? chunk : rangeCopier.next(rest, reach);
+        (tableBytes == UNKNOWN
+                        ? pace.runSmall(expected, next)
+                        : pace.runLarge(rangeCopier.copies() ? 2 * tableBytes : tableBytes, expected, next))
+                .whenComplete((done, failure) -> {
+                    if (failure == null) {
+                        chunk.complete(done);
+                    } else {
+                        chunk.completeExceptionally(failure);
+                    }
+                });
+        watch(chunk, wanted);
+        return chunk.thenApply(done -> {
+            if (done.end() <= rest.from() || done.end() > rest.to()) {
+                throw new IllegalStateException("a stretch of " + rest + " ended at " + done.end());
+            }
+            copiedBytes += rangeCopier.copies() ? done.bytes() : 0;
+            return at.advance(
+                    done.end(),
+                    new CopyTotals(
+                            done.rows(), done.bytes(), rest.endingAt(done.end()).fraction()));
+        });
+    }
+
+    private long sizeOf(int slices, CopyTotals ofOne) {
+        return ofOne.covered() == 0 ? slices * limits.sliceBytes() : (long) (ofOne.bytes() / ofOne.covered());
+    }
+
+    /** A cancel must not wait for a throttled stretch to get its turn. */
+    private void watch(CompletableFuture<Chunk> chunk, BooleanSupplier wanted) {
+        ports.loop().after(limits.heartbeat(), () -> {
+            if (!chunk.isDone() && !endIfUnwanted(chunk, wanted)) {
+                watch(chunk, wanted);
+            }
+        });
+    }
+
+    private static boolean endIfUnwanted(CompletableFuture<Chunk> chunk, BooleanSupplier wanted) {
+        if (!wanted.getAsBoolean()) {
+            chunk.completeExceptionally(new Unavailable("the pass is no longer wanted"));
+        }
+        return chunk.isDone();
+    }
+
+    private List<Integer> own(RangePass pass, int slices) {
+        return all(slices).stream().filter(index -> isOwn(pass, index)).toList();
+    }
+
+    private boolean isOwn(RangePass pass, int index) {
+        return membership.owns(pass.job() + "/" + index);
+    }
+
+    private static List<Integer> all(int slices) {
+        return IntStream.range(0, slices).boxed().toList();
+    }
+}

@@ -1,0 +1,169 @@
+package dev.decant.mover.copy;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.move.RangePass;
+import dev.decant.protocol.port.BulkTransfer.Chunk;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.CorruptRow;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowPage;
+import dev.decant.protocol.support.AdaptivePageSize;
+import dev.decant.protocol.support.Async;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Does the next stretch of a pass: through the bulk port where it can, and page by page where it cannot. */
+final class RangeCopier {
+    /** After the bulk port has failed, this many pages go without it. */
+    private static final int PAGES_WITHOUT_BULK = 16;
+
+    private static final int DOUBTS_AT_ONCE = 8;
+
+    /** The target's rows are kept up to this many pages' worth. */
+    private static final int PAGES_HELD = 2;
+
+    private final Ports ports;
+    private final Limits limits;
+    private final RangePass pass;
+    private final AdaptivePageSize size;
+    private final KeyCopier keys;
+    private int pagesWithoutBulk;
+
+    RangeCopier(Ports ports, Limits limits, RangePass pass) {
+        this.ports = ports;
+        this.limits = limits;
+        this.pass = pass;
+        this.size = new AdaptivePageSize(limits, ports.events());
+        this.keys = new KeyCopier(ports, limits);
+    }
+
+    /** About the most that the next stretch will cover. */
+    long reach(boolean first) {
+        if (!usesBulk()) {
+            return limits.pageBytes();
+        }
+        return first
+                ? limits.firstChunkBytes()
+                : pass.kind() == RangePass.Kind.LOAD ? limits.loadBytes() : limits.chunkBytes();
+    }
+
+    private boolean usesBulk() {
+        return pagesWithoutBulk <= 0
+                && (pass.kind() == RangePass.Kind.LOAD || pass.kind() == RangePass.Kind.SWEEP)
+                && ports.bulk().serves(pass.from().placement())
+                && ports.bulk().serves(pass.to().placement());
+    }
+
+    boolean copies() {
+        return pass.kind() == RangePass.Kind.LOAD || pass.kind() == RangePass.Kind.COPY;
+    }
+
+    CompletableFuture<Chunk> next(HashRange rest, long reach) {
+        boolean bulk = usesBulk();
+        pagesWithoutBulk--;
+        return switch (pass.kind()) {
+            case LOAD -> bulk ? load(rest, reach) : copyPage(rest);
+            case COPY -> copyPage(rest);
+            case SWEEP -> bulk ? compare(rest, reach) : sweepPage(rest);
+            case SETTLE ->
+                size.read(rows -> ports.rows().settle(pass.from(), rest, rows)).thenApply(RangeCopier::chunkOf);
+        };
+    }
+
+    /**
+     * A load reads one replica, and a quorum may well have the row intact. But a load that is refused, as by a full
+     * destination, must not come in by the other door.
+     */
+    private CompletableFuture<Chunk> load(HashRange rest, long reach) {
+        return ports.bulk()
+                .load(pass.from(), pass.to(), rest, reach)
+                .exceptionallyCompose(failure -> Async.cause(failure) instanceof CorruptRow
+                        ? withoutBulk(rest, failure)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Chunk> compare(HashRange rest, long reach) {
+        return ports.bulk()
+                .compare(pass.from(), pass.to(), rest, reach)
+                .handle((chunk, failure) -> failure == null ? settleDoubts(chunk) : withoutBulk(rest, failure))
+                .thenCompose(chunk -> chunk);
+    }
+
+    private CompletableFuture<Chunk> withoutBulk(HashRange rest, Throwable why) {
+        ports.events()
+                .record(
+                        Event.BULK_FELL_BACK,
+                        pass.subject(),
+                        String.valueOf(Async.cause(why).getMessage()));
+        pagesWithoutBulk = PAGES_WITHOUT_BULK;
+        return next(rest, limits.pageBytes());
+    }
+
+    private CompletableFuture<Chunk> settleDoubts(Chunk chunk) {
+        if (!Safeguard.SWEEP_DOUBTS.holds()) {
+            return CompletableFuture.completedFuture(chunk);
+        }
+        List<Long> hashes = chunk.lacking().stream().map(Key::hash).toList();
+        return Async.forEach(
+                        keys.group(hashes, pass.from(), pass.to()),
+                        1,
+                        group -> keys.sweep(pass.from(), pass.to(), group))
+                .thenCompose(carried -> Async.forEach(chunk.unproven(), DOUBTS_AT_ONCE, this::sweepAll))
+                .thenApply(swept -> chunk);
+    }
+
+    private CompletableFuture<Void> sweepAll(HashRange range) {
+        HashRange[] rest = {range};
+        return Async.repeatWhile(
+                () -> !rest[0].isEmpty(),
+                () -> sweepPage(rest[0]).thenAccept(chunk -> rest[0] = range.startingAt(chunk.end())));
+    }
+
+    private CompletableFuture<Chunk> copyPage(HashRange rest) {
+        return sourcePage(rest)
+                .thenCompose(page -> keys.fill(pass.to(), page.rows()).thenApply(written -> chunkOf(page)));
+    }
+
+    /** Two sorted streams side by side. The source is read first: a write that it shows is then not missed in vain. */
+    private CompletableFuture<Chunk> sweepPage(HashRange rest) {
+        return sourcePage(rest)
+                .thenCompose(source -> targetRows(rest.endingAt(source.end()))
+                        .thenCompose(target -> reconcile(source.before(target.end()), target)));
+    }
+
+    private CompletableFuture<Chunk> reconcile(RowPage source, RowPage target) {
+        return keys.reconcile(pass.from(), source.rows(), pass.to(), target.rows())
+                .thenApply(written -> chunkOf(source));
+    }
+
+    private CompletableFuture<RowPage> sourcePage(HashRange rest) {
+        return size.read(rows -> ports.rows().scan(pass.from(), rest, rows)).thenApply(page -> {
+            page.rows().forEach(row -> CorruptRow.check(pass.from(), row));
+            return page;
+        });
+    }
+
+    /** May end early: where the source has deletion markers, the target may still have the largest documents. */
+    private CompletableFuture<RowPage> targetRows(HashRange range) {
+        List<Row> found = new ArrayList<>();
+        HashRange[] rest = {range};
+        return Async.repeatWhile(
+                        () -> !rest[0].isEmpty()
+                                && new RowPage(found, rest[0].from()).bytes() < PAGES_HELD * limits.pageBytes(),
+                        () -> size.read(rows -> ports.rows().scan(pass.to(), rest[0], rows))
+                                .thenAccept(page -> {
+                                    found.addAll(page.rows());
+                                    rest[0] = range.startingAt(page.end());
+                                }))
+                .thenApply(ended -> new RowPage(found, rest[0].from()));
+    }
+
+    private static Chunk chunkOf(RowPage page) {
+        return new Chunk(page.end(), page.rows().size(), page.bytes());
+    }
+}

@@ -1,0 +1,2 @@
+/** How fast background work may go. */
+package dev.decant.mover.pacing;

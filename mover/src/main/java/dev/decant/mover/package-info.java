@@ -1,0 +1,2 @@
+/** Finds, schedules and paces the work that the protocol asks for, and repairs what replication has missed. */
+package dev.decant.mover;

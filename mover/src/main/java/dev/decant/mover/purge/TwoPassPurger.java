@@ -1,0 +1,87 @@
+package dev.decant.mover.purge;
+
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.membership.MoverMembership;
+import dev.decant.mover.pacing.Governor;
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.move.StoragePurger;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.protocol.support.RecordCodec;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Deletes a retired storage, and once more later for writes that were still on their way. */
+public final class TwoPassPurger implements StoragePurger {
+    /** Storages that await their second purge, by the time at which it is due. */
+    private static final MetadataPartition GRAVES = MetadataPartition.ofSite("graves");
+
+    private static final int GRAVES_PER_VISIT = 256;
+
+    private final Ports ports;
+    private final Settings settings;
+    private final MoverMembership membership;
+    private final Governor governor;
+    private final StorageEraser eraser;
+    private final PeriodicTask visits;
+
+    public TwoPassPurger(Ports ports, Settings settings, MoverMembership membership, Governor governor) {
+        this.governor = governor;
+        this.ports = ports;
+        this.settings = settings;
+        this.membership = membership;
+        this.eraser = new StorageEraser(ports, settings.limits());
+        this.visits = new PeriodicTask(ports, settings.limits()::roundRest, this::visitGraves);
+    }
+
+    public PeriodicTask routine() {
+        return visits;
+    }
+
+    /** The first site writes tombstones unasked, for the rows that no quorum shows. The others only if they see rows. */
+    @Override
+    public CompletableFuture<Void> purge(String subject, Storage storage, boolean first) {
+        long due =
+                ports.loop().wallMicros() + settings.limits().secondPurgeAfter().toMillis() * 1000;
+        MetadataRow grave = new MetadataRow(HexFormat.of().toHexDigits(due) + storage.id(), 1, encode(storage));
+        // Paced, as a handshake that outwaits a lease lets hundreds of tables go on at once.
+        return governor.opening()
+                .thenCompose(paid -> eraser.erase(storage, first))
+                .thenCompose(found -> ports.metadata().write(GRAVES, List.of(grave)))
+                .thenRun(() -> ports.events().record(Event.STORAGE_PURGED, subject, storage.toString()));
+    }
+
+    private CompletableFuture<Void> visitGraves() {
+        String now = HexFormat.of().toHexDigits(ports.loop().wallMicros());
+        return ports.metadata().read(GRAVES, "", GRAVES_PER_VISIT).thenCompose(graves -> {
+            List<MetadataRow> due = graves.stream()
+                    .filter(grave -> grave.key().compareTo(now) < 0 && membership.owns(grave.key()))
+                    .toList();
+            return Async.forEach(due, 1, grave -> Async.bestEffort(purgeAgain(grave)));
+        });
+    }
+
+    private CompletableFuture<Void> purgeAgain(MetadataRow grave) {
+        Storage storage = RecordCodec.read(grave.value(), RecordCodec.In::storage);
+        boolean gone = !settings.placements().open().contains(storage.placement());
+        CompletableFuture<Boolean> found =
+                Safeguard.PURGE_AGAIN.holds() ? eraser.erase(storage, false) : CompletableFuture.completedFuture(false);
+        return (gone ? found.exceptionally(failure -> false) : found).thenCompose(stragglers -> {
+            if (stragglers) {
+                ports.events().record(Event.STRAGGLERS_PURGED, "", storage.toString());
+            }
+            visits.hurry();
+            return ports.metadata().erase(GRAVES, grave.key(), grave.key(), grave.stamp());
+        });
+    }
+
+    private static byte[] encode(Storage storage) {
+        return RecordCodec.out().storage(storage).seal();
+    }
+}

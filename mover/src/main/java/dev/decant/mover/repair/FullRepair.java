@@ -1,0 +1,134 @@
+package dev.decant.mover.repair;
+
+import dev.decant.mover.copy.PassRunner;
+import dev.decant.mover.pacing.Pace;
+import dev.decant.mover.repair.RepairRequests.State;
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.move.RangePass;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Reads whole storages at a quorum of every site, at one pace. Done when all sites have what any had when the id was made. */
+final class FullRepair {
+    /** A table of more is large, and pays by its bytes. */
+    private static final int MOST_SHARDS_PAID = 256;
+
+    private final RepairContext context;
+    private final Pace pace;
+    private final PassRunner passes;
+
+    /** One table in the pace's queue at a time, so that changed keys get most of the rate. */
+    private final ConcurrencyLimiter paying = new ConcurrencyLimiter(() -> 1);
+
+    FullRepair(RepairContext context, Pace pace) {
+        this.context = context;
+        this.pace = pace;
+        this.passes = new PassRunner(context.ports(), context.settings(), context.membership(), pace);
+    }
+
+    /**
+     * The live storages of some tables, or of all. One that joins later needs nothing: it does not become consistent
+     * without the writes that were acknowledged before it joined.
+     */
+    CompletableFuture<State> ofTables(String id, Optional<List<String>> tables, BooleanSupplier wanted) {
+        return new RepairTableIterator(
+                        context,
+                        id,
+                        wanted,
+                        facts -> Async.forEach(
+                                        facts.view().live(),
+                                        1,
+                                        storage -> passes.run(pass(id, facts, storage, HashRange.ALL), wanted))
+                                .thenRun(
+                                        () -> context.ports().events().record(Event.TABLE_REPAIRED, facts.table(), id)))
+                .run(tables);
+    }
+
+    /** What some nodes of a placement hold, or all. Gives whether it came to its end. */
+    CompletableFuture<Boolean> ofNodes(
+            String id, String placement, Optional<List<String>> nodes, BooleanSupplier wanted) {
+        String scope =
+                placement + nodes.map(it -> " on " + String.join(" ", it)).orElse("");
+        Function<TableFacts, CompletableFuture<Void>> repair = facts -> payFor(1)
+                .thenCompose(paid -> Async.forEach(
+                        written(facts)
+                                .filter(it -> it.placement().equals(placement))
+                                .toList(),
+                        1,
+                        storage -> rangesOf(storage, nodes)
+                                .thenCompose(ranges -> Async.forEach(
+                                        ranges,
+                                        1,
+                                        range -> passes.run(pass(id, facts, storage, range), wanted)
+                                                .thenAccept(
+                                                        tally -> context.counts().fullRepairBytes += tally.bytes())))));
+        // Movers may differ on the nodes, and one's checkpoint must not pass for the other's.
+        return new RepairTableIterator(context, id + " " + scope, wanted, repair)
+                .run(Optional.empty())
+                .thenApply(state -> {
+                    if (state == State.DONE) {
+                        context.ports().events().record(Event.FULL_REPAIR_DONE, "", scope);
+                    }
+                    return state == State.DONE;
+                });
+    }
+
+    /** Not a target that is still being filled: each site fills its own, and reading it would send it to the others. */
+    private Stream<Storage> written(TableFacts facts) {
+        return Safeguard.REPAIR_RETAINED.holds()
+                ? facts.incarnations().stream()
+                        .flatMap(incarnation ->
+                                incarnation.everLive(context.settings().sites()).stream())
+                : facts.view().live().stream();
+    }
+
+    /** Paid for. */
+    private CompletableFuture<List<HashRange>> rangesOf(Storage storage, Optional<List<String>> nodes) {
+        CompletableFuture<List<Integer>> held = nodes.isEmpty()
+                ? CompletableFuture.completedFuture(
+                        IntStream.range(0, storage.shards()).boxed().toList())
+                : context.ports()
+                        .changeLog()
+                        .replicas(storage)
+                        .thenApply(replicas -> nodes.get().stream()
+                                .flatMap(node -> replicas.getOrDefault(node, List.of()).stream())
+                                .distinct()
+                                .sorted()
+                                .toList());
+        return held.thenCompose(
+                shards -> payFor(Math.min(shards.size(), MOST_SHARDS_PAID)).thenApply(paid -> joined(storage, shards)));
+    }
+
+    private static List<HashRange> joined(Storage storage, List<Integer> sortedShards) {
+        List<HashRange> ranges = new ArrayList<>();
+        for (int shard : sortedShards) {
+            HashRange range = storage.rangeOf(shard);
+            boolean adjoins = !ranges.isEmpty() && ranges.get(ranges.size() - 1).to() == range.from();
+            ranges.add(adjoins ? ranges.remove(ranges.size() - 1).endingAt(range.to()) : range);
+        }
+        return ranges;
+    }
+
+    private CompletableFuture<Void> payFor(int statements) {
+        return paying.pass(() ->
+                pace.pay(() -> statements * RepairContext.BYTES_PER_STATEMENT).thenAccept(paid -> {}));
+    }
+
+    private static RangePass pass(String id, TableFacts facts, Storage storage, HashRange range) {
+        String label = range.from() + "-" + range.to();
+        return new RangePass(
+                facts.table(), id + "/" + facts.table(), label, RangePass.Kind.SETTLE, storage, storage, range);
+    }
+}

@@ -1,0 +1,56 @@
+package dev.decant.mover.repair;
+
+import dev.decant.mover.catalog.CatalogIndexes;
+import dev.decant.mover.config.Limits;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.PeriodicTask;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Settles the sheets that nothing else does, after each cut and now and then. The catalog's hints last only a quarter
+ * of an hour, so a token that was revoked early in a long cut would otherwise stay good in the other sites.
+ */
+final class MetadataRepair implements RepairScheduler.Task {
+    private static final Duration EVERY = Duration.ofMinutes(10);
+    private static final int LINES_PER_PAGE = 256;
+
+    private final Ports ports;
+    private final Supplier<List<MetadataPartition>> further;
+    private final PeriodicTask rounds;
+    private boolean isSettled;
+
+    MetadataRepair(Ports ports, Limits limits, Supplier<List<MetadataPartition>> further) {
+        this.ports = ports;
+        this.further = further;
+        this.rounds = new PeriodicTask(ports, () -> isSettled ? EVERY : limits.lately(), this::round);
+    }
+
+    @Override
+    public PeriodicTask routine() {
+        return rounds;
+    }
+
+    @Override
+    public void afterCut() {
+        rounds.hurry();
+    }
+
+    private CompletableFuture<Void> round() {
+        List<MetadataPartition> partitions = new ArrayList<>(further.get());
+        partitions.addAll(List.of(RepairRequests.STATES, CatalogIndexes.DIRECTORY, CatalogIndexes.MOVES));
+        return Async.forEach(partitions, 1, this::settle)
+                .whenComplete((settled, failure) -> isSettled = failure == null);
+    }
+
+    private CompletableFuture<Void> settle(MetadataPartition partition) {
+        MetadataReads.Pages pages = (from, limit) -> ports.metadata().settle(partition, from, limit);
+        return MetadataReads.walk(pages, "", LINES_PER_PAGE, page -> CompletableFuture.completedFuture(true));
+    }
+}

@@ -1,0 +1,155 @@
+package dev.decant.mover.repair;
+
+import dev.decant.mover.config.Settings;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.Coded;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.RecordCodec;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Repairs as an operator meets them. A mover of the site where one was asked for carries it out. */
+public final class RepairRequests {
+    /** Its code is its line's stamp, so a repair that any mover has finished is done. */
+    public enum State implements Coded {
+        RUNNING(1),
+        FAILED(2),
+        DONE(3);
+
+        private final int code;
+
+        State(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /**
+     * A repair that has not ended.
+     *
+     * @param tables sorted; absent for all
+     */
+    record Open(String id, Optional<List<String>> tables) {
+        MetadataRow toRow() {
+            return new MetadataRow(
+                    id,
+                    1,
+                    RecordCodec.out()
+                            .optional(tables, (out, names) -> out.list(names, RecordCodec.Out::text))
+                            .seal());
+        }
+
+        /** What the names of all its tables begin with. */
+        String commonPrefix() {
+            List<String> names = tables.filter(it -> !it.isEmpty()).orElse(List.of(""));
+            String first = names.get(0);
+            int differ = Arrays.mismatch(
+                    first.toCharArray(), names.get(names.size() - 1).toCharArray());
+            return differ < 0 ? first : first.substring(0, differ);
+        }
+
+        static Open of(MetadataRow line) {
+            return RecordCodec.read(
+                    line.value(), in -> new Open(line.key(), in.optional(it -> it.list(RecordCodec.In::text))));
+        }
+    }
+
+    static final MetadataPartition OPEN = MetadataPartition.ofSite("repairs");
+    static final MetadataPartition STATES =
+            MetadataPartition.everywhere("repair-states").keptFor(Duration.ofDays(90));
+
+    private final Ports ports;
+    private final Settings settings;
+    private final Catalog catalog;
+
+    public RepairRequests(Ports ports, Settings settings, Catalog catalog) {
+        this.ports = ports;
+        this.settings = settings;
+        this.catalog = catalog;
+    }
+
+    /** Of all tables if none are named. Gives the repair's id. */
+    public CompletableFuture<String> start(Optional<List<String>> tables) {
+        Open open = new Open(
+                OrderRank.newId(ports.loop()),
+                tables.map(names -> names.stream().distinct().sorted().toList()));
+        return Async.forEach(
+                        open.tables().orElse(List.of()),
+                        settings.limits().catalogCalls(),
+                        table -> catalog.load(table)
+                                .thenApply(facts -> facts.current().orElseThrow(() -> RequestRefused.noTable(table))))
+                .thenCompose(known -> ports.metadata().write(STATES, List.of(lineOf(open, State.RUNNING))))
+                .thenCompose(written -> ports.metadata().write(OPEN, List.of(open.toRow())))
+                .thenApply(written -> open.id());
+    }
+
+    /** A repair counts as unknown unless the names of all its tables begin with the prefix. */
+    public CompletableFuture<State> status(String id, String prefix) {
+        if (!OrderRank.isId(id)) {
+            return CompletableFuture.failedFuture(unknown(id));
+        }
+        return MetadataReads.line(ports, STATES, id)
+                .thenCompose(here ->
+                        here.filter(line -> stateOf(line) != State.RUNNING).isPresent()
+                                ? CompletableFuture.completedFuture(here)
+                                : askWhereItRuns(id, here))
+                .thenApply(line -> stateOf(
+                        line.filter(it -> prefixOf(it).startsWith(prefix)).orElseThrow(() -> unknown(id))));
+    }
+
+    /** Other sites are asked only about a repair that is not open here: during a cut, asking them takes seconds. */
+    private CompletableFuture<Optional<MetadataRow>> askWhereItRuns(String id, Optional<MetadataRow> here) {
+        return MetadataReads.line(ports, OPEN, id)
+                .thenCompose(open -> open.isPresent()
+                        ? CompletableFuture.completedFuture(here)
+                        : MetadataReads.line((from, limit) -> ports.metadata().settle(STATES, from, limit), id)
+                                .exceptionally(cutOff -> here));
+    }
+
+    /** By placement. */
+    public CompletableFuture<Map<String, RepairWatermark>> agreement() {
+        return RepairWatermark.load(ports, settings);
+    }
+
+    static MetadataRow lineOf(Open repair, State state) {
+        return new MetadataRow(
+                repair.id(),
+                state.code(),
+                RecordCodec.out().text(repair.commonPrefix()).seal());
+    }
+
+    private static State stateOf(MetadataRow line) {
+        return RecordCodec.read(line.value(), in -> {
+            in.text();
+            return Coded.of(State.class, line.stamp());
+        });
+    }
+
+    private static String prefixOf(MetadataRow line) {
+        return RecordCodec.read(line.value(), RecordCodec.In::text);
+    }
+
+    private static RequestRefused unknown(String id) {
+        return new RequestRefused(RequestRefused.Kind.NOT_FOUND, "repair-not-found", "there is no repair " + id);
+    }
+}

@@ -1,0 +1,84 @@
+package dev.decant.mover.repair;
+
+import dev.decant.mover.config.Settings;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.RecordCodec;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * "Sites agree up to", for one placement. Each site publishes how far its own writes have reached all the others.
+ *
+ * @param micros every site has every write that was acknowledged before this time. Zero if no such time is known
+ * @param waitingFor what holds it back, beyond the time between two rounds
+ */
+public record RepairWatermark(long micros, Optional<String> waitingFor) {
+    public static final MetadataPartition PARTITION = MetadataPartition.everywhere("site-agreement");
+    public static final RepairWatermark UNKNOWN = new RepairWatermark(0, Optional.empty());
+
+    public Optional<Instant> upTo() {
+        return micros == 0 ? Optional.empty() : Optional.of(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
+    }
+
+    /** The earliest time, and the reason of the earliest part that gives one. */
+    static RepairWatermark ofAll(Stream<RepairWatermark> parts) {
+        List<RepairWatermark> sorted =
+                parts.sorted(Comparator.comparingLong(RepairWatermark::micros)).toList();
+        return new RepairWatermark(
+                sorted.isEmpty() ? 0 : sorted.get(0).micros,
+                sorted.stream().flatMap(it -> it.waitingFor.stream()).findFirst());
+    }
+
+    /** By placement, as far as this site has heard from the others. */
+    static CompletableFuture<Map<String, RepairWatermark>> load(Ports ports, Settings settings) {
+        return MetadataReads.all(ports, PARTITION, settings.limits().partitionPageLines())
+                .thenApply(lines -> {
+                    Map<String, RepairWatermark> parts = new HashMap<>();
+                    lines.forEach(line -> parts.put(line.key(), of(line)));
+                    Map<String, RepairWatermark> all = new TreeMap<>();
+                    for (String placement : settings.placements().names()) {
+                        all.put(
+                                placement,
+                                ofAll(settings.sites().stream()
+                                        .map(site -> parts.getOrDefault(keyOf(placement, site), UNKNOWN))));
+                    }
+                    return all;
+                });
+    }
+
+    /** As this site's part. */
+    CompletableFuture<Void> publish(Ports ports, Settings settings, String placement) {
+        String key = keyOf(placement, settings.site());
+        return MetadataReads.line(ports, PARTITION, key)
+                .thenApply(stored ->
+                        new MetadataRow(key, stored.map(MetadataRow::stamp).orElse(0L) + 1, toBytes()))
+                .thenCompose(line -> ports.metadata().write(PARTITION, List.of(line)));
+    }
+
+    byte[] toBytes() {
+        return RecordCodec.out()
+                .number(micros)
+                .optional(waitingFor, RecordCodec.Out::text)
+                .seal();
+    }
+
+    public static RepairWatermark of(MetadataRow line) {
+        return RecordCodec.read(
+                line.value(), in -> new RepairWatermark(in.number(), in.optional(RecordCodec.In::text)));
+    }
+
+    public static String keyOf(String placement, String site) {
+        return placement + " " + site;
+    }
+}

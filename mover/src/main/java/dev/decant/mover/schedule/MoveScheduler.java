@@ -1,0 +1,144 @@
+package dev.decant.mover.schedule;
+
+import dev.decant.mover.capacity.StorageSizer;
+import dev.decant.mover.catalog.BatchingDelay;
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.membership.MoverMembership;
+import dev.decant.mover.pacing.Governor;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.protocol.support.PeriodicTask;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gives each table that this mover owns one turn after another. It keeps nothing that the facts do not say, so another
+ * mover can take over at any point.
+ */
+public final class MoveScheduler {
+    private final Ports ports;
+    private final Limits limits;
+    private final MoverMembership membership;
+    private final BatchingDelay batchingDelay;
+    private final MoveReconciler turns;
+    private final AdmissionQueue admission;
+    private final ConcurrencyLimiter gate;
+    private final Map<String, TableJob> jobs = new HashMap<>();
+
+    /** The jobs between two turns, each with the token of its alarm. */
+    private final Map<TableJob, Object> resting = new LinkedHashMap<>();
+
+    private final Set<TableJob> awaitingSites = new LinkedHashSet<>();
+    private boolean stopped;
+
+    public MoveScheduler(
+            Ports ports,
+            Settings settings,
+            MoverMembership membership,
+            BatchingDelay batchingDelay,
+            Governor governor,
+            MoveReconciler turns) {
+        this.batchingDelay = batchingDelay;
+        this.ports = ports;
+        this.limits = settings.limits();
+        this.membership = membership;
+        this.turns = turns;
+        this.admission = new AdmissionQueue(
+                settings,
+                new StorageSizer(ports, limits, settings.placements()),
+                new MoveStartLimiter(governor::opening, this::wake),
+                this::wake);
+        this.gate = new ConcurrencyLimiter(limits::turnsAtOnce);
+    }
+
+    public void stop() {
+        stopped = true;
+    }
+
+    boolean owns(String table) {
+        return !stopped && membership.owns(table);
+    }
+
+    /** Has the table looked at soon, if it is this mover's. */
+    void wake(String table) {
+        TableJob job = jobs.get(table);
+        if (job == null && owns(table)) {
+            job = new TableJob(ports.loop(), limits, table);
+            jobs.put(table, job);
+            schedule(job);
+        } else if (job != null) {
+            job.wake();
+            if (resting.remove(job) != null) {
+                schedule(job);
+            }
+        }
+    }
+
+    /** Like {@link #wake}, unless this entry of the agenda is being seen to. False if the table had no job. */
+    boolean wakeFor(String table, String agendaKey) {
+        TableJob known = jobs.get(table);
+        if (known == null || known.listedAs(agendaKey)) {
+            wake(table);
+        }
+        Optional.ofNullable(jobs.get(table)).ifPresent(job -> job.listedAs(agendaKey));
+        return known != null;
+    }
+
+    /** For when news was lost. */
+    void wakeThoseAwaitingSites() {
+        awaitingSites.stream().map(TableJob::table).toList().forEach(this::wake);
+    }
+
+    /** News is worth having at once while a table waits for other sites. */
+    Duration newsPoll() {
+        return awaitingSites.isEmpty() ? limits.newsPollIdle() : limits.newsPollBusy();
+    }
+
+    private void schedule(TableJob job) {
+        ports.loop()
+                .execute(() -> batchingDelay.during(gate.pass(() -> take(job))).whenComplete((rest, failure) -> {
+                    if (failure != null) {
+                        PeriodicTask.reportIfBug(ports, job.table(), failure);
+                    }
+                    ended(job, failure == null ? rest : Optional.of(job.backOff("the catalog")), failure == null);
+                }));
+    }
+
+    private CompletableFuture<Optional<Duration>> take(TableJob job) {
+        job.takeWakeUp();
+        return owns(job.table())
+                ? turns.take(job, admission, () -> owns(job.table()))
+                : CompletableFuture.completedFuture(MoveReconciler.NO_MORE);
+    }
+
+    private void ended(TableJob job, Optional<Duration> rest, boolean loaded) {
+        if (job.isBusy() && rest.isPresent()) {
+            if (awaitingSites.add(job)) {
+                batchingDelay.enter();
+            }
+        } else if (awaitingSites.remove(job)) {
+            batchingDelay.leave();
+        }
+        if (rest.equals(MoveReconciler.AT_ONCE) || (loaded && job.takeWakeUp())) {
+            schedule(job);
+        } else if (rest.isPresent()) {
+            Object alarm = new Object();
+            resting.put(job, alarm);
+            ports.loop().after(rest.get(), () -> {
+                if (resting.remove(job, alarm)) {
+                    schedule(job);
+                }
+            });
+        } else {
+            jobs.remove(job.table());
+            admission.leave(job.table());
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package dev.decant.mover.schedule;
+
+import dev.decant.mover.catalog.BatchingDelay;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.move.MoveTask;
+import dev.decant.protocol.move.ViewChangeAnnouncer;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.CorruptRow;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Watches a turn that takes long: a copy of hours must still notice a cancel or a pause, and say what it waits for. */
+public final class StepWatchdog {
+    private static final Duration GLANCE = Duration.ofSeconds(1);
+
+    /** Every so many glances the facts are loaded and the note is renewed, with or without news. */
+    private static final int GLANCES_PER_LOOK = 10;
+
+    private final Ports ports;
+    private final BatchingDelay batchingDelay;
+    private final Catalog catalog;
+    private final ViewChangeAnnouncer announcer;
+    private final WaitReasons notes;
+
+    public StepWatchdog(
+            Ports ports,
+            BatchingDelay batchingDelay,
+            Catalog catalog,
+            ViewChangeAnnouncer announcer,
+            WaitReasons notes) {
+        this.ports = ports;
+        this.batchingDelay = batchingDelay;
+        this.catalog = catalog;
+        this.announcer = announcer;
+        this.notes = notes;
+    }
+
+    /** Says whether the turn ended well or was given up, as opposed to failing. */
+    CompletableFuture<Boolean> watch(TableJob job, MoveTask turn, BooleanSupplier owned, CompletableFuture<Void> work) {
+        // Any turn takes a few waves, and is not worth watching for that.
+        new Watch(job, turn, owned, work).glanceAfter(GLANCE.plus(batchingDelay.step()));
+        return work.handle((done, failure) -> {
+            boolean failed = failure != null && turn.isWanted();
+            if (failed) {
+                report(turn, Async.cause(failure));
+            }
+            return !failed;
+        });
+    }
+
+    private void report(MoveTask turn, Throwable failure) {
+        PeriodicTask.reportIfBug(ports, turn.subject(), failure);
+        Event event = failure instanceof CorruptRow ? Event.CORRUPT_ROW : Event.STEP_FAILED;
+        ports.events().record(event, turn.subject(), turn.step() + ": " + failure.getMessage());
+        notes.post(turn, String.valueOf(failure.getMessage()));
+        announcer.notice(turn.facts(), false);
+    }
+
+    private final class Watch {
+        final TableJob job;
+        final MoveTask turn;
+        final BooleanSupplier owned;
+        final CompletableFuture<Void> work;
+        int glances;
+        String noted = "";
+
+        Watch(TableJob job, MoveTask turn, BooleanSupplier owned, CompletableFuture<Void> work) {
+            this.job = job;
+            this.turn = turn;
+            this.owned = owned;
+            this.work = work;
+        }
+
+        void glanceAfter(Duration time) {
+            ports.loop().after(time, () -> {
+                if (!work.isDone()) {
+                    glance(++glances % GLANCES_PER_LOOK == 0);
+                    glanceAfter(GLANCE);
+                }
+            });
+        }
+
+        void glance(boolean thorough) {
+            String obstacle = turn.obstacle().orElse("");
+            if (thorough || (!obstacle.isEmpty() && !obstacle.equals(noted))) {
+                noted = obstacle;
+                notes.post(turn, obstacle);
+            }
+            if (!owned.getAsBoolean()) {
+                turn.abandon();
+            } else if (job.takeWakeUp() || thorough) {
+                catalog.load(turn.table()).thenAccept(this::reconsider);
+            }
+        }
+
+        void reconsider(TableFacts facts) {
+            announcer.notice(facts, false);
+            boolean stands = facts.isDriven(turn.order().rank())
+                    && !facts.incarnationOf(turn.order().rank())
+                            .orElseThrow()
+                            .top()
+                            .isPaused();
+            if (!stands) {
+                turn.abandon();
+            }
+        }
+    }
+}

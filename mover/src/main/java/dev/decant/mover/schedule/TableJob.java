@@ -1,0 +1,101 @@
+package dev.decant.mover.schedule;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.port.ProtocolLoop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a mover remembers about a table between two turns. Forgetting it only costs time. */
+final class TableJob {
+    private final ProtocolLoop loop;
+    private final Limits limits;
+    private final String table;
+
+    private String agendaKey = "";
+    private boolean mayClose;
+    private boolean woken;
+    private boolean busy;
+
+    private Object stuckAt = List.of();
+    private long stuckSince;
+    private long sentAt;
+    private final Map<OrderRank, Long> retainedSince = new HashMap<>();
+
+    TableJob(ProtocolLoop loop, Limits limits, String table) {
+        this.loop = loop;
+        this.limits = limits;
+        this.table = table;
+    }
+
+    String table() {
+        return table;
+    }
+
+    void wake() {
+        woken = true;
+    }
+
+    /** Whether there has been word of the table since the last time that this was asked. */
+    boolean takeWakeUp() {
+        boolean was = woken;
+        woken = false;
+        return was;
+    }
+
+    /** Notes an entry of the agenda, and says whether it is a new one. */
+    boolean listedAs(String key) {
+        boolean isNew = key.compareTo(agendaKey) > 0;
+        if (isNew) {
+            agendaKey = key;
+            mayClose = true;
+        }
+        return isNew;
+    }
+
+    /** The scan of the catalog visits every finished table, and must not close each of them again. */
+    boolean mayClose() {
+        return mayClose;
+    }
+
+    void setMayClose(boolean may) {
+        mayClose = may;
+    }
+
+    /** Whether the table is about to move on, rather than waiting for an operator, its turn or the time. */
+    boolean isBusy() {
+        return busy;
+    }
+
+    void setBusy(boolean now) {
+        busy = now;
+    }
+
+    /** How long to rest: as long again as the job has been stuck at this same point. */
+    Duration backOff(Object point) {
+        long now = loop.nanos();
+        if (!point.equals(stuckAt)) {
+            stuckAt = point;
+            stuckSince = now;
+            sentAt = now;
+        }
+        long stuck = Math.max(now - stuckSince, limits.firstRetry().toNanos());
+        return Duration.ofNanos(Math.min(stuck, limits.lastRetry().toNanos()));
+    }
+
+    /** For how long this job has seen the order wait for a retention, which began before that. */
+    Duration retainedFor(OrderRank rank) {
+        return Duration.ofNanos(
+                loop.nanos() - retainedSince.computeIfAbsent(rank.firstAttempt(), first -> loop.nanos()));
+    }
+
+    /** True at most once in each such time for which the job stays stuck at the same point. */
+    boolean isTimeToSend(Duration every) {
+        long now = loop.nanos();
+        boolean due = now - sentAt >= every.toNanos();
+        sentAt = due ? now : sentAt;
+        return due;
+    }
+}

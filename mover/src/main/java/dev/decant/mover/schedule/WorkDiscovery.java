@@ -1,0 +1,116 @@
+package dev.decant.mover.schedule;
+
+import dev.decant.mover.catalog.CatalogIndexes;
+import dev.decant.mover.catalog.MoverNotifications;
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.membership.MoverMembership;
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.PeriodicTask;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds a mover's work in three ways, each slower and surer than the last: the news, the agenda, and a scan of the
+ * whole catalog for what a repair has surfaced.
+ */
+public final class WorkDiscovery {
+    private static final Duration SECOND = Duration.ofSeconds(1);
+
+    private final Ports ports;
+    private final Limits limits;
+    private final MoveScheduler mover;
+    private final MoverNotifications news;
+    private final PeriodicTask agenda;
+    private final List<PeriodicTask> routines;
+
+    /** Since when each entry of the agenda has shown no work, as when its order never landed. */
+    private Map<String, Long> idleSince = new HashMap<>();
+
+    private boolean catchingUp;
+
+    public WorkDiscovery(
+            Ports ports, Limits limits, MoveScheduler mover, MoverNotifications news, MoverMembership membership) {
+        this.ports = ports;
+        this.limits = limits;
+        this.mover = mover;
+        this.news = news;
+        this.agenda = new PeriodicTask(ports, limits::agendaPoll, this::readAgenda);
+        this.routines = List.of(
+                new PeriodicTask(ports, mover::newsPoll, this::listen),
+                agenda,
+                new PeriodicTask(ports, limits::roundRest, this::scanCatalog));
+        membership.onChange(agenda::hurry);
+    }
+
+    public List<PeriodicTask> routines() {
+        return routines;
+    }
+
+    private CompletableFuture<Void> listen() {
+        return news.listen(mover::wake).thenAccept(complete -> {
+            if (!complete && !catchingUp) {
+                catchingUp = true;
+                ports.loop().after(SECOND, () -> {
+                    catchingUp = false;
+                    mover.wakeThoseAwaitingSites();
+                    agenda.hurry();
+                });
+            }
+        });
+    }
+
+    private CompletableFuture<Void> readAgenda() {
+        return MetadataReads.all(ports, CatalogIndexes.AGENDA, limits.partitionPageLines())
+                .thenCompose(lines -> {
+                    long now = ports.loop().nanos();
+                    Map<String, Boolean> hadJob = new HashMap<>();
+                    Map<String, Long> idle = new HashMap<>();
+                    for (MetadataRow line : lines) {
+                        String table = CatalogIndexes.tableOnAgenda(line);
+                        hadJob.putIfAbsent(table, mover.wakeFor(table, line.key()));
+                        if (mover.owns(table) && !hadJob.get(table)) {
+                            idle.put(line.key(), idleSince.getOrDefault(line.key(), now));
+                        }
+                    }
+                    idleSince = idle;
+                    List<MetadataRow> orphans = lines.stream()
+                            .filter(line -> now - idle.getOrDefault(line.key(), now)
+                                    > limits.logKeep().toNanos())
+                            .toList();
+                    return Async.forEach(
+                            orphans,
+                            1,
+                            line -> ports.metadata()
+                                    .erase(CatalogIndexes.AGENDA, line.key(), line.key(), line.stamp()));
+                });
+    }
+
+    private CompletableFuture<Void> scanCatalog() {
+        if (!Safeguard.CATALOG_SCAN.holds()) {
+            return Async.done();
+        }
+        Duration perTable = SECOND.dividedBy(limits.scannedTablesPerSecond());
+        return MetadataReads.walk(
+                (from, limit) -> ports.metadata().read(CatalogIndexes.DIRECTORY, from, limit),
+                "",
+                limits.partitionPageLines(),
+                page -> Async.forEach(
+                                page.stream()
+                                        .map(MetadataRow::key)
+                                        .filter(mover::owns)
+                                        .toList(),
+                                1,
+                                table -> {
+                                    mover.wake(table);
+                                    return Async.sleep(ports.loop(), perTable);
+                                })
+                        .thenApply(scanned -> true));
+    }
+}

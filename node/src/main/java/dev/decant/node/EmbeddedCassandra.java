@@ -1,0 +1,135 @@
+package dev.decant.node;
+
+import dev.decant.node.bulk.ChangeRecorder;
+import dev.decant.node.bulk.CommitLogSmoother;
+import dev.decant.node.bulk.WriteHook;
+import dev.decant.node.catchup.NodeStates;
+import dev.decant.node.catchup.PeerRequests;
+import dev.decant.node.catchup.ReadGate;
+import dev.decant.node.catchup.RunStatus;
+import dev.decant.node.catchup.StaleDiskDetector;
+import dev.decant.node.changes.ChangeLogFolder;
+import dev.decant.node.hints.HintPacing;
+import dev.decant.node.integrity.DiskErrorHandler;
+import dev.decant.node.integrity.Quarantine;
+import dev.decant.node.integrity.SSTableVerifier;
+import dev.decant.node.reads.BoundedQueryHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.db.SystemKeyspace;
+import org.apache.cassandra.exceptions.StartupException;
+import org.apache.cassandra.gms.Gossiper;
+import org.apache.cassandra.io.util.FileUtils;
+import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.service.CassandraDaemon;
+import org.apache.cassandra.service.StorageProxy;
+import org.apache.cassandra.utils.FBUtilities;
+
+/** Stock Cassandra inside this process. No JMX port is named, so none is opened. */
+final class EmbeddedCassandra extends CassandraDaemon {
+    private static final long POLL_MILLIS = 50;
+
+    private final NodeConfig config;
+    private final DiskErrorHandler errors;
+    private final ChangeLogFolder changeLog;
+    private final ReadGate gate = new ReadGate();
+    private StaleDiskDetector witnesses;
+    private ChangeRecorder changes;
+
+    private EmbeddedCassandra(NodeConfig config, DiskErrorHandler errors, ChangeLogFolder changeLog) {
+        super(true);
+        this.changeLog = changeLog;
+        this.config = config;
+        this.errors = errors;
+    }
+
+    /** Replays the commit log and joins gossip. The node takes writes, but answers neither reads nor clients. */
+    static EmbeddedCassandra joinRing(NodeConfig config, DiskErrorHandler errors, ChangeLogFolder changeLog) {
+        EmbeddedCassandra daemon = new EmbeddedCassandra(config, errors, changeLog);
+        daemon.activate();
+        SSTableVerifier.start(config.dataDir(), errors);
+        // Past this count, hints for a site that is cut off would make the node refuse its own site's writes.
+        StorageProxy.instance.setMaxHintsInProgress(Integer.MAX_VALUE);
+        SpeculativeReads.install();
+        BoundedQueryHandler.install();
+        return daemon;
+    }
+
+    /** Cassandra's last step before it reads the disk or listens. */
+    @Override
+    public void runStartupChecks() {
+        markRemoteWrites();
+        gate.shut();
+        becomeWitness();
+        NodeStates.publish(new RunStatus(gate, new Quarantine(config.dataDir())::size));
+        HintPacing.install();
+        CommitLogSmoother.forgetLastRun();
+        FileUtils.setFSErrorHandler(errors);
+        super.runStartupChecks();
+        if (SystemKeyspace.getLocalHostId() == null) {
+            // The same on every disk, so that an emptied node is still itself to drivers, and still gets its hints.
+            String name = DatabaseDescriptor.getClusterName() + FBUtilities.getBroadcastAddressAndPort();
+            SystemKeyspace.persistLocalMetadata(() -> UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)));
+        }
+    }
+
+    /** Cassandra's last step before it opens the tables and replays the commit log. */
+    @Override
+    public void scrubDataDirectories() throws StartupException {
+        super.scrubDataDirectories();
+        changes = ChangeRecorder.start(changeLog);
+    }
+
+    ChangeRecorder changes() {
+        return changes;
+    }
+
+    private void markRemoteWrites() {
+        try {
+            WriteHook.markWritesOf(Set.copyOf(PeerRequests.resolve(config.distant())));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void becomeWitness() {
+        try {
+            witnesses = new StaleDiskDetector(
+                    config.dataDir(),
+                    PeerRequests.resolve(config.neighbours()),
+                    PeerRequests.resolve(config.distant()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    StaleDiskDetector witnesses() {
+        return witnesses;
+    }
+
+    void awaitAlive(List<InetAddressAndPort> peers, Duration atMost) throws InterruptedException {
+        for (long left = atMost.toMillis(); left > 0; left -= POLL_MILLIS) {
+            if (Gossiper.instance.getLiveTokenOwners().containsAll(peers)) {
+                return;
+            }
+            Thread.sleep(POLL_MILLIS);
+        }
+    }
+
+    void openToReplicas() {
+        // Cassandra's first run of this comes some seconds later, and until then it would wait long for a silent
+        // replica.
+        SPECULATION_THRESHOLD_UPDATER.run();
+        gate.open();
+    }
+
+    void openToClients() {
+        startNativeTransport();
+    }
+}

@@ -1,0 +1,107 @@
+package dev.decant.node.bulk;
+
+import dev.decant.node.bulk.DiskSpace.Reservation;
+import dev.decant.protocol.port.BulkTransfer.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileStore;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.Directories;
+import org.apache.cassandra.db.compaction.CompactionInfo;
+import org.apache.cassandra.db.compaction.CompactionManager;
+import org.apache.cassandra.db.compaction.OperationType;
+import org.apache.cassandra.db.memtable.Memtable;
+import org.apache.cassandra.io.util.File;
+
+/** The room on this node's disks, and how much of it each kind of work must leave. */
+final class DataDisks {
+    /** Loads leave a twentieth of the disks for clients' writes, but no more than this. */
+    private static final long MOST_RESERVE = 8L << 30;
+
+    /** Three segments of the commit log, and hints. */
+    private static final long LEAST_RESERVE = 112 << 20;
+
+    private static final List<FileStore> DISKS = Stream.of(DatabaseDescriptor.getAllDataFileLocations())
+            .map(folder -> Directories.getFileStore(new File(folder)))
+            .distinct()
+            .toList();
+    private static final DiskSpace SPACE = new DiskSpace(() -> sum(FileStore::getUsableSpace));
+
+    private DataDisks() {}
+
+    @FunctionalInterface
+    interface Action {
+        void run() throws IOException;
+    }
+
+    static void unchecked(Action action) {
+        try {
+            action.run();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static Disk of(ColumnFamilyStore store) {
+        return new Disk(store.metric.totalDiskSpaceUsed.getCount(), sum(FileStore::getUsableSpace));
+    }
+
+    /** How much more moves may bring. */
+    static long roomForMoves() {
+        return Math.max(0, SPACE.unpromised() - leftByMoves());
+    }
+
+    static Reservation reserveForMove(long bytes) {
+        return SPACE.reserve(bytes, DataDisks::leftByMoves);
+    }
+
+    /** A rewrite gives back more than it takes, so it may use the room that moves leave. */
+    static Reservation reserveForRewrite(long bytes) {
+        return SPACE.reserve(bytes, DataDisks::neededToFlush);
+    }
+
+    static boolean canFlush() {
+        return SPACE.unpromised() > neededToFlush();
+    }
+
+    private static long leftByMoves() {
+        long compactions = CompactionManager.instance.active.getCompactions().stream()
+                .map(CompactionInfo.Holder::getCompactionInfo)
+                .filter(task -> task.getTaskType() == OperationType.COMPACTION)
+                .mapToLong(task -> Math.max(0, task.getTotal() - task.getCompleted()))
+                .sum();
+        return Math.max(
+                Math.min(MOST_RESERVE, sum(FileStore::getTotalSpace) / 20),
+                LEAST_RESERVE + neededToFlush() + compactions);
+    }
+
+    /** Cassandra ends at a flush that would leave less than its own minimum. */
+    private static long neededToFlush() {
+        long bytes = DatabaseDescriptor.getMinFreeSpacePerDriveInBytes();
+        for (ColumnFamilyStore store : ColumnFamilyStore.all()) {
+            for (Memtable memtable : store.getTracker().getView().getAllMemtables()) {
+                bytes += memtable.getLiveDataSize();
+            }
+        }
+        return bytes;
+    }
+
+    private interface Measure {
+        long of(FileStore disk) throws IOException;
+    }
+
+    private static long sum(Measure measure) {
+        try {
+            long sum = 0;
+            for (FileStore disk : DISKS) {
+                sum += measure.of(disk);
+            }
+            return sum;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package dev.decant.node.bulk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.decant.bulk.BulkNode.Bookmark;
+import dev.decant.bulk.BulkNode.Digest;
+import dev.decant.bulk.BulkNode.Sample;
+import dev.decant.bulk.BulkNode.Stamp;
+import dev.decant.bulk.BulkNode.Tally;
+import dev.decant.bulk.RangeLists;
+import dev.decant.bulk.wire.BadChecksum;
+import dev.decant.bulk.wire.ReusableBuffer;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.row.Version;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.cassandra.config.Config.CommitLogSync;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.db.commitlog.CommitLog;
+
+/** What this node can tell about its own rows of one storage. */
+record LocalScanner(RowTable table, Storage storage) {
+    private static final int SAMPLE_ROWS = 64;
+    private static final int PAGE_BYTES = 400 << 10;
+
+    Sample sample(HashRange range) {
+        Counter counter = new Counter() {
+            @Override
+            public boolean hasEnough() {
+                return rows >= SAMPLE_ROWS || bytes >= PAGE_BYTES;
+            }
+        };
+        long end = table.scan(storage, range, counter);
+        long shardBytes = new StorageSizes(table, storage)
+                .inFiles(storage.shardOf(range.from()))
+                .bytes();
+        return new Sample(counter.tally(), end, shardBytes);
+    }
+
+    List<Digest> digest(List<HashRange> buckets) {
+        return byBucket(buckets, Summer::new).stream().map(Summer::digest).toList();
+    }
+
+    List<List<Stamp>> stamps(List<HashRange> buckets) {
+        return byBucket(buckets, Lister::new).stream().map(Lister::stamps).toList();
+    }
+
+    Bookmark read(List<HashRange> ranges, ReusableBuffer page) {
+        RowTable.Visitor filler = new RowTable.Visitor() {
+            @Override
+            public void row(long hash, ByteBuffer key, long micros, ByteBuffer cell) {
+                SourceRowStream.put(page, hash, key, micros, cell);
+            }
+
+            @Override
+            public boolean hasEnough() {
+                return page.size() >= PAGE_BYTES;
+            }
+        };
+        for (int i = 0; i < ranges.size(); i++) {
+            long end = table.scan(storage, ranges.get(i), filler);
+            if (end < ranges.get(i).to()) {
+                return new Bookmark(i, end);
+            }
+        }
+        return new Bookmark(ranges.size(), 0);
+    }
+
+    /** Shows each bucket's rows to a visitor of its own. They are all intact, and on disk once this returns. */
+    private <V extends RowTable.Visitor> List<V> byBucket(List<HashRange> buckets, Supplier<V> newVisitor) {
+        List<V> visitors = buckets.stream().map(bucket -> newVisitor.get()).toList();
+        RowTable.Visitor dealer = new RowTable.Visitor() {
+            private int bucket;
+
+            @Override
+            public void row(long hash, ByteBuffer key, long micros, ByteBuffer cell) {
+                requireIntact(storage, hash, key, micros, cell);
+                while (hash >= buckets.get(bucket).to()) {
+                    bucket++;
+                }
+                visitors.get(bucket).row(hash, key, micros, cell);
+            }
+        };
+        RangeLists.joined(buckets).forEach(range -> table.scan(storage, range, dealer));
+        syncWhatWasSeen();
+        return visitors;
+    }
+
+    /** In the other modes a write enters the memtable only after its commit log entry has been synced. */
+    private static void syncWhatWasSeen() {
+        if (DatabaseDescriptor.getCommitLogSync() == CommitLogSync.periodic) {
+            DataDisks.unchecked(() -> CommitLog.instance.sync(true));
+        }
+    }
+
+    static void requireIntact(Storage storage, long hash, ByteBuffer key, long micros, ByteBuffer cell) {
+        if (!Row.isIntact(hash, key, micros, cell)) {
+            throw new BadChecksum(storage, key(hash, key));
+        }
+    }
+
+    private static Key key(long hash, ByteBuffer key) {
+        return new Key(hash, UTF_8.decode(key.duplicate()).toString());
+    }
+
+    static class Counter implements RowTable.Visitor {
+        long rows;
+        long bytes;
+
+        @Override
+        public void row(long hash, ByteBuffer key, long micros, ByteBuffer cell) {
+            rows++;
+            bytes += key.remaining() + cell.remaining() - Row.HEADER_BYTES;
+        }
+
+        Tally tally() {
+            return new Tally(rows, bytes);
+        }
+    }
+
+    /** Sums each row's hash, timestamp, tag and checksum, well mixed. The checksum stands for the key and document. */
+    private static final class Summer extends Counter {
+        private long sum;
+
+        @Override
+        public void row(long hash, ByteBuffer key, long micros, ByteBuffer cell) {
+            super.row(hash, key, micros, cell);
+            long tag = cell.getLong(cell.position());
+            int checksum = cell.getInt(cell.position() + Long.BYTES);
+            sum += mix(mix(mix(mix(hash) + micros) + tag) + checksum);
+        }
+
+        Digest digest() {
+            return new Digest(tally(), sum);
+        }
+
+        /** SplitMix64's finalizer: one to one, so rows that differ in a single field always differ here. */
+        private static long mix(long value) {
+            value = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+            value = (value ^ (value >>> 27)) * 0x94d049bb133111ebL;
+            return value ^ (value >>> 31);
+        }
+    }
+
+    private record Lister(List<Stamp> stamps) implements RowTable.Visitor {
+        Lister() {
+            this(new ArrayList<>());
+        }
+
+        @Override
+        public void row(long hash, ByteBuffer key, long micros, ByteBuffer cell) {
+            stamps.add(new Stamp(key(hash, key), new Version(micros, cell.getLong(cell.position()))));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package dev.decant.node.bulk;
+
+import com.google.common.collect.AbstractIterator;
+import dev.decant.bulk.BulkNode.Bookmark;
+import dev.decant.bulk.BulkNode.Load;
+import dev.decant.bulk.BulkNode.Tally;
+import dev.decant.bulk.NodeConnections;
+import dev.decant.bulk.ShardOwners;
+import dev.decant.bulk.wire.ReusableBuffer;
+import dev.decant.protocol.row.HashRange;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.cassandra.db.rows.Row;
+import org.apache.cassandra.utils.ByteBufferUtil;
+
+/** A load's rows, checked, span by span in the order given. Each page comes from any replica that will give it. */
+final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
+    /** A row, and the shard of the target that it belongs in. */
+    record Entry(int shard, Row row) {}
+
+    private static final int MAX_RANGES_A_PAGE = 256;
+
+    private final Load load;
+    private final RowTable target;
+    private final NodeConnections nodes;
+    private final Supplier<ReusableBuffer> parcels;
+    private final Deque<HashRange> unread;
+    private final LocalScanner.Counter counter = new LocalScanner.Counter();
+    private ByteBuffer page = ByteBuffer.allocate(0);
+
+    /** A row's cell stays in the parcel that it came in. So if that is used again, a row is good only until the next. */
+    SourceRowStream(
+            Load load,
+            List<HashRange> ranges,
+            RowTable target,
+            NodeConnections nodes,
+            Supplier<ReusableBuffer> parcels) {
+        this.load = load;
+        this.target = target;
+        this.nodes = nodes;
+        this.parcels = parcels;
+        this.unread = new ArrayDeque<>(load.sources().cut(ranges));
+    }
+
+    Tally tally() {
+        return counter.tally();
+    }
+
+    /** How the source puts a row on a page. */
+    static void put(ReusableBuffer page, long hash, ByteBuffer key, long micros, ByteBuffer cell) {
+        page.room(2 * Long.BYTES + 2 * Integer.BYTES + key.remaining() + cell.remaining())
+                .putLong(hash)
+                .putLong(micros)
+                .putInt(key.remaining())
+                .put(key.duplicate())
+                .putInt(cell.remaining())
+                .put(cell.duplicate());
+    }
+
+    @Override
+    protected Entry computeNext() {
+        while (!page.hasRemaining()) {
+            if (unread.isEmpty()) {
+                return endOfData();
+            }
+            turnPage();
+        }
+        long hash = page.getLong();
+        long micros = page.getLong();
+        // A copy, since an SSTable's writer keeps some keys for its index.
+        ByteBuffer key = ByteBufferUtil.clone(nextField());
+        ByteBuffer cell = nextField();
+        LocalScanner.requireIntact(load.from().storage(), hash, key, micros, cell);
+        counter.row(hash, key, micros, cell);
+        return new Entry(load.to().storage().shardOf(hash), target.row(hash, key, micros, cell));
+    }
+
+    private ByteBuffer nextField() {
+        return ByteBufferUtil.readBytes(page, page.getInt());
+    }
+
+    private void turnPage() {
+        ShardOwners holders = holders(unread.getFirst());
+        List<HashRange> ranges = unread.stream()
+                .takeWhile(range -> holders(range).equals(holders))
+                .limit(MAX_RANGES_A_PAGE)
+                .toList();
+        ReusableBuffer parcel = parcels.get();
+        Bookmark bookmark = nodes.askAny(holders.replicas(), node -> node.read(load.from(), ranges, parcel));
+        for (int i = 0; i < bookmark.ranges(); i++) {
+            unread.removeFirst();
+        }
+        if (bookmark.ranges() < ranges.size()) {
+            unread.addFirst(unread.removeFirst().startingAt(bookmark.end()));
+        }
+        page = parcel.contents();
+    }
+
+    private ShardOwners holders(HashRange range) {
+        return load.sources().at(range.from()).holders();
+    }
+}

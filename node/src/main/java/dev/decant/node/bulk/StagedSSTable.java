@@ -1,0 +1,280 @@
+package dev.decant.node.bulk;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.decant.bulk.BulkNode;
+import dev.decant.bulk.BulkNode.Part;
+import dev.decant.bulk.BulkNode.Shipment;
+import dev.decant.bulk.wire.ReusableBuffer;
+import dev.decant.bulk.wire.RpcAddress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.zip.CRC32;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.DecoratedKey;
+import org.apache.cassandra.db.DeletionTime;
+import org.apache.cassandra.db.SerializationHeader;
+import org.apache.cassandra.db.compaction.OperationType;
+import org.apache.cassandra.db.lifecycle.LifecycleNewTracker;
+import org.apache.cassandra.db.rows.AbstractUnfilteredRowIterator;
+import org.apache.cassandra.db.rows.EncodingStats;
+import org.apache.cassandra.db.rows.Row;
+import org.apache.cassandra.db.rows.Rows;
+import org.apache.cassandra.db.rows.Unfiltered;
+import org.apache.cassandra.io.sstable.Component;
+import org.apache.cassandra.io.sstable.Descriptor;
+import org.apache.cassandra.io.sstable.SSTable;
+import org.apache.cassandra.io.sstable.SSTableMultiWriter;
+import org.apache.cassandra.io.sstable.SimpleSSTableMultiWriter;
+import org.apache.cassandra.io.sstable.format.SSTableFormat.Components;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.io.sstable.format.Version;
+import org.apache.cassandra.io.util.File;
+import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.service.ActiveRepairService;
+import org.apache.cassandra.utils.Throwables;
+
+/**
+ * One SSTable that is not yet part of its table, in a folder of its own. The folder lies in the table's temporary one,
+ * which Cassandra empties when it starts, so a crash leaves nothing behind.
+ */
+final class StagedSSTable implements AutoCloseable {
+    /** Marks a file as loaded, for {@link DeferredCompaction}. Unified compaction has no use for a file's level. */
+    static final int LEVEL = 1;
+
+    /** A read looks at the Bloom filter of every loaded file, so these are sized to be wrong far less than usual. */
+    private static final int FILTER_SLACK = 4;
+
+    /**
+     * What goes to another node, and to the disk, at a time. A file that was synced all at once would have clients' commit
+     * log wait behind it, and Cassandra's own {@code trickle_fsync} skips compressed files.
+     */
+    private static final int PIECE_BYTES = 256 << 10;
+
+    /** Nothing in a crate needs a transaction log. */
+    private static final LifecycleNewTracker UNTRACKED = new LifecycleNewTracker() {
+        @Override
+        public void trackNew(SSTable table) {}
+
+        @Override
+        public void untrackNew(SSTable table) {}
+
+        @Override
+        public OperationType opType() {
+            return OperationType.STREAM;
+        }
+    };
+
+    private final String id = UUID.randomUUID().toString();
+    private final ColumnFamilyStore store;
+    private final DiskSpace.Reservation room;
+    private final Descriptor descriptor;
+    private final Set<Component> components = new HashSet<>();
+    private final List<Part> parts = new ArrayList<>();
+
+    private StagedSSTable(ColumnFamilyStore store, Version version, long bytes) throws IOException {
+        this.store = store;
+        room = DataDisks.reserveForMove(bytes);
+        try {
+            File folder = new File(store.getDirectories().getTemporaryWriteableDirectoryAsFile(bytes), id);
+            Files.createDirectories(folder.toPath());
+            descriptor = store.newSSTableDescriptor(folder, version);
+        } catch (IOException | RuntimeException | Error e) {
+            room.close();
+            throw e;
+        }
+    }
+
+    static StagedSSTable empty(ColumnFamilyStore store, long expectedBytes) throws IOException {
+        return new StagedSSTable(
+                store, DatabaseDescriptor.getSelectedSSTableFormat().getLatestVersion(), expectedBytes);
+    }
+
+    static StagedSSTable emptyFor(ColumnFamilyStore store, Shipment shipment) throws IOException {
+        Version version =
+                DatabaseDescriptor.getSSTableFormats().get(shipment.format()).getVersion(shipment.version());
+        return new StagedSSTable(
+                store, version, shipment.parts().stream().mapToLong(Part::bytes).sum());
+    }
+
+    /** Writes the file, unless there is no row. Each supplier gives a partition's rows in order, then null. */
+    boolean fill(SortedMap<DecoratedKey, Supplier<Row>> partitions) {
+        try (room;
+                SSTableMultiWriter writer = writer(partitions.size());
+                FileChannel data = FileChannel.open(path(Components.DATA))) {
+            CpuYielder courtesy = new CpuYielder();
+            long[] trickled = {0};
+            partitions.forEach((key, rows) -> writer.append(new Partition(store.metadata(), key, () -> {
+                if (writer.getOnDiskBytesWritten() - trickled[0] > PIECE_BYTES) {
+                    room.spend(writer.getOnDiskBytesWritten() - trickled[0]);
+                    trickled[0] = writer.getOnDiskBytesWritten();
+                    DataDisks.unchecked(() -> LinuxCalls.writeOut(data));
+                }
+                courtesy.offerCore();
+                return rows.get();
+            })));
+            if (writer.getBytesWritten() == 0) {
+                return false;
+            }
+            writer.setOpenResult(false).prepareToCommit();
+            Throwables.maybeFail(writer.commit(null));
+            return true;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private SSTableMultiWriter writer(int partitions) {
+        SerializationHeader header = new SerializationHeader(
+                true, store.metadata(), store.metadata().regularAndStaticColumns(), EncodingStats.NO_STATS);
+        return SimpleSSTableMultiWriter.create(
+                descriptor,
+                (long) partitions * FILTER_SLACK,
+                ActiveRepairService.UNREPAIRED_SSTABLE,
+                null,
+                false,
+                store.metadata,
+                null,
+                LEVEL,
+                header,
+                List.of(),
+                UNTRACKED,
+                store);
+    }
+
+    /** Describes what the writer wrote. */
+    Shipment seal(RpcAddress self) throws IOException {
+        components.addAll(descriptor.discoverComponents());
+        for (Component component : components) {
+            parts.add(new Part(component.name(), Files.size(path(component)), checksum(component)));
+        }
+        return new Shipment(
+                self, id, store.getKeyspaceName(), descriptor.getFormat().name(), descriptor.version.version, parts);
+    }
+
+    /** That of the data was worked out as it was written. */
+    private long checksum(Component component) throws IOException {
+        if (component.equals(Components.DATA)) {
+            return Long.parseLong(Files.readString(path(Components.DIGEST)));
+        }
+        CRC32 crc = new CRC32();
+        crc.update(Files.readAllBytes(path(component)));
+        return crc.getValue();
+    }
+
+    private static void require(Part part, long checksum) throws IOException {
+        if (checksum != part.checksum()) {
+            throw new IOException(part.name() + " of a load has changed since it was written");
+        }
+    }
+
+    void give(String part, long offset, ReusableBuffer into) throws IOException {
+        try (FileChannel file = FileChannel.open(path(component(part)))) {
+            file.read(into.room((int) Math.min(PIECE_BYTES, file.size())), offset);
+        }
+    }
+
+    void take(Shipment shipment, BulkNode writer) throws IOException {
+        ReusableBuffer piece = new ReusableBuffer();
+        for (Part part : shipment.parts()) {
+            Component component = component(part.name());
+            components.add(component);
+            parts.add(part);
+            CRC32 crc = new CRC32();
+            try (FileChannel file = FileChannel.open(path(component), CREATE_NEW, WRITE)) {
+                PacedFileWriter drip = new PacedFileWriter(file);
+                for (long offset = 0; offset < part.bytes(); offset += piece.size()) {
+                    writer.fetch(shipment.id(), part.name(), offset, piece);
+                    if (piece.size() == 0) {
+                        throw new IOException(part + " ends at " + offset);
+                    }
+                    crc.update(piece.contents().duplicate());
+                    drip.append(piece.contents());
+                    room.spend(piece.size());
+                }
+            }
+            require(part, crc.getValue());
+        }
+    }
+
+    /**
+     * Makes the file part of the table, for good before any read can see it. Its data goes last: at start Cassandra
+     * removes an SSTable that has none, but stops at one that has data and lacks something else.
+     */
+    void unpack() throws IOException {
+        // The table will take its own checksums from these files, which may have waited here for some time.
+        for (Part part : parts) {
+            require(part, checksum(component(part.name())));
+        }
+        File home = descriptor.directory.parent().parent();
+        Descriptor live = store.newSSTableDescriptor(home, descriptor.version);
+        for (Component component : components) {
+            sync(path(component));
+            if (!component.equals(Components.DATA)) {
+                Files.createLink(live.fileFor(component).toPath(), path(component));
+            }
+        }
+        sync(home.toPath());
+        Files.createLink(live.fileFor(Components.DATA).toPath(), path(Components.DATA));
+        sync(home.toPath());
+        store.addSSTable(SSTableReader.open(store, live, components, store.metadata));
+    }
+
+    private Component component(String name) throws IOException {
+        Component component = Component.parse(name, descriptor.getFormat());
+        if (component.type == Components.Types.CUSTOM) {
+            throw new IOException("not a part of an SSTable: " + name);
+        }
+        return component;
+    }
+
+    private Path path(Component component) {
+        return descriptor.fileFor(component).toPath();
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (FileChannel file = FileChannel.open(path)) {
+            file.force(true);
+        }
+    }
+
+    @Override
+    public void close() {
+        room.close();
+        descriptor.directory.deleteRecursive();
+    }
+
+    private static final class Partition extends AbstractUnfilteredRowIterator {
+        private final Supplier<Row> rows;
+
+        Partition(TableMetadata table, DecoratedKey key, Supplier<Row> rows) {
+            super(
+                    table,
+                    key,
+                    DeletionTime.LIVE,
+                    table.regularAndStaticColumns(),
+                    Rows.EMPTY_STATIC_ROW,
+                    false,
+                    EncodingStats.NO_STATS);
+            this.rows = rows;
+        }
+
+        @Override
+        protected Unfiltered computeNext() {
+            Row row = rows.get();
+            return row == null ? endOfData() : row;
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package dev.decant.node.catchup;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Proves that a disk is as the node left it, even after {@code kill -9}, so that it need not be compared with its peers.
+ *
+ * <p>A node that has caught up writes the time a hundred times a second, both on its data disk and to a witness
+ * elsewhere on the machine. An older copy of the disk has an older beat than the witness. Files that were restored,
+ * edited or deleted in place have a change time, which no program can set, later than the last beat. A reboot voids the
+ * witness, since the whole machine may have been restored.
+ */
+public final class DiskContinuityMarker implements AutoCloseable {
+    private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+    private static final long BEAT_MILLIS = 10;
+    /** The node itself may change things this long after its last beat. If it did so later, it catches up in vain. */
+    static final long SLACK_MILLIS = 50;
+    /** It writes into its files all the time, also while a starved machine holds the beat up, so that gets more slack. */
+    private static final long WRITE_SLACK_MILLIS = 2_000;
+
+    private record Beat(UUID boot, long nanos, long wallMillis) {
+        static final int BYTES = 4 * Long.BYTES;
+
+        static Optional<Beat> read(Path file) throws IOException {
+            if (!Files.isRegularFile(file) || Files.size(file) != BYTES) {
+                return Optional.empty();
+            }
+            ByteBuffer in = ByteBuffer.wrap(Files.readAllBytes(file));
+            return Optional.of(new Beat(new UUID(in.getLong(), in.getLong()), in.getLong(), in.getLong()));
+        }
+
+        void writeTo(ByteBuffer out) {
+            out.clear().putLong(boot.getMostSignificantBits()).putLong(boot.getLeastSignificantBits());
+            out.putLong(nanos).putLong(wallMillis);
+        }
+    }
+
+    private final Path dataDir;
+    private final Path onDisk;
+    private final Path witness;
+    private final UUID boot;
+    private final ScheduledExecutorService heart = Executors.newSingleThreadScheduledExecutor(task -> {
+        Thread thread = new Thread(task, "pulse");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    DiskContinuityMarker(Path dataDir, Path runDir, UUID boot) {
+        this.dataDir = dataDir;
+        this.onDisk = dataDir.resolve("pulse");
+        this.witness = runDir.resolve("pulse");
+        this.boot = boot;
+    }
+
+    /** On a system that does not name its boots, every start is a new one. */
+    public static DiskContinuityMarker of(Path dataDir, Path runDir) throws IOException {
+        UUID boot = Files.exists(BOOT_ID)
+                ? UUID.fromString(Files.readString(BOOT_ID).trim())
+                : UUID.randomUUID();
+        return new DiskContinuityMarker(dataDir, runDir, boot);
+    }
+
+    /** Call it before anything touches the disk. If the node dies before {@link #start}, the next verdict is no better. */
+    public DiskState judge() throws IOException {
+        DiskState verdict = verdict();
+        // The witness must not outlive this start: a disk that is put back later would lack what this run takes in.
+        if (verdict == DiskState.DAMAGED) {
+            condemn();
+        }
+        Files.deleteIfExists(witness);
+        return verdict;
+    }
+
+    /** The disk is damaged at every start, until it has caught up. */
+    public synchronized void condemn() throws IOException {
+        Files.deleteIfExists(onDisk);
+        // Before any damaged file is taken away, or a loss of power could keep the one change and not the other.
+        syncFolder();
+    }
+
+    private DiskState verdict() throws IOException {
+        Optional<Beat> kept = Beat.read(onDisk);
+        Optional<Beat> last = Beat.read(witness).filter(beat -> beat.boot().equals(boot));
+        if (kept.isEmpty() || (last.isPresent() && changedAfter(last.get().wallMillis()))) {
+            return DiskState.DAMAGED;
+        }
+        boolean current = last.isPresent()
+                && kept.get().boot().equals(boot)
+                && kept.get().nanos() - last.get().nanos() >= 0;
+        return current ? DiskState.INTACT : DiskState.UNPROVEN;
+    }
+
+    private boolean changedAfter(long millis) throws IOException {
+        try (Stream<Path> tree = Files.walk(dataDir, FileVisitOption.FOLLOW_LINKS)) {
+            // Nothing rests on hints, and to condemn a disk for them would cost a full repair of all that it holds.
+            for (Path path :
+                    tree.filter(it -> !it.startsWith(dataDir.resolve("hints"))).toList()) {
+                FileTime changed = (FileTime) Files.getAttribute(path, "unix:ctime");
+                boolean written = Files.isRegularFile(path) && changed.equals(Files.getLastModifiedTime(path));
+                if (changed.toMillis() > millis + (written ? WRITE_SLACK_MILLIS : SLACK_MILLIS)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** From now on the disk lacks nothing. Whoever finds otherwise holds this object's lock until the process has ended. */
+    public synchronized void start() throws IOException {
+        MappedByteBuffer kept = map(onDisk);
+        MappedByteBuffer witnessed = map(witness);
+        Runnable beat = () -> {
+            Beat now = now();
+            // The disk first, so that a kill between the two leaves it ahead of the witness and not behind.
+            now.writeTo(kept);
+            now.writeTo(witnessed);
+        };
+        now().writeTo(kept);
+        // Were the file lost with the power, the disk would pass for an emptied one.
+        kept.force();
+        syncFolder();
+        beat.run();
+        heart.scheduleWithFixedDelay(beat, BEAT_MILLIS, BEAT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void syncFolder() throws IOException {
+        try (FileChannel folder = FileChannel.open(dataDir, READ)) {
+            folder.force(true);
+        }
+    }
+
+    private Beat now() {
+        return new Beat(boot, System.nanoTime(), System.currentTimeMillis());
+    }
+
+    private static MappedByteBuffer map(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
+            return channel.map(FileChannel.MapMode.READ_WRITE, 0, Beat.BYTES);
+        }
+    }
+
+    /** Stops as a kill would. */
+    @Override
+    public void close() throws InterruptedException {
+        heart.shutdown();
+        heart.awaitTermination(1, TimeUnit.MINUTES);
+    }
+}

@@ -1,0 +1,59 @@
+package dev.decant.node.catchup;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The greatest mileage that this disk knows of each node, its own among them. An entry never crosses a sector, so a
+ * loss of power leaves it old or new, but whole.
+ */
+final class DiskGenerations {
+    /** A node is the witness of about a dozen others. */
+    private static final int ENTRIES = 256;
+
+    private static final int ENTRY_BYTES = 2 * Long.BYTES;
+
+    private final MappedByteBuffer file;
+    private final Map<Long, Integer> offsets = new HashMap<>();
+
+    DiskGenerations(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE)) {
+            // Written out now, since a mapped page that finds the disk full ends the process.
+            channel.write(ByteBuffer.allocate(ENTRIES * ENTRY_BYTES - (int) channel.size()), channel.size());
+            channel.force(true);
+            file = channel.map(FileChannel.MapMode.READ_WRITE, 0, ENTRIES * ENTRY_BYTES);
+        }
+        for (int offset = 0; offset < file.limit() && file.getLong(offset) != 0; offset += ENTRY_BYTES) {
+            offsets.put(file.getLong(offset), offset);
+        }
+    }
+
+    /** Zero for a node that it has never heard of. */
+    synchronized long of(long node) {
+        return offsets.containsKey(node) ? file.getLong(offsets.get(node) + Long.BYTES) : 0;
+    }
+
+    /** A full book takes no further nodes. */
+    synchronized void raise(long node, long mileage) {
+        if (!offsets.containsKey(node) && offsets.size() < ENTRIES) {
+            offsets.put(node, offsets.size() * ENTRY_BYTES);
+            file.putLong(offsets.get(node), node).putLong(offsets.get(node) + Long.BYTES, 0);
+        }
+        if (offsets.containsKey(node) && mileage > of(node)) {
+            file.putLong(offsets.get(node) + Long.BYTES, mileage);
+        }
+    }
+
+    void sync() {
+        file.force();
+    }
+}

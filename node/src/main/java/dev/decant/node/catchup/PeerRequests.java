@@ -1,0 +1,73 @@
+package dev.decant.node.catchup;
+
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.cassandra.db.ReadCommand;
+import org.apache.cassandra.db.SinglePartitionReadCommand;
+import org.apache.cassandra.db.SystemKeyspace;
+import org.apache.cassandra.exceptions.RequestFailureReason;
+import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.net.Message;
+import org.apache.cassandra.net.MessagingService;
+import org.apache.cassandra.net.NoPayload;
+import org.apache.cassandra.net.RequestCallbackWithFailure;
+import org.apache.cassandra.net.Verb;
+import org.apache.cassandra.schema.Schema;
+import org.apache.cassandra.schema.SchemaConstants;
+import org.apache.cassandra.service.StorageService;
+import org.apache.cassandra.utils.ByteBufferUtil;
+import org.apache.cassandra.utils.FBUtilities;
+
+/** Questions to another node of the ring. No answer in time counts as no. */
+public final class PeerRequests {
+    private PeerRequests() {}
+
+    /** Only once Cassandra has read its configuration, which has the port. */
+    public static List<InetAddressAndPort> resolve(List<String> addresses) throws UnknownHostException {
+        List<InetAddressAndPort> peers = new ArrayList<>();
+        for (String address : addresses) {
+            peers.add(InetAddressAndPort.getByName(address));
+        }
+        return peers;
+    }
+
+    /** Only a node that runs and has caught up does. */
+    public static CompletableFuture<Boolean> answersReads(InetAddressAndPort peer) {
+        ReadCommand nothing = SinglePartitionReadCommand.fullPartitionRead(
+                Schema.instance.getTableMetadata(SchemaConstants.SYSTEM_KEYSPACE_NAME, SystemKeyspace.LOCAL),
+                FBUtilities.nowInSeconds(),
+                ByteBufferUtil.bytes("probe"));
+        return ask(peer, Message.out(Verb.READ_REQ, nothing)).thenApply(Optional::isPresent);
+    }
+
+    public static CompletableFuture<Boolean> hasSchema(InetAddressAndPort peer, UUID version) {
+        return ask(peer, Message.out(Verb.SCHEMA_VERSION_REQ, NoPayload.noPayload))
+                .thenApply(answer ->
+                        answer.filter(it -> version.equals(it.payload)).isPresent());
+    }
+
+    /** Empty if no answer comes in time. */
+    public static CompletableFuture<Optional<Message<?>>> ask(InetAddressAndPort peer, Message<?> question) {
+        // Cassandra's stop waits, for up to a minute, for a moment at which no question is open.
+        if (StorageService.instance.isShutdown()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        CompletableFuture<Optional<Message<?>>> result = new CompletableFuture<>();
+        MessagingService.instance().sendWithCallback(question, peer, new RequestCallbackWithFailure<Object>() {
+            @Override
+            public void onResponse(Message<Object> answer) {
+                result.complete(Optional.of(answer));
+            }
+
+            @Override
+            public void onFailure(InetAddressAndPort from, RequestFailureReason reason) {
+                result.complete(Optional.empty());
+            }
+        });
+        return result;
+    }
+}

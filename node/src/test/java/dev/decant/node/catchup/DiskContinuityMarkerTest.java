@@ -1,0 +1,117 @@
+package dev.decant.node.catchup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskContinuityMarkerTest {
+    @TempDir
+    private Path data;
+
+    @TempDir
+    private Path run;
+
+    @TempDir
+    private Path elsewhere;
+
+    private UUID boot = new UUID(0, 1);
+    private Path commitLog;
+
+    @BeforeEach
+    void writeSomething() throws IOException {
+        commitLog = Files.writeString(
+                Files.createDirectory(data.resolve("commitlog")).resolve("1.log"), "first");
+    }
+
+    @Test
+    void aBeatIsAStoredFormat() throws Exception {
+        long nanos = System.nanoTime();
+        long millis = System.currentTimeMillis();
+        runAndDie();
+        ByteBuffer beat = ByteBuffer.wrap(Files.readAllBytes(data.resolve("pulse")));
+
+        assertThat(beat.array()).hasSize(32).asHexString().startsWith("0000000000000000" + "0000000000000001");
+        assertThat(beat.getLong(16)).isBetween(nanos, System.nanoTime());
+        assertThat(beat.getLong(24)).isBetween(millis, System.currentTimeMillis());
+    }
+
+    @Test
+    void aDiskLeftAloneIsIntact() throws Exception {
+        runAndDie();
+        assertThat(judge()).isEqualTo(DiskState.INTACT);
+    }
+
+    @Test
+    void lostHintsLeaveADiskIntact() throws Exception {
+        Path hints =
+                Files.createFile(Files.createDirectory(data.resolve("hints")).resolve("1.hints"));
+        runAndDie();
+        Thread.sleep(2 * DiskContinuityMarker.SLACK_MILLIS);
+        Files.delete(hints);
+        assertThat(judge()).isEqualTo(DiskState.INTACT);
+    }
+
+    @Test
+    void aDiskThatNeverCaughtUpIsDamaged() throws IOException {
+        assertThat(judge()).isEqualTo(DiskState.DAMAGED);
+    }
+
+    @Test
+    void aRebootProvesNothing() throws Exception {
+        runAndDie();
+        boot = new UUID(0, 2);
+        assertThat(judge()).isEqualTo(DiskState.UNPROVEN);
+    }
+
+    @Test
+    void aDiskRolledBackBeneathTheFileSystemIsNotIntact() throws Exception {
+        runAndDie();
+        // A later run on another disk moves the witness on, and leaves this disk's files and their times as they were.
+        try (DiskContinuityMarker later = new DiskContinuityMarker(elsewhere, run, boot)) {
+            later.start();
+        }
+        assertThat(judge()).isEqualTo(DiskState.UNPROVEN);
+    }
+
+    @Test
+    void aFileRestoredInPlaceShowsThoughItsTimesWereKept() throws Exception {
+        FileTime then = Files.getLastModifiedTime(commitLog);
+        runAndDie();
+        Files.setLastModifiedTime(Files.writeString(commitLog, "older"), then);
+        assertThat(judge()).isEqualTo(DiskState.DAMAGED);
+    }
+
+    @Test
+    void damageIsRememberedThroughACrashWhileCatchingUp() throws Exception {
+        runAndDie();
+        Files.delete(commitLog);
+        assertThat(judge()).isEqualTo(DiskState.DAMAGED);
+        assertThat(judge()).isEqualTo(DiskState.DAMAGED);
+    }
+
+    @Test
+    void aProofServesOneStart() throws Exception {
+        runAndDie();
+        judge();
+        assertThat(judge()).isEqualTo(DiskState.UNPROVEN);
+    }
+
+    private void runAndDie() throws IOException, InterruptedException {
+        try (DiskContinuityMarker pulse = new DiskContinuityMarker(data, run, boot)) {
+            pulse.start();
+        }
+        Thread.sleep(3 * DiskContinuityMarker.SLACK_MILLIS);
+    }
+
+    private DiskState judge() throws IOException {
+        return new DiskContinuityMarker(data, run, boot).judge();
+    }
+}

@@ -1,0 +1,35 @@
+package dev.decant.node.catchup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskGenerationsTest {
+    @Test
+    void anEntryIsAStoredFormat(@TempDir Path data) throws IOException {
+        new DiskGenerations(data.resolve("mileage")).raise(7, 0x100);
+        assertThat(Files.readAllBytes(data.resolve("mileage")))
+                .hasSize(4096)
+                .asHexString()
+                .startsWith("0000000000000007" + "0000000000000100" + "00");
+    }
+
+    @Test
+    void theGreatestMileageOfEachNodeOutlivesARestart(@TempDir Path data) throws IOException {
+        DiskGenerations book = new DiskGenerations(data.resolve("mileage"));
+        book.raise(7, 100);
+        book.raise(-8, 200);
+        book.raise(7, 50);
+
+        DiskGenerations again = new DiskGenerations(data.resolve("mileage"));
+        again.raise(9, 300);
+        assertThat(again.of(7)).isEqualTo(100);
+        assertThat(again.of(-8)).isEqualTo(200);
+        assertThat(again.of(9)).isEqualTo(300);
+        assertThat(again.of(10)).isZero();
+    }
+}

@@ -1,0 +1,161 @@
+package dev.decant.operations.batch;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.decant.mover.capacity.StorageSizer;
+import dev.decant.mover.config.Settings;
+import dev.decant.operations.batch.MoveBatch.Header;
+import dev.decant.operations.batch.MoveBatch.Progress;
+import dev.decant.operations.batch.MoveBatch.Wish;
+import dev.decant.operations.plan.MovePlan;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.port.Ports;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** What operators do with batches, through any server. */
+public final class BatchCommands {
+    private final Ports ports;
+    private final Settings settings;
+    private final Catalog catalog;
+    private final StorageSizer gauge;
+    private final BatchStore book;
+
+    public BatchCommands(Ports ports, Settings settings, Catalog catalog, StorageSizer gauge) {
+        this.ports = ports;
+        this.settings = settings;
+        this.catalog = catalog;
+        this.gauge = gauge;
+        this.book = new BatchStore(ports, settings.limits());
+    }
+
+    /** What applying the plan would start; empty if it has been applied. Fails as {@link #apply} would. */
+    public CompletableFuture<Optional<PlanValidator>> preview(MovePlan plan) {
+        return earlier(plan)
+                .thenCompose(earlier -> earlier.isPresent()
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : review(plan).thenApply(Optional::of));
+    }
+
+    /** Fails with {@link InvalidPlan} unless every line is good. The same plan gives the same batch, in any site. */
+    public CompletableFuture<MoveBatch> apply(MovePlan plan, String by) {
+        return earlier(plan)
+                .thenCompose(earlier -> earlier.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> review(plan).thenCompose(review -> open(plan, review, by))));
+    }
+
+    public CompletableFuture<MoveBatch> status(String name) {
+        return known(name).thenApply(BatchCommands::asOne);
+    }
+
+    /** The latest first. */
+    public CompletableFuture<List<MoveBatch>> list() {
+        Comparator<MoveBatch> byAge =
+                Comparator.comparingLong(it -> it.header().origin().micros());
+        return book.all()
+                .thenApply(all ->
+                        all.stream().collect(toMap(it -> it.header().name(), it -> it, MoveBatch::plus, TreeMap::new)))
+                .thenApply(byName ->
+                        byName.values().stream().sorted(byAge.reversed()).toList());
+    }
+
+    public CompletableFuture<MoveBatch> pause(String name) {
+        return steer(name, wish -> wish.isPause() ? wish : new Wish(wish.count() + 1));
+    }
+
+    public CompletableFuture<MoveBatch> resume(String name) {
+        return steer(name, wish -> wish.isPause() ? new Wish(wish.count() + 1) : wish);
+    }
+
+    /** Stops the moves that are not yet promoted. */
+    public CompletableFuture<MoveBatch> cancel(String name) {
+        return steer(name, wish -> Wish.CANCEL);
+    }
+
+    /** A name that is unknown here may have been applied in another site a moment ago, so they are asked too. */
+    private CompletableFuture<List<MoveBatch>> plansOf(String name) {
+        return book.find(name)
+                .thenCompose(here -> here.isEmpty() ? book.settle(name) : CompletableFuture.completedFuture(here));
+    }
+
+    private CompletableFuture<List<MoveBatch>> known(String name) {
+        CompletableFuture<List<MoveBatch>> found =
+                name.matches(MovePlan.NAME) ? plansOf(name) : CompletableFuture.completedFuture(List.of());
+        return found.thenApply(plans -> {
+            if (plans.isEmpty()) {
+                throw new RequestRefused(
+                        RequestRefused.Kind.NOT_FOUND, "batch-not-found", "there is no batch of that name");
+            }
+            return plans;
+        });
+    }
+
+    private static MoveBatch asOne(List<MoveBatch> plans) {
+        return plans.stream().reduce(MoveBatch::plus).orElseThrow();
+    }
+
+    private CompletableFuture<Optional<MoveBatch>> earlier(MovePlan plan) {
+        return plansOf(plan.name()).thenApply(found -> {
+            if (!found.isEmpty()
+                    && found.stream().noneMatch(it -> it.header().digest().equals(plan.digest()))) {
+                throw new RequestRefused(
+                        RequestRefused.Kind.CONFLICT,
+                        "batch-exists",
+                        "batch " + plan.name() + " has other moves: give this one another name");
+            }
+            return found.stream()
+                    .reduce(MoveBatch::plus)
+                    .filter(same -> plan.problems().isEmpty());
+        });
+    }
+
+    private CompletableFuture<PlanValidator> review(MovePlan plan) {
+        int most = settings.limits().movesPerBatch();
+        if (plan.moves().size() > most
+                || (plan.moves().isEmpty() && plan.problems().isEmpty())) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.INVALID, "bad-plan", "a plan must have from 1 to " + most + " moves");
+        }
+        return PlanValidator.of(plan, settings, catalog, gauge).thenApply(review -> {
+            if (!review.problems().isEmpty()) {
+                throw new InvalidPlan(review.problems());
+            }
+            return review;
+        });
+    }
+
+    private CompletableFuture<MoveBatch> open(MovePlan plan, PlanValidator review, String by) {
+        Order.Origin origin = new Order.Origin(settings.site(), by, ports.loop().wallMicros(), "");
+        Header header =
+                new Header(plan.name(), plan.digest(), origin, plan.moves().size(), review.bytes());
+        List<BatchItem> items = review.moves().stream()
+                .map(it -> new BatchItem(it.move(), it.bytes(), BatchItem.Stage.WAITING, ""))
+                .toList();
+        return book.open(header, items).thenApply(opened -> new MoveBatch(header, Wish.FIRST, Progress.before(header)));
+    }
+
+    /** A wish must build on the one that the home site knows, and counts only once that site has it. */
+    private CompletableFuture<MoveBatch> steer(String name, UnaryOperator<Wish> change) {
+        return known(name).thenCompose(this::atHome).thenCompose(plans -> {
+            MoveBatch batch = asOne(plans);
+            Wish wish = batch.wish().isCancel() || batch.hasEnded() ? batch.wish() : change.apply(batch.wish());
+            return wish.equals(batch.wish())
+                    ? CompletableFuture.completedFuture(batch)
+                    : book.wish(name, wish)
+                            .thenCompose(written -> atHome(plans))
+                            .thenApply(heard -> new MoveBatch(batch.header(), wish, batch.progress()));
+        });
+    }
+
+    private CompletableFuture<List<MoveBatch>> atHome(List<MoveBatch> plans) {
+        return plans.stream().allMatch(it -> it.header().origin().site().equals(settings.site()))
+                ? CompletableFuture.completedFuture(plans)
+                : book.settle(plans.get(0).header().name());
+    }
+}

@@ -1,0 +1,196 @@
+package dev.decant.operations.batch;
+
+import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.Settings;
+import dev.decant.operations.batch.BatchItem.Stage;
+import dev.decant.operations.batch.MoveBatch.Header;
+import dev.decant.operations.batch.MoveBatch.Progress;
+import dev.decant.operations.batch.MoveBatch.Wish;
+import dev.decant.operations.tables.MoveStatus;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Takes one batch forward, a round at a time. Only a window of its moves is ordered at once, so that a pause, a cancel or
+ * a look at its progress costs the same for 50,000 moves as for 500. Small and large tables have a window each.
+ */
+final class BatchDriver {
+    /** A promoted item, and when to see whether it has been purged. */
+    private record Retained(BatchItem item, long dueNanos) {}
+
+    private final Ports ports;
+    private final Limits limits;
+    private final BatchStore book;
+    private final BatchItemExecutor itemExecutor;
+    private final Header header;
+    private final BatchProgress reckoning;
+
+    /** By table, as stored: it changes only after the ledger has. */
+    private final Map<String, BatchItem> items = new LinkedHashMap<>();
+
+    private final Map<String, MoveStatus> lastSeen = new HashMap<>();
+    private final Queue<Retained> retained = new PriorityQueue<>(comparingLong(Retained::dueNanos));
+    private Wish obeyed;
+
+    BatchDriver(
+            Ports ports,
+            Settings settings,
+            BatchStore book,
+            BatchItemExecutor itemExecutor,
+            MoveBatch batch,
+            List<BatchItem> stored) {
+        this.ports = ports;
+        this.limits = settings.limits();
+        this.book = book;
+        this.itemExecutor = itemExecutor;
+        this.header = batch.header();
+        this.reckoning = new BatchProgress(ports.loop());
+        this.obeyed = batch.progress().obeyed();
+        stored.stream()
+                .sorted(comparingInt(item -> item.move().line()))
+                .forEach(item -> items.put(item.move().table().name(), item));
+        in(Stage.PROMOTED).forEach(item -> lookAgain(item, Duration.ZERO));
+    }
+
+    boolean drives(Header other) {
+        return header.equals(other);
+    }
+
+    CompletableFuture<Void> round(MoveBatch batch) {
+        Wish wish = batch.wish();
+        return store(wish.isCancel() ? move(in(Stage.WAITING), Stage.CANCELLED) : List.of())
+                .thenCompose(stored -> attend(in(Stage.MOVING), wish))
+                .thenCompose(attended -> wish.isPause() ? Async.done() : fillWindows(wish))
+                .thenCompose(filled -> lookForPurges())
+                .thenCompose(looked -> report(batch));
+    }
+
+    private CompletableFuture<Void> fillWindows(Wish wish) {
+        List<BatchItem> next = new ArrayList<>(next(false, limits.batchWindow()));
+        next.addAll(next(true, limits.batchWindowOfLarge()));
+        return store(next).thenCompose(stored -> attend(next, wish));
+    }
+
+    private List<BatchItem> next(boolean large, int window) {
+        List<BatchItem> moving =
+                in(Stage.MOVING).stream().filter(item -> isLarge(item) == large).toList();
+        long queued = moving.stream().filter(this::isQueued).count();
+        return move(
+                in(Stage.WAITING).stream()
+                        .filter(item -> isLarge(item) == large)
+                        .sorted(comparingInt(item -> -item.move().priority()))
+                        .limit(Math.max(0, Math.min(window - moving.size(), limits.batchQueue() - queued)))
+                        .toList(),
+                Stage.MOVING);
+    }
+
+    private boolean isQueued(BatchItem item) {
+        MoveStatus seen = lastSeen.get(item.move().table().name());
+        return seen == null || seen.step() == Step.QUEUED;
+    }
+
+    private boolean isLarge(BatchItem item) {
+        return item.bytes() >= limits.largeTableBytes();
+    }
+
+    /** A table that cannot be reached holds up no other, but a wish is obeyed only once all have heard it. */
+    private CompletableFuture<Void> attend(List<BatchItem> moving, Wish wish) {
+        Optional<Wish> newWish = Optional.of(wish).filter(it -> it.isCancel() || !it.equals(obeyed));
+        List<BatchItemExecutor.Seen> seen = new ArrayList<>();
+        return Async.forEach(
+                        moving,
+                        limits.callsInWaves(),
+                        item -> itemExecutor
+                                .attend(item, newWish)
+                                .thenAccept(seen::add)
+                                .exceptionally(this::tolerate))
+                .thenCompose(attended -> {
+                    seen.forEach(it -> it.move()
+                            .ifPresent(move ->
+                                    lastSeen.put(it.item().move().table().name(), move)));
+                    obeyed = seen.size() == in(Stage.MOVING).size() ? wish : obeyed;
+                    return store(seen.stream()
+                            .map(BatchItemExecutor.Seen::item)
+                            .filter(item -> item.stage() != Stage.MOVING)
+                            .toList());
+                });
+    }
+
+    private CompletableFuture<Void> lookForPurges() {
+        List<BatchItem> due = new ArrayList<>();
+        while (due.size() < limits.batchWindow()
+                && !retained.isEmpty()
+                && retained.element().dueNanos() - ports.loop().nanos() <= 0) {
+            due.add(retained.remove().item());
+        }
+        List<BatchItem> purged = new ArrayList<>();
+        return Async.forEach(
+                        due,
+                        limits.callsInWaves(),
+                        item -> itemExecutor
+                                .isPurged(item)
+                                .thenAccept(is -> purged.addAll(is ? List.of(item) : List.of()))
+                                .exceptionally(this::tolerate))
+                .thenCompose(looked -> store(move(purged, Stage.PURGED)))
+                .whenComplete((stored, failure) -> due.stream()
+                        .filter(item -> items.get(item.move().table().name()).stage() == Stage.PROMOTED)
+                        .forEach(item -> lookAgain(item, item.move().retain().dividedBy(16))));
+    }
+
+    private void lookAgain(BatchItem item, Duration after) {
+        retained.add(new Retained(
+                item, ports.loop().nanos() + after.plus(limits.purgeLook()).toNanos()));
+    }
+
+    /** The last report must reach every site, since no later one will make up for it. */
+    private CompletableFuture<Void> report(MoveBatch batch) {
+        Progress progress = reckoning.of(items.values(), lastSeen, batch.wish(), obeyed);
+        boolean finished = retained.isEmpty()
+                && progress.moves().waiting() + progress.moves().moving() == 0;
+        if (finished) {
+            return book.reportLast(header, progress)
+                    .thenCompose(reported -> book.settle(header.name()))
+                    .thenCompose(everywhere -> book.finish(header));
+        }
+        return progress.equals(batch.progress()) ? Async.done() : book.report(header, progress);
+    }
+
+    private CompletableFuture<Void> store(List<BatchItem> changed) {
+        return book.save(header, changed)
+                .thenRun(() -> changed.forEach(item -> {
+                    items.put(item.move().table().name(), item);
+                    lastSeen.remove(item.move().table().name());
+                    if (item.stage() == Stage.PROMOTED) {
+                        lookAgain(item, item.move().retain());
+                    }
+                }));
+    }
+
+    private Void tolerate(Throwable failure) {
+        PeriodicTask.reportIfBug(ports, header.name(), failure);
+        return null;
+    }
+
+    private List<BatchItem> in(Stage stage) {
+        return items.values().stream().filter(item -> item.stage() == stage).toList();
+    }
+
+    private static List<BatchItem> move(List<BatchItem> some, Stage to) {
+        return some.stream().map(item -> item.at(to)).toList();
+    }
+}

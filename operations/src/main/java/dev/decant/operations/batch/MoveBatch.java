@@ -1,0 +1,176 @@
+package dev.decant.operations.batch;
+
+import dev.decant.operations.plan.MovePlan;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.support.RecordCodec;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** One batch as a site sees it: what was applied, what operators want of it now, and how far it has come. */
+public record MoveBatch(Header header, Wish wish, Progress progress) {
+
+    /** @param origin its site is the home, whose movers drive the batch */
+    public record Header(String name, String digest, Order.Origin origin, int moves, long bytes) {
+        String id() {
+            return name + " " + digest;
+        }
+
+        byte[] toBytes() {
+            return RecordCodec.out()
+                    .text(digest)
+                    .text(origin.site())
+                    .text(origin.by())
+                    .number(origin.micros())
+                    .number(moves)
+                    .number(bytes)
+                    .seal();
+        }
+
+        static Header read(String name, RecordCodec.In in) {
+            return new Header(
+                    name,
+                    in.text(),
+                    new Order.Origin(in.text(), in.text(), in.number(), ""),
+                    in.integer(),
+                    in.number());
+        }
+    }
+
+    /** Operators have paused or resumed it this many times, so an odd count means paused. A cancel is final. */
+    public record Wish(long count) {
+        static final Wish FIRST = new Wish(0);
+        static final Wish CANCEL = new Wish(Integer.MAX_VALUE - 1);
+
+        boolean isPause() {
+            return count % 2 == 1;
+        }
+
+        boolean isCancel() {
+            return equals(CANCEL);
+        }
+    }
+
+    /** @param purged counts among the promoted too */
+    public record Counts(int total, int waiting, int moving, int promoted, int purged, int cancelled, int refused) {
+        Counts plus(Counts other) {
+            return new Counts(
+                    total + other.total,
+                    waiting + other.waiting,
+                    moving + other.moving,
+                    promoted + other.promoted,
+                    purged + other.purged,
+                    cancelled + other.cancelled,
+                    refused + other.refused);
+        }
+    }
+
+    /**
+     * What the driver last reported.
+     *
+     * @param obeyed the latest wish that it has passed on to every move under way
+     * @param problems the first few lines that were refused
+     */
+    public record Progress(
+            Wish obeyed,
+            Counts moves,
+            long bytes,
+            Optional<Long> etaSeconds,
+            Optional<String> waitingFor,
+            List<MovePlan.Problem> problems) {
+
+        static Progress before(Header header) {
+            Counts all = new Counts(header.moves(), header.moves(), 0, 0, 0, 0, 0);
+            String mover = "a mover in " + header.origin().site() + " to take it up";
+            return new Progress(Wish.FIRST, all, 0, Optional.empty(), Optional.of(mover), List.of());
+        }
+
+        Progress plus(Progress other) {
+            return new Progress(
+                    obeyed.count() < other.obeyed.count() ? obeyed : other.obeyed,
+                    moves.plus(other.moves),
+                    bytes + other.bytes,
+                    Stream.concat(etaSeconds.stream(), other.etaSeconds.stream())
+                            .max(Long::compare),
+                    waitingFor.or(other::waitingFor),
+                    Stream.concat(problems.stream(), other.problems.stream()).toList());
+        }
+
+        byte[] toBytes() {
+            return RecordCodec.out()
+                    .number(obeyed.count())
+                    .number(moves.total())
+                    .number(moves.waiting())
+                    .number(moves.moving())
+                    .number(moves.promoted())
+                    .number(moves.purged())
+                    .number(moves.cancelled())
+                    .number(moves.refused())
+                    .number(bytes)
+                    .optional(etaSeconds, RecordCodec.Out::number)
+                    .optional(waitingFor, RecordCodec.Out::text)
+                    .list(problems, (out, problem) -> out.number(problem.line()).text(problem.message()))
+                    .seal();
+        }
+
+        static Progress read(RecordCodec.In in) {
+            return new Progress(
+                    new Wish(in.number()),
+                    new Counts(
+                            in.integer(),
+                            in.integer(),
+                            in.integer(),
+                            in.integer(),
+                            in.integer(),
+                            in.integer(),
+                            in.integer()),
+                    in.number(),
+                    in.optional(RecordCodec.In::number),
+                    in.optional(RecordCodec.In::text),
+                    in.list(it -> new MovePlan.Problem(it.integer(), it.text())));
+        }
+    }
+
+    public enum State {
+        RUNNING,
+        PAUSED,
+        CANCELLING,
+        CANCELLED,
+        DONE;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** Plans that were applied under one name at once have all been accepted, so all run, and they show as one batch. */
+    MoveBatch plus(MoveBatch rival) {
+        Header both = new Header(
+                header.name(),
+                header.digest(),
+                header.origin(),
+                header.moves() + rival.header.moves(),
+                header.bytes() + rival.header.bytes());
+        return new MoveBatch(both, wish, progress.plus(rival.progress));
+    }
+
+    public boolean hasEnded() {
+        return progress.moves().waiting() + progress.moves().moving() == 0;
+    }
+
+    public State state() {
+        if (hasEnded()) {
+            return wish.isCancel() && progress.moves().cancelled() > 0 ? State.CANCELLED : State.DONE;
+        }
+        return wish.isCancel() ? State.CANCELLING : wish.isPause() ? State.PAUSED : State.RUNNING;
+    }
+
+    /** Of the bytes; of the moves, where the tables are empty. */
+    public double fraction() {
+        return header.bytes() > 0
+                ? (double) progress.bytes() / header.bytes()
+                : (double) progress.moves().promoted() / header.moves();
+    }
+}

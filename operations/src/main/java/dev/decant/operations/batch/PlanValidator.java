@@ -1,0 +1,81 @@
+package dev.decant.operations.batch;
+
+import dev.decant.mover.capacity.DiskBudget;
+import dev.decant.mover.capacity.StorageSizer;
+import dev.decant.mover.config.PlacementRegistry;
+import dev.decant.mover.config.Settings;
+import dev.decant.operations.plan.MovePlan;
+import dev.decant.operations.plan.MovePlan.Problem;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A plan held against the tables and disks as they are now: what each line would do, or what is wrong with it. */
+public record PlanValidator(List<Checked> moves, List<Problem> problems) {
+
+    /** A table that is where the line wants it has no bytes to move, and is no problem. */
+    public record Checked(MovePlan.Move move, Storage from, String placement, int shards, long bytes) {}
+
+    static CompletableFuture<PlanValidator> of(MovePlan plan, Settings settings, Catalog catalog, StorageSizer gauge) {
+        PlanValidator review = new PlanValidator(new ArrayList<>(), new ArrayList<>(plan.problems()));
+        PlacementRegistry placements = settings.placements();
+        return Async.forEach(
+                        plan.moves(),
+                        settings.limits().tablesMeasuredAtOnce(),
+                        move -> catalog.load(move.table().name())
+                                .thenCompose(facts -> review.check(move, facts, placements, gauge)))
+                .thenCompose(checked -> gauge.space())
+                .thenApply(review::fitInto);
+    }
+
+    public long bytes() {
+        return moves.stream().mapToLong(Checked::bytes).sum();
+    }
+
+    private CompletableFuture<Void> check(
+            MovePlan.Move move, TableFacts facts, PlacementRegistry placements, StorageSizer gauge) {
+        Optional<TableIncarnation> incarnation =
+                move.table().in(facts).filter(it -> it.primary().isPresent());
+        if (incarnation.isEmpty()) {
+            return object(move, "there is no table " + move.table());
+        }
+        Storage from = incarnation.get().primary().orElseThrow();
+        Optional<String> open = placements.resolve(move.placement().orElse(from.placement()));
+        if (open.isEmpty()) {
+            return object(move, placements.choices());
+        }
+        String placement = open.get();
+        int shards = move.shards().orElse(from.shards());
+        if (!incarnation.get().top().reached(Step.PROMOTED)) {
+            return object(
+                    move, "table " + move.table().name() + " is moving already; wait for that move, or cancel it");
+        }
+        return (from.hasShape(placement, shards) ? CompletableFuture.completedFuture(0L) : gauge.size(from))
+                .thenAccept(bytes ->
+                        moves.add(new Checked(move.boundTo(incarnation.get()), from, placement, shards, bytes)));
+    }
+
+    private CompletableFuture<Void> object(MovePlan.Move move, String why) {
+        problems.add(new Problem(move.line(), why));
+        return Async.done();
+    }
+
+    /** Each line must fit beside those above it. */
+    private PlanValidator fitInto(DiskBudget space) {
+        moves.sort(Comparator.comparingInt(it -> it.move().line()));
+        for (Checked it : moves) {
+            space.objection(it.placement(), it.bytes())
+                    .ifPresentOrElse(why -> object(it.move(), why), () -> space.promise(it.placement(), it.bytes()));
+        }
+        problems.sort(Comparator.comparingInt(Problem::line));
+        return this;
+    }
+}

@@ -1,0 +1,21 @@
+package dev.decant.operations.plan;
+
+import java.util.Optional;
+
+/** How long moves should take, before any has been timed. The rates are those of a dozen busy nodes, rounded down. */
+public final class DurationEstimate {
+    private static final double BYTES_PER_SECOND = 50e6;
+    private static final double MOVES_PER_SECOND = 20;
+    private static final double LEAST_SECONDS = 2;
+
+    /** A move reads its table twice, to copy and to sweep, and the cap covers both. */
+    private static final int PASSES = 2;
+
+    private DurationEstimate() {}
+
+    public static double seconds(int moves, long bytes, Optional<Long> cap) {
+        double rate =
+                Math.min(BYTES_PER_SECOND, cap.map(it -> (double) it / PASSES).orElse(BYTES_PER_SECOND));
+        return moves == 0 ? 0 : LEAST_SECONDS + moves / MOVES_PER_SECOND + bytes / rate;
+    }
+}

@@ -1,0 +1,191 @@
+package dev.decant.operations.plan;
+
+import static java.util.Comparator.comparingDouble;
+import static java.util.Comparator.comparingLong;
+
+import dev.decant.mover.capacity.DiskBudget;
+import dev.decant.mover.capacity.HumanUnits;
+import dev.decant.mover.config.Placement;
+import dev.decant.operations.plan.ClusterSurvey.Table;
+import dev.decant.protocol.RequestRefused;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Turns a survey into one proposal. It leaves moving tables alone, and proposes nothing that would overfill a ring. */
+public final class MoveAdvisor {
+    /** A shard is one partition on three nodes. Reads and copies cost the same a row up to 5 GB; no more was measured. */
+    private static final long SHARD_BYTES = 4L << 30;
+
+    /** Over all sites. One node takes several times this, but it serves other shards too. */
+    private static final double SHARD_REQUESTS_PER_SECOND = 500;
+
+    private static final int MOST_SHARDS = 1 << 16;
+
+    /** Placements within this share of their fair load are left as they are. */
+    private static final double BALANCED = 0.05;
+
+    private final ClusterSurvey survey;
+    private final DiskBudget space;
+    private final Map<String, Long> bytesIn = new HashMap<>();
+    private final PlanProposal proposal = new PlanProposal();
+
+    public MoveAdvisor(ClusterSurvey survey) {
+        this.survey = survey;
+        this.space = new DiskBudget(survey.placements(), survey.disks());
+        survey.placements().forEach(placement -> bytesIn.put(placement.name(), survey.bytesIn(placement.name())));
+    }
+
+    /** Evens out placements of one profile by their rings' disks. To change a table's profile is to archive it. */
+    public PlanProposal rebalance() {
+        for (boolean cold : List.of(false, true)) {
+            List<String> peers = open(placement -> placement.cold() == cold);
+            if (peers.size() == 1) {
+                proposal.note("%s is the only %s placement, so it has none to share with"
+                        .formatted(peers.get(0), cold ? "cold" : "hot"));
+            } else {
+                rebalance(peers);
+            }
+        }
+        return proposal;
+    }
+
+    /** The largest tables first, for the fewest moves; but none that would only move the excess elsewhere. */
+    private void rebalance(List<String> peers) {
+        double fill = peers.stream().mapToDouble(bytesIn::get).sum()
+                / peers.stream().mapToDouble(this::capacity).sum();
+        for (Table table : largestFirst(it -> peers.contains(it.primary().placement()))) {
+            String from = table.primary().placement();
+            String to = emptiest(peers).orElseThrow();
+            double excess = bytesIn.get(from) - fill * capacity(from);
+            double lack = fill * capacity(to) - bytesIn.get(to);
+            if (excess > BALANCED * fill * capacity(from) && table.bytes() > 0 && table.bytes() < excess + lack) {
+                propose(table, to, table.primary().shards(), from + " is fuller than " + to);
+            }
+        }
+    }
+
+    /** Leaves each shard at half of what it may have, so that the table is not split again next week. */
+    public PlanProposal splitHot() {
+        for (Table table : largestFirst(any -> true)) {
+            int shards = table.primary().shards();
+            double needed = Math.max(
+                    (double) table.bytes() / SHARD_BYTES, table.requestsPerSecond() / SHARD_REQUESTS_PER_SECOND);
+            if (needed > shards && shards < MOST_SHARDS) {
+                int more = Integer.highestOneBit((int) Math.min(MOST_SHARDS, Math.ceil(2 * needed)) * 2 - 1);
+                String why = "%d shards, each with %s and %.0f requests/s"
+                        .formatted(
+                                shards, HumanUnits.bytes(table.bytes() / shards), table.requestsPerSecond() / shards);
+                propose(table, table.primary().placement(), more, why);
+            }
+        }
+        return proposal;
+    }
+
+    public PlanProposal archive(Duration idle, Optional<String> to) {
+        List<String> targets = to.map(this::requireOpen).map(List::of).orElseGet(() -> open(Placement::cold));
+        Predicate<Table> archived = table -> targets.contains(table.primary().placement())
+                || placementOf(table).cold();
+        for (Table table : largestFirst(archived.negate().and(it -> it.idle().compareTo(idle) >= 0))) {
+            proposeAny(table, targets, "idle for " + HumanUnits.roughly(table.idle()));
+        }
+        return proposal;
+    }
+
+    /** To placements of the same profile, where there are any. */
+    public PlanProposal drain(String name, Optional<String> to) {
+        Placement drained = placement(name);
+        if (to.map(this::placement).equals(Optional.of(drained))) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.INVALID, "invalid-placement", "a placement cannot be drained into itself");
+        }
+        List<String> alike = open(it -> !it.equals(drained) && it.cold() == drained.cold());
+        List<String> targets = to.map(this::requireOpen)
+                .map(List::of)
+                .orElseGet(() -> alike.isEmpty() ? open(it -> !it.equals(drained)) : alike);
+        for (Table table : largestFirst(it -> placementOf(it).isCalled(name))) {
+            proposeAny(table, targets, "from " + name);
+        }
+        return proposal;
+    }
+
+    private List<Table> largestFirst(Predicate<Table> wanted) {
+        List<Table> tables =
+                new ArrayList<>(survey.tables().stream().filter(wanted).toList());
+        tables.sort(comparingLong(Table::bytes).reversed().thenComparing(Table::name));
+        return tables;
+    }
+
+    private void proposeAny(Table table, List<String> targets, String why) {
+        List<String> roomy =
+                targets.stream().filter(it -> space.room(it) >= table.bytes()).toList();
+        String to = emptiest(roomy.isEmpty() ? targets : roomy)
+                .orElseThrow(() -> new RequestRefused(
+                        RequestRefused.Kind.CONFLICT,
+                        "no-destination",
+                        "there is no placement to move to: add or name one"));
+        propose(table, to, table.primary().shards(), why);
+    }
+
+    private void propose(Table table, String to, int shards, String why) {
+        Optional<String> objection =
+                table.moving() ? Optional.of("it is moving already") : space.objection(to, table.bytes());
+        if (objection.isPresent()) {
+            proposal.note(table.name() + " is left out: " + objection.get());
+            return;
+        }
+        space.promise(to, table.bytes());
+        bytesIn.merge(table.primary().placement(), -table.bytes(), Long::sum);
+        bytesIn.merge(to, table.bytes(), Long::sum);
+        proposal.add(table, to, shards, why);
+    }
+
+    private Optional<String> emptiest(List<String> placements) {
+        return placements.stream().min(comparingDouble(name -> bytesIn.get(name) / capacity(name)));
+    }
+
+    /** Unless every ring reports its disks, all are taken to be alike. */
+    private double capacity(String placement) {
+        return survey.disks().size() < survey.placements().size()
+                ? 1
+                : space.capacity(placement).orElseThrow();
+    }
+
+    private List<String> open(Predicate<Placement> wanted) {
+        return survey.placements().stream()
+                .filter(placement -> !placement.closed() && wanted.test(placement))
+                .map(Placement::name)
+                .toList();
+    }
+
+    private String requireOpen(String name) {
+        if (placement(name).closed()) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.INVALID, "invalid-placement", "placement " + name + " has been removed");
+        }
+        return placement(name).name();
+    }
+
+    private Placement placementOf(Table table) {
+        String name = table.primary().placement();
+        return survey.placements().stream()
+                .filter(it -> it.name().equals(name))
+                .findFirst()
+                .orElse(new Placement(name, false, true));
+    }
+
+    private Placement placement(String name) {
+        return survey.placements().stream()
+                .filter(placement -> placement.isCalled(name))
+                .min(Comparator.comparing(Placement::closed))
+                .orElseThrow(() -> new RequestRefused(
+                        RequestRefused.Kind.INVALID,
+                        "invalid-placement",
+                        "there is no placement " + name + "; there are " + open(any -> true)));
+    }
+}

@@ -1,0 +1,177 @@
+package dev.decant.operations.plan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.decant.mover.config.Durations;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.support.RecordCodec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * A plan file, as docs/batches.md describes it.
+ *
+ * @param digest of the moves alone, so that comments and spacing may change
+ * @param problems every line that could not be read. Such lines are not among the moves
+ */
+public record MovePlan(String name, String digest, List<Move> moves, List<Problem> problems) {
+    public static final String NAME = "[a-z0-9][a-z0-9_.:-]{0,127}";
+
+    private static final Duration USUAL_RETAIN = Duration.ofHours(24);
+    private static final int MOST_SHARDS = 1 << 16;
+
+    /** One line. What is absent stays as it is. */
+    public record Move(
+            int line,
+            TableRef table,
+            Optional<String> placement,
+            Optional<Integer> shards,
+            Duration retain,
+            boolean hold,
+            int priority) {
+
+        /** The same line, for this table alone and no later one of its name. */
+        public Move boundTo(TableIncarnation incarnation) {
+            return new Move(
+                    line, TableRef.of(table.name(), incarnation.number()), placement, shards, retain, hold, priority);
+        }
+
+        /** Only for a line that is bound. */
+        public RecordCodec.Out write(RecordCodec.Out out) {
+            return out.number(line)
+                    .text(table.name())
+                    .number(table.incarnation().orElseThrow())
+                    .optional(placement, RecordCodec.Out::text)
+                    .optional(shards, (to, count) -> to.number(count))
+                    .number(retain.toMillis())
+                    .flag(hold)
+                    .number(priority);
+        }
+
+        public static Move read(RecordCodec.In in) {
+            return new Move(
+                    in.integer(),
+                    TableRef.of(in.text(), in.integer()),
+                    in.optional(RecordCodec.In::text),
+                    in.optional(RecordCodec.In::integer),
+                    Duration.ofMillis(in.number()),
+                    in.flag(),
+                    in.integer());
+        }
+
+        private String canonical() {
+            return "%s %s %s %s %s %s\n"
+                    .formatted(
+                            table.incarnation().isEmpty() ? table.name() : table.name() + " " + table.id(),
+                            placement.orElse("-"),
+                            shards.orElse(0),
+                            retain.toMillis(),
+                            hold,
+                            priority);
+        }
+    }
+
+    /** Lines count from 1. */
+    public record Problem(int line, String message) {}
+
+    public static MovePlan parse(String text) {
+        Parser parser = new Parser();
+        text.lines().forEach(parser::take);
+        StringBuilder canonical = new StringBuilder();
+        parser.moves.forEach(move -> canonical.append(move.canonical()));
+        String digest = UUID.nameUUIDFromBytes(canonical.toString().getBytes(UTF_8))
+                .toString()
+                .replace("-", "");
+        return new MovePlan(
+                parser.name.orElse("plan-" + digest.substring(0, 12)), digest, parser.moves, parser.problems);
+    }
+
+    private static final class Parser {
+        final List<Move> moves = new ArrayList<>();
+        final List<Problem> problems = new ArrayList<>();
+        final Map<String, Integer> lineOfTable = new HashMap<>();
+        Optional<String> name = Optional.empty();
+        int line;
+
+        void take(String text) {
+            line++;
+            int comment = text.indexOf('#');
+            String content = (comment < 0 ? text : text.substring(0, comment)).strip();
+            try {
+                if (!content.isEmpty()) {
+                    take(List.of(content.split("\\s+")));
+                }
+            } catch (IllegalArgumentException e) {
+                problems.add(new Problem(line, e.getMessage()));
+            }
+        }
+
+        /** A table may be called "batch" too. Its line has an equals sign, which a name cannot. */
+        void take(List<String> words) {
+            if (words.get(0).equals("batch")
+                    && words.size() == 2
+                    && !words.get(1).contains("=")) {
+                require(name.isEmpty(), "the batch has a name already");
+                require(words.get(1).matches(NAME), "a batch's name must match " + NAME);
+                name = Optional.of(words.get(1));
+                return;
+            }
+            Move move = move(words.get(0), words.subList(1, words.size()));
+            Integer earlier = lineOfTable.putIfAbsent(move.table().name(), line);
+            require(
+                    earlier == null,
+                    "line " + earlier + " moves table " + move.table().name() + " already");
+            moves.add(move);
+        }
+
+        Move move(String table, List<String> words) {
+            require(table.matches(NAME), "a line begins with a table's name, which matches " + NAME);
+            Map<String, String> terms = new HashMap<>();
+            Set<String> known = new HashSet<>(List.of("placement", "shards", "retain", "hold", "priority", "id"));
+            for (String word : words) {
+                String[] parts = word.split("=", 2);
+                require(
+                        parts.length == 2 && known.remove(parts[0]),
+                        "after the table write placement=, shards=, retain=, hold=, priority= or id=, each at most once");
+                terms.put(parts[0], parts[1]);
+            }
+            require(terms.containsKey("placement") || terms.containsKey("shards"), "give placement=, shards= or both");
+            String hold = terms.getOrDefault("hold", "false");
+            require(hold.matches("true|false"), "hold must be true or false");
+            String priority = terms.getOrDefault("priority", "0");
+            require(priority.matches("-?[0-9]"), "priority must be from -9 to 9");
+            return new Move(
+                    line,
+                    TableRef.parse(table, Optional.ofNullable(terms.get("id"))),
+                    Optional.ofNullable(terms.get("placement")),
+                    Optional.ofNullable(terms.get("shards")).map(Parser::shards),
+                    Optional.ofNullable(terms.get("retain"))
+                            .map(Durations::parse)
+                            .orElse(USUAL_RETAIN),
+                    hold.equals("true"),
+                    Integer.parseInt(priority));
+        }
+
+        static int shards(String text) {
+            int shards = text.matches("[0-9]{1,5}") ? Integer.parseInt(text) : 0;
+            require(
+                    Integer.bitCount(shards) == 1 && shards <= MOST_SHARDS,
+                    "shards must be a power of two from 1 to " + MOST_SHARDS);
+            return shards;
+        }
+
+        static void require(boolean holds, String otherwise) {
+            if (!holds) {
+                throw new IllegalArgumentException(otherwise);
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package dev.decant.operations.plan;
+
+import dev.decant.mover.config.Placement;
+import dev.decant.mover.config.PlacementRegistry;
+import dev.decant.mover.pacing.OperatorRateCap;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.port.ProtocolLoop;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** What operators ask that takes a survey to answer. */
+public record PlanCommands(
+        ProtocolLoop loop, ClusterSurveyor surveyor, PlacementRegistry placements, OperatorRateCap cap) {
+    private static final DateTimeFormatter STAMP =
+            DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").withZone(ZoneOffset.UTC);
+
+    /** @param plan the text of a plan file */
+    public record Proposed(String plan, int moves, long bytes, long seconds) {}
+
+    public CompletableFuture<Proposed> propose(String kind, Function<MoveAdvisor, PlanProposal> advice) {
+        return surveyor.fresh()
+                .thenApply(survey -> advice.apply(new MoveAdvisor(survey)))
+                .thenCompose(proposal -> seconds(proposal.moves(), proposal.bytes())
+                        .thenApply(seconds -> {
+                            String name = kind + "-" + STAMP.format(Instant.ofEpochMilli(loop.wallMicros() / 1000));
+                            String text = proposal.toText(name, Duration.ofSeconds(seconds));
+                            return new Proposed(text, proposal.moves(), proposal.bytes(), seconds);
+                        }));
+    }
+
+    /** How long so many moves should take, under the operator's cap. */
+    public CompletableFuture<Long> seconds(int moves, long bytes) {
+        return cap.read().thenApply(most -> Math.round(DurationEstimate.seconds(moves, bytes, most)));
+    }
+
+    /** Closes a placement that holds nothing any more. */
+    public CompletableFuture<Placement> remove(String name) {
+        List<Placement> meant = placements.all().stream()
+                .filter(it -> it.isCalled(name))
+                .sorted(Comparator.comparing(Placement::closed))
+                .toList();
+        if (meant.isEmpty()) {
+            throw new RequestRefused(RequestRefused.Kind.NOT_FOUND, "placement-not-found", placements.choices());
+        }
+        return surveyor.fresh()
+                .thenAccept(survey -> meant.forEach(it -> requireEmpty(it.name(), survey)))
+                .thenCompose(empty -> placements.close(name))
+                .thenApply(closed -> meant.get(0).close());
+    }
+
+    private static void requireEmpty(String name, ClusterSurvey survey) {
+        int storages = survey.storages().getOrDefault(name, 0);
+        if (storages > 0) {
+            int tables = survey.tablesIn(name).size();
+            throw new RequestRefused(
+                    RequestRefused.Kind.CONFLICT,
+                    "placement-not-empty",
+                    "%s holds %d tables and %d other copies: drain it, and wait until those are purged"
+                            .formatted(name, tables, storages - tables));
+        }
+    }
+}

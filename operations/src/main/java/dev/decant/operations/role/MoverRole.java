@@ -1,0 +1,117 @@
+package dev.decant.operations.role;
+
+import dev.decant.mover.catalog.BatchingDelay;
+import dev.decant.mover.catalog.BatchingMetadataStore;
+import dev.decant.mover.catalog.CatalogAccess;
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.copy.PassRunner;
+import dev.decant.mover.membership.MoverMembership;
+import dev.decant.mover.pacing.Governor;
+import dev.decant.mover.pacing.OperatorRateCap;
+import dev.decant.mover.pacing.Pace;
+import dev.decant.mover.purge.TwoPassPurger;
+import dev.decant.mover.repair.RepairCounts;
+import dev.decant.mover.repair.RepairScheduler;
+import dev.decant.mover.schedule.MoveReconciler;
+import dev.decant.mover.schedule.MoveScheduler;
+import dev.decant.mover.schedule.StepWatchdog;
+import dev.decant.mover.schedule.WaitReasons;
+import dev.decant.mover.schedule.WorkDiscovery;
+import dev.decant.operations.batch.BatchScheduler;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.lease.HeartbeatTable;
+import dev.decant.protocol.lease.InvalidationHandshake;
+import dev.decant.protocol.move.StepExecutor;
+import dev.decant.protocol.move.ViewChangeAnnouncer;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.PeriodicTask;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** One run of a mover. It drives moves and repairs, and may die at any moment. */
+public final class MoverRole {
+    private final MoverMembership membership;
+    private final PassRunner passes;
+    private final MoveScheduler mover;
+    private final RepairScheduler repairs;
+    private final List<PeriodicTask> routines = new ArrayList<>();
+
+    public MoverRole(Ports ports, Settings settings) {
+        Limits limits = settings.limits();
+        String run = HeartbeatTable.newRun(ports, settings.name());
+        BatchingDelay batchingDelay = new BatchingDelay(limits::moversWave);
+        Ports inWaves = BatchingMetadataStore.over(ports, batchingDelay);
+        CatalogAccess catalogAccess = CatalogAccess.open(inWaves, limits, run);
+        membership = new MoverMembership(ports, limits, run);
+
+        InvalidationHandshake handshake = new InvalidationHandshake(ports, limits, run, batchingDelay::gather);
+        ViewChangeAnnouncer announcer = new ViewChangeAnnouncer(handshake, ports.events());
+        OperatorRateCap cap = new OperatorRateCap(ports, limits);
+        Governor governor = new Governor(ports, limits, membership, run, () -> shareOf(cap));
+        passes = new PassRunner(ports, settings, membership, governor.pace());
+        TwoPassPurger purge = new TwoPassPurger(inWaves, settings, membership, governor);
+        StepExecutor steps = new StepExecutor(
+                ports, settings, catalogAccess.catalog(), catalogAccess.factWriter(), announcer, passes, purge);
+        StepWatchdog watchdog = new StepWatchdog(
+                ports, batchingDelay, catalogAccess.catalog(), announcer, new WaitReasons(inWaves, settings));
+        mover = new MoveScheduler(
+                ports,
+                settings,
+                membership,
+                batchingDelay,
+                governor,
+                new MoveReconciler(ports.loop(), settings, batchingDelay, catalogAccess, announcer, steps, watchdog));
+
+        repairs = new RepairScheduler(ports, settings, new Catalog(ports, limits), membership, governor.repairPace());
+
+        routines.add(membership.routine());
+        routines.addAll(settings.placements().routines());
+        routines.addAll(cap.routines());
+        routines.addAll(handshake.routines());
+        routines.addAll(new WorkDiscovery(ports, limits, mover, catalogAccess.news(), membership).routines());
+        routines.addAll(governor.routines());
+        routines.add(passes.helping());
+        routines.add(purge.routine());
+        routines.add(new BatchScheduler(
+                        inWaves,
+                        settings,
+                        CatalogAccess.open(inWaves, limits, run + "/batches"),
+                        batchingDelay,
+                        membership::owns)
+                .routine());
+        routines.addAll(repairs.routines());
+    }
+
+    public void start() {
+        routines.forEach(PeriodicTask::start);
+    }
+
+    /** Leaves the crew, so that the other movers take over at once. */
+    public CompletableFuture<Void> stop() {
+        routines.forEach(PeriodicTask::stop);
+        mover.stop();
+        repairs.stop();
+        return membership.leave();
+    }
+
+    public long copiedBytes() {
+        return passes.copiedBytes();
+    }
+
+    public RepairCounts repairCounts() {
+        return repairs.counts();
+    }
+
+    /** See {@link RepairScheduler#keepSettled}. */
+    public void keepSettled(Supplier<List<MetadataPartition>> partitions) {
+        repairs.keepSettled(partitions);
+    }
+
+    private long shareOf(OperatorRateCap cap) {
+        return cap.lastRead().map(site -> Math.max(1, site / membership.size())).orElse(Pace.UNLIMITED);
+    }
+}

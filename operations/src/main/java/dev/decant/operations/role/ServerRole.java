@@ -1,0 +1,128 @@
+package dev.decant.operations.role;
+
+import dev.decant.mover.capacity.StorageSizer;
+import dev.decant.mover.catalog.BatchingDelay;
+import dev.decant.mover.catalog.BatchingMetadataStore;
+import dev.decant.mover.catalog.CatalogAccess;
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.PlacementRegistry;
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.pacing.OperatorRateCap;
+import dev.decant.mover.pacing.RequestTimer;
+import dev.decant.mover.repair.RepairRequests;
+import dev.decant.operations.batch.BatchCommands;
+import dev.decant.operations.plan.ClusterSurveyor;
+import dev.decant.operations.plan.PlanCommands;
+import dev.decant.operations.plan.TableUsage;
+import dev.decant.operations.tables.MoveCommands;
+import dev.decant.operations.tables.TableCommandQueue;
+import dev.decant.operations.tables.TableCommands;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.TableView;
+import dev.decant.protocol.documents.Documents;
+import dev.decant.protocol.lease.HeartbeatTable;
+import dev.decant.protocol.lease.ServerLease;
+import dev.decant.protocol.lease.ViewCache;
+import dev.decant.protocol.port.Ports;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/** One run of an API server. It keeps no state but a cache of the catalog, held under a lease. */
+public final class ServerRole {
+    private final ViewCache cache;
+    private final ServerLease lease;
+    private final Documents documents;
+    private final TableCommands tables;
+    private final MoveCommands moves;
+    private final RepairRequests repairs;
+    private final TableUsage usage;
+    private final PlacementRegistry placements;
+    private final PlanCommands plans;
+    private final BatchCommands batches;
+
+    public ServerRole(Ports ports, Settings settings) {
+        Limits limits = settings.limits();
+        String run = HeartbeatTable.newRun(ports, settings.name());
+        BatchingDelay batchingDelay = new BatchingDelay(limits::serversWave);
+        CatalogAccess catalogAccess = CatalogAccess.open(BatchingMetadataStore.over(ports, batchingDelay), limits, run);
+        // A catalog of its own, so that a client's request never queues behind an operator's listing.
+        cache = new ViewCache(ports, new Catalog(ports, limits), limits);
+        // The fact might be a promotion, so the view from before it must not be served.
+        catalogAccess.catalog().onUnreadable(cache::markStale);
+        usage = new TableUsage(ports, limits, settings.site() + "/" + settings.name());
+        RequestTimer timer = new RequestTimer(ports.loop(), usage::count);
+        lease = new ServerLease(
+                ports,
+                settings,
+                run,
+                cache,
+                () -> timer.latest(limits.heartbeat()).toBytes());
+        documents = new Documents(ports, limits, catalogAccess.catalog(), lease, cache, timer);
+        TableCommandQueue commandQueue =
+                new TableCommandQueue(ports.loop(), settings, catalogAccess, batchingDelay, cache::noticed);
+        tables = new TableCommands(ports, settings, commandQueue);
+        moves = new MoveCommands(ports, settings, catalogAccess, commandQueue);
+        repairs = new RepairRequests(ports, settings, catalogAccess.catalog());
+
+        placements = settings.placements();
+        StorageSizer gauge = new StorageSizer(ports, limits, placements);
+        plans = new PlanCommands(
+                ports.loop(),
+                new ClusterSurveyor(ports, settings, gauge, usage),
+                placements,
+                new OperatorRateCap(ports, limits));
+        batches = new BatchCommands(ports, settings, catalogAccess.catalog(), gauge);
+    }
+
+    public void start() {
+        placements.routine().start();
+        usage.routine().start();
+        cache.routine().start();
+        lease.start();
+    }
+
+    public boolean isReady() {
+        return lease.holds() && placements.isLoaded();
+    }
+
+    /** Gives up the lease, so that no handshake waits for this server. Requests still under way will fail. */
+    public CompletableFuture<Void> stop() {
+        placements.routine().stop();
+        usage.routine().stop();
+        cache.routine().stop();
+        return lease.giveUp();
+    }
+
+    public int cachedTables() {
+        return cache.size();
+    }
+
+    /** What this server would answer by, while it is ready. The simulator checks that after every event. */
+    public void forEachCachedView(BiConsumer<String, TableView> visitor) {
+        cache.forEach(visitor);
+    }
+
+    public Documents documents() {
+        return documents;
+    }
+
+    public TableCommands tables() {
+        return tables;
+    }
+
+    public MoveCommands moves() {
+        return moves;
+    }
+
+    public PlanCommands plans() {
+        return plans;
+    }
+
+    public BatchCommands batches() {
+        return batches;
+    }
+
+    public RepairRequests repairs() {
+        return repairs;
+    }
+}

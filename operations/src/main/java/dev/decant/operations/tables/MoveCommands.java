@@ -1,0 +1,273 @@
+package dev.decant.operations.tables;
+
+import dev.decant.mover.catalog.CatalogAccess;
+import dev.decant.mover.catalog.CatalogIndexes;
+import dev.decant.mover.config.Settings;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.OrderState;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** Orders, shows and steers moves. {@code by} names the operator, for the record. */
+public final class MoveCommands {
+    /** How many moves one page of a filtered listing looks at. */
+    private static final int LISTING_SCAN = 1000;
+
+    private final Ports ports;
+    private final CatalogAccess catalogAccess;
+    private final TableCommandQueue commandQueue;
+    private final StatusReporter statuses;
+    private final List<String> sites;
+
+    public MoveCommands(Ports ports, Settings settings, CatalogAccess catalogAccess, TableCommandQueue commandQueue) {
+        this.ports = ports;
+        this.catalogAccess = catalogAccess;
+        this.commandQueue = commandQueue;
+        this.statuses = new StatusReporter(ports, settings);
+        this.sites = settings.sites();
+    }
+
+    public CompletableFuture<MoveStatus> start(TableRef table, MoveRequest request, String by) {
+        return commandQueue.change(table.name(), facts -> {
+            TableIncarnation incarnation = table.in(facts).orElseThrow(table::notFound);
+            String key = TableCommandQueue.digest(String.valueOf(incarnation.number()), request.idempotencyKey());
+            return commandQueue
+                    .findRepeated(facts, key, request::gave)
+                    .thenCompose(same -> same.isPresent()
+                            ? statuses.ofMove(facts, same.get())
+                            : place(
+                                    facts,
+                                    newMove(table.name(), incarnation, request, commandQueue.origin(by, key)),
+                                    Step.QUEUED));
+        });
+    }
+
+    /** A move that is unknown here may have been ordered in another site a moment ago, so they are asked too. */
+    public CompletableFuture<MoveStatus> status(String table, String id) {
+        return commandQueue.look(table).thenCompose(facts -> withMove(facts, id, statuses::ofMove));
+    }
+
+    /** A new move, back to the storage that was primary before that one. It skips the queue. */
+    public CompletableFuture<MoveStatus> cancel(String table, String id, String by) {
+        return commandQueue.change(
+                table,
+                known -> withMove(known, id, (facts, move) -> {
+                    Storage back = StatusReporter.from(facts, move).orElseThrow();
+                    TableIncarnation incarnation = facts.current().orElseThrow(() -> RequestRefused.noTable(table));
+                    if (incarnation.top().order().targets(back)) {
+                        return statuses.ofMove(facts, incarnation.latestMove(sites));
+                    }
+                    if (!StatusReporter.isUndoable(facts, move, back)) {
+                        throw conflict("old-copy-expired", "the old copy has expired; start a new move instead");
+                    }
+                    // A repeat that comes late must not undo a move that was ordered after the first cancel.
+                    if (incarnation.orders().stream()
+                            .anyMatch(it ->
+                                    it.rank().isAbove(move.rank()) && it.order().targets(back))) {
+                        throw conflict(
+                                "already-cancelled", "move " + id + " has been undone; cancel the latest move instead");
+                    }
+                    boolean rollback = !primaryOf(table, incarnation).equals(back);
+                    Order order = new Order(
+                            incarnation.top().rank().next(ports.loop()),
+                            rollback ? Order.Kind.ROLLBACK : Order.Kind.CANCEL,
+                            incarnation.primary(),
+                            Optional.of(back),
+                            Order.Terms.retaining(
+                                    rollback ? move.order().terms().retain() : Duration.ZERO),
+                            commandQueue.origin(by, ""),
+                            incarnation.stillRetained(sites));
+                    return place(facts, order, Step.CREATED);
+                }));
+    }
+
+    /** Lets a held move go on, now or when it becomes consistent. */
+    public CompletableFuture<MoveStatus> promote(String table, String id) {
+        return steer(
+                table,
+                id,
+                move -> Optional.<Fact>of(new Fact.Released(move.rank())).filter(it -> move.isHeld()));
+    }
+
+    /** Ends the wait for a rollback, and no more: the expiry still takes every site's confirmation. */
+    public CompletableFuture<MoveStatus> expire(String table, String id) {
+        return steer(table, id, move -> {
+            if (!move.reached(Step.PROMOTED)) {
+                throw notPromoted(move);
+            }
+            return Optional.<Fact>of(new Fact.Waived(move.rank()))
+                    .filter(it -> move.retains() && !move.reached(Step.EXPIRED));
+        });
+    }
+
+    public CompletableFuture<MoveStatus> pause(String table, String id) {
+        return steer(table, id, move -> toggle(move).filter(it -> !move.isPaused() && move.step() != Step.PURGED));
+    }
+
+    public CompletableFuture<MoveStatus> resume(String table, String id) {
+        return steer(table, id, move -> toggle(move).filter(it -> move.isPaused()));
+    }
+
+    /** The latest first: those in that state, of tables with that prefix, from an earlier page's {@code next} or "". */
+    public CompletableFuture<ResultPage<MoveStatus>> list(
+            Optional<String> state, String prefix, String from, int limit) {
+        int scan = state.isEmpty() && prefix.isEmpty() ? limit : Math.max(limit, LISTING_SCAN);
+        return ports.metadata().read(CatalogIndexes.MOVES, from, scan + 1).thenCompose(lines -> {
+            List<MetadataRow> page = lines.stream().limit(scan).toList();
+            return Async.map(page, line -> listed(line, prefix)).thenApply(found -> {
+                List<MoveStatus> moves = new ArrayList<>();
+                int next = 0;
+                while (next < page.size() && moves.size() < limit) {
+                    found.get(next++)
+                            .filter(it -> state.map(it.state()::equals).orElse(true))
+                            .ifPresent(moves::add);
+                }
+                return new ResultPage<>(
+                        moves, lines.stream().skip(next).findFirst().map(MetadataRow::key));
+            });
+        });
+    }
+
+    private Order newMove(String table, TableIncarnation incarnation, MoveRequest request, Order.Origin origin) {
+        Storage primary = primaryOf(table, incarnation);
+        String placement = commandQueue.resolve(request.placement().orElse(primary.placement()));
+        int shards = request.shards().orElse(primary.shards());
+        TableCommandQueue.checkShards(shards);
+        if (!incarnation.top().reached(Step.PROMOTED)) {
+            throw notPromoted(incarnation.top());
+        }
+        if (primary.hasShape(placement, shards)) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.INVALID,
+                    "same-shape",
+                    "table %s is on %s/%d already; give another placement or shard count"
+                            .formatted(table, placement, shards));
+        }
+        OrderRank rank = incarnation.top().rank().next(ports.loop());
+        Optional<Storage> target = Optional.of(rank.newStorage(placement, shards));
+        return new Order(
+                rank,
+                Order.Kind.MOVE,
+                Optional.of(primary),
+                target,
+                request.terms(),
+                origin,
+                incarnation.stillRetained(sites));
+    }
+
+    /** A site may hear of a table's move before it hears that the table's creation was promoted. */
+    private static Storage primaryOf(String table, TableIncarnation incarnation) {
+        return incarnation
+                .primary()
+                .orElseThrow(() ->
+                        conflict("table-not-ready", "table " + table + " is still being created; try again shortly"));
+    }
+
+    private CompletableFuture<MoveStatus> place(TableFacts facts, Order order, Step first) {
+        return commandQueue.place(facts, order, first).thenApply(after -> plainStatus(after, order.rank()));
+    }
+
+    private CompletableFuture<MoveStatus> steer(String table, String id, Function<OrderState, Optional<Fact>> change) {
+        return commandQueue.change(
+                table,
+                known -> withMove(known, id, (facts, move) -> {
+                    if (!facts.isDriven(move.rank()) && !isRetaining(facts, move)) {
+                        throw conflict("move-superseded", "a later order has taken over from move " + id);
+                    }
+                    return change.apply(move)
+                            .map(fact -> commandQueue
+                                    .record(facts, fact)
+                                    .thenApply(after -> plainStatus(after, move.rank())))
+                            .orElseGet(() -> statuses.ofMove(facts, move));
+                }));
+    }
+
+    /** A move that a later one has followed can still be told to give up its old copy. */
+    private boolean isRetaining(TableFacts facts, OrderState move) {
+        return facts.current().stream()
+                .flatMap(incarnation -> incarnation.stillRetained(sites).stream())
+                .anyMatch(spared -> spared.by().equals(move.rank()));
+    }
+
+    private static Optional<Fact> toggle(OrderState move) {
+        return Optional.of(new Fact.Toggled(move.rank(), move.toggles() + 1));
+    }
+
+    private MoveStatus plainStatus(TableFacts facts, OrderRank rank) {
+        OrderState move =
+                facts.orders().filter(it -> it.rank().equals(rank)).findFirst().orElseThrow();
+        return statuses.ofMove(facts, move, List.of(), List.of());
+    }
+
+    private CompletableFuture<Optional<MoveStatus>> listed(MetadataRow line, String prefix) {
+        String table = CatalogIndexes.tableOfMove(line);
+        if (!table.startsWith(prefix)) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return commandQueue
+                .look(table)
+                .thenCompose(facts -> findMove(facts, CatalogIndexes.idOfMove(line))
+                        .thenCompose(found -> found.map(
+                                        move -> statuses.ofMove(facts, move).thenApply(Optional::of))
+                                .orElse(CompletableFuture.completedFuture(Optional.empty()))));
+    }
+
+    private <T> CompletableFuture<T> withMove(
+            TableFacts facts, String id, BiFunction<TableFacts, OrderState, CompletableFuture<T>> use) {
+        RequestRefused unknown = facts.incarnations().isEmpty()
+                ? RequestRefused.noTable(facts.table())
+                : new RequestRefused(
+                        RequestRefused.Kind.NOT_FOUND,
+                        "move-not-found",
+                        "table " + facts.table() + " has no move " + id);
+        if (!OrderRank.isId(id)) {
+            throw unknown;
+        }
+        return findMove(facts, id)
+                .thenCompose(here -> here.isPresent()
+                        ? use.apply(facts, here.get())
+                        : askOtherSites(facts.table(), id)
+                                .thenCompose(after -> findMove(after, id)
+                                        .thenCompose(found -> use.apply(after, found.orElseThrow(() -> unknown)))));
+    }
+
+    private CompletableFuture<TableFacts> askOtherSites(String table, String id) {
+        return Async.bestEffort(CompletableFuture.allOf(
+                        catalogAccess.catalog().settle(table),
+                        catalogAccess.history().findInAnySite(table, id)))
+                .thenCompose(asked -> commandQueue.look(table));
+    }
+
+    private CompletableFuture<Optional<OrderState>> findMove(TableFacts facts, String id) {
+        return commandQueue
+                .find(facts, id, order -> order.moveId().equals(id))
+                .thenApply(found ->
+                        found.filter(move -> StatusReporter.from(facts, move).isPresent()));
+    }
+
+    private static RequestRefused notPromoted(OrderState move) {
+        return conflict(
+                "move-in-progress",
+                "move " + move.order().moveId() + " is not promoted yet; wait for it, or cancel it");
+    }
+
+    private static RequestRefused conflict(String code, String message) {
+        return new RequestRefused(RequestRefused.Kind.CONFLICT, code, message);
+    }
+}

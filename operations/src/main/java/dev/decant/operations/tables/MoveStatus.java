@@ -1,0 +1,44 @@
+package dev.decant.operations.tables;
+
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.row.Storage;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A move as one site sees it.
+ *
+ * @param step how far it came; PURGED only once every site has confirmed that
+ * @param undoable whether a cancel or rollback would still be taken
+ * @param timeline when each site confirmed each step, by its own clock
+ */
+public record MoveStatus(
+        String table,
+        Order order,
+        Storage from,
+        Step step,
+        boolean superseded,
+        boolean paused,
+        boolean undoable,
+        Optional<String> waitingFor,
+        Progress progress,
+        List<Fact.Confirmed> timeline) {
+    public static final String SUPERSEDED = "superseded";
+
+    /** Of the copy, in logical rows and bytes: once, however many sites copy them. */
+    public record Progress(long rows, long bytes, double fraction) {}
+
+    public String id() {
+        return order.moveId();
+    }
+
+    public Storage to() {
+        return order.target().orElseThrow();
+    }
+
+    public String state() {
+        return superseded ? SUPERSEDED : step.toString();
+    }
+}

@@ -1,0 +1,161 @@
+package dev.decant.operations.tables;
+
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.copy.Checkpoints;
+import dev.decant.mover.copy.Checkpoints.Checkpoint;
+import dev.decant.mover.schedule.WaitReasons;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.CopyTotals;
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderState;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.move.MoveStateMachine;
+import dev.decant.protocol.move.NextAction;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.Storage;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Tells operators what the facts mean, by the same planner that the movers follow. */
+final class StatusReporter {
+    private final Ports ports;
+    private final List<String> sites;
+    private final MoveStateMachine planner;
+    private final WaitReasons notes;
+    private final Checkpoints checkpoints;
+
+    StatusReporter(Ports ports, Settings settings) {
+        this.ports = ports;
+        this.sites = settings.sites();
+        this.planner = new MoveStateMachine(settings.site(), sites);
+        this.notes = new WaitReasons(ports, settings);
+        this.checkpoints = new Checkpoints(ports, settings);
+    }
+
+    CompletableFuture<TableStatus> ofTable(TableFacts facts) {
+        TableIncarnation incarnation = facts.current().orElseThrow(() -> RequestRefused.noTable(facts.table()));
+        OrderState shown = incarnation.latestMove(sites);
+        CompletableFuture<Optional<MoveStatus>> move = from(facts, shown).isPresent()
+                ? ofMove(facts, shown).thenApply(Optional::of)
+                : CompletableFuture.completedFuture(Optional.empty());
+        return move.thenApply(latest -> new TableStatus(
+                TableRef.of(facts.table(), incarnation.number()),
+                incarnation.primary(),
+                incarnation.storages(sites),
+                latest));
+    }
+
+    /** The movers' notes and checkpoints only add detail, so a status does without them if it must. */
+    CompletableFuture<MoveStatus> ofMove(TableFacts facts, OrderState move) {
+        boolean active = facts.isDriven(move.rank()) && !move.isPurgedIn(sites);
+        CompletableFuture<List<String>> noted = active
+                ? notes.about(move).exceptionally(failure -> List.of())
+                : CompletableFuture.completedFuture(List.of());
+        CompletableFuture<List<Checkpoint>> copying = move.step() == Step.CREATED
+                ? checkpoints
+                        .everywhere(move.order().moveId(), Step.CREATED.toString())
+                        .exceptionally(failure -> List.of())
+                : CompletableFuture.completedFuture(List.of());
+        return noted.thenCombine(copying, (obstacles, slices) -> ofMove(facts, move, obstacles, slices));
+    }
+
+    MoveStatus ofMove(TableFacts facts, OrderState move, List<String> obstacles, List<Checkpoint> slices) {
+        boolean purged = move.isPurgedIn(sites);
+        boolean driven = facts.isDriven(move.rank());
+        Storage from = from(facts, move).orElseThrow();
+        return new MoveStatus(
+                facts.table(),
+                move.order(),
+                from,
+                move.step() == Step.PURGED && !purged ? Step.DROPPED : move.step(),
+                !driven && !purged,
+                driven && !purged && move.isPaused(),
+                isUndoable(facts, move, from),
+                driven && !purged
+                        ? waitingFor(facts.incarnationOf(move.rank()).orElseThrow(), obstacles)
+                        : Optional.empty(),
+                progress(move, slices),
+                move.confirmations());
+    }
+
+    /** The storage that was primary before the order. Empty if the order is no move. */
+    static Optional<Storage> from(TableFacts facts, OrderState move) {
+        return facts.incarnationOf(move.rank())
+                .flatMap(incarnation -> incarnation.primaryBelow(move.rank()))
+                .or(move.order()::from)
+                .filter(from -> !move.order().isDeletion() && move.order().kind() != Order.Kind.EXPIRY);
+    }
+
+    static boolean isUndoable(TableFacts facts, OrderState move, Storage from) {
+        return facts.current()
+                .filter(incarnation ->
+                        incarnation.number() == move.rank().incarnation() && !incarnation.hasExpired(from))
+                .isPresent();
+    }
+
+    private Optional<String> waitingFor(TableIncarnation incarnation, List<String> obstacles) {
+        OrderState top = incarnation.top();
+        NextAction action = planner.next(incarnation, ports.loop().wallMicros());
+        if (action instanceof NextAction.AwaitResume) {
+            return Optional.of("an operator to resume it");
+        }
+        if (action instanceof NextAction.AwaitRelease) {
+            return Optional.of("an operator to promote it");
+        }
+        if (action instanceof NextAction.AwaitRetention retention) {
+            return Optional.of("the old copy's retention to end, at "
+                    + Instant.ofEpochSecond(retention.untilMicros() / 1_000_000));
+        }
+        if (action instanceof NextAction.AwaitClocks clocks) {
+            return Optional.of("the old copy's retention to end by the clocks of " + String.join(", ", clocks.sites()));
+        }
+        if (top.step() == Step.QUEUED && obstacles.isEmpty()) {
+            return Optional.of("its turn among the moves to placement "
+                    + top.order().target().orElseThrow().placement());
+        }
+        if (!obstacles.isEmpty()) {
+            return Optional.of(String.join("; ", obstacles));
+        }
+        List<String> awaited = top.step() == Step.CONSISTENT ? List.of() : top.awaited(sites);
+        return awaited.isEmpty()
+                ? Optional.empty()
+                : Optional.of(String.join(", ", awaited) + " to " + taskOf(top.step()));
+    }
+
+    private static String taskOf(Step step) {
+        return switch (step) {
+            case CREATED -> "finish the copy";
+            case MIRRORING -> "finish the sweep";
+            case COPIED -> "compare the sites";
+            case PURGED -> "finish the purge";
+            default -> "confirm \"" + step + "\"";
+        };
+    }
+
+    private MoveStatus.Progress progress(OrderState move, List<Checkpoint> slices) {
+        List<Fact.Confirmed> finished = move.confirmations().stream()
+                .filter(it -> it.step() == Step.CREATED)
+                .toList();
+        List<String> finishedSites = finished.stream().map(Fact.Confirmed::site).toList();
+        CopyTotals sum = CopyTotals.NONE;
+        double share = 0;
+        for (Fact.Confirmed site : finished) {
+            sum = sum.plus(site.tally());
+            share = Math.max(share, site.tally().covered());
+        }
+        for (Checkpoint slice : slices) {
+            sum = finishedSites.contains(slice.site()) ? sum : sum.plus(slice.tally());
+            share = Math.max(share, slice.share());
+        }
+        // Where each site copies the whole table, the sum counts every row once a site.
+        long copies = Math.max(1, Math.round(share * sites.size()));
+        double fraction = move.reached(Step.MIRRORING) ? 1 : Math.min(1, sum.covered() / copies);
+        return new MoveStatus.Progress(sum.rows() / copies, sum.bytes() / copies, fraction);
+    }
+}

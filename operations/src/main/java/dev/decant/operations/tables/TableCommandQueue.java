@@ -1,0 +1,153 @@
+package dev.decant.operations.tables;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.decant.mover.catalog.BatchingDelay;
+import dev.decant.mover.catalog.CatalogAccess;
+import dev.decant.mover.config.PlacementRegistry;
+import dev.decant.mover.config.Settings;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderState;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Where one server takes orders: one at a time for each table, each on fresh facts. */
+public final class TableCommandQueue {
+    public static final int MAX_SHARDS = 65_536;
+
+    private final ProtocolLoop loop;
+    private final Settings settings;
+    private final CatalogAccess catalogAccess;
+    private final BatchingDelay batchingDelay;
+    private final Consumer<TableFacts> onLook;
+    private final Map<String, CompletableFuture<Void>> last = new HashMap<>();
+
+    /** @param onLook is shown all facts that the desk reads or writes */
+    public TableCommandQueue(
+            ProtocolLoop loop,
+            Settings settings,
+            CatalogAccess catalogAccess,
+            BatchingDelay batchingDelay,
+            Consumer<TableFacts> onLook) {
+        this.batchingDelay = batchingDelay;
+        this.loop = loop;
+        this.settings = settings;
+        this.catalogAccess = catalogAccess;
+        this.onLook = onLook;
+    }
+
+    CompletableFuture<TableFacts> look(String table) {
+        return catalogAccess.catalog().load(table).thenApply(this::noticed);
+    }
+
+    /** Only spares this server's own clients a race. Orders from other servers are settled by rank. */
+    <T> CompletableFuture<T> change(String table, Function<TableFacts, CompletableFuture<T>> change) {
+        long asked = loop.nanos();
+        CompletableFuture<T> result = last.getOrDefault(table, Async.done())
+                .thenCompose(free -> lookUnlessLate(table, asked))
+                .thenCompose(change);
+        CompletableFuture<Void> ended = batchingDelay.during(Async.bestEffort(result));
+        last.put(table, ended);
+        ended.thenRun(() -> last.remove(table, ended));
+        return result;
+    }
+
+    /** This bounds the line. Whoever asked has given up by then, and would not expect the order to be placed. */
+    private CompletableFuture<TableFacts> lookUnlessLate(String table, long asked) {
+        if (loop.nanos() - asked > settings.limits().orderWait().toNanos()) {
+            throw new Unavailable("earlier requests about table " + table + " took too long");
+        }
+        return look(table);
+    }
+
+    CompletableFuture<TableFacts> place(TableFacts facts, Order order, Step first) {
+        Fact.Reached fact = new Fact.Reached(order, first);
+        return catalogAccess.factWriter().place(facts.table(), fact).thenApply(placed -> noticed(facts.with(fact)));
+    }
+
+    CompletableFuture<TableFacts> record(TableFacts facts, Fact fact) {
+        return catalogAccess.factWriter().record(facts.table(), fact).thenApply(recorded -> facts.with(fact));
+    }
+
+    /** An order among the facts, or else among those that were filed and pruned. */
+    CompletableFuture<Optional<OrderState>> find(TableFacts facts, String filedUnder, Predicate<Order> wanted) {
+        Optional<OrderState> current =
+                facts.orders().filter(it -> wanted.test(it.order())).findFirst();
+        return current.isPresent()
+                ? CompletableFuture.completedFuture(current)
+                : catalogAccess
+                        .history()
+                        .find(facts.table(), filedUnder)
+                        .thenApply(filed -> filed.filter(it -> isPast(facts, it)));
+    }
+
+    /** An order's file may get here before its facts do, and then it is not over, only unknown. */
+    private static boolean isPast(TableFacts facts, OrderState filed) {
+        return facts.orders().anyMatch(it -> it.rank().isAbove(filed.rank()));
+    }
+
+    /** A request's idempotency key as its order keeps it, or "" for none. Keys of different scopes never meet. */
+    static String digest(String scope, Optional<String> idempotencyKey) {
+        return idempotencyKey
+                .map(key -> UUID.nameUUIDFromBytes((scope + " " + key).getBytes(UTF_8))
+                        .toString())
+                .orElse("");
+    }
+
+    /** The order that an earlier request with this digest gave. Refuses if that one asked for something else. */
+    CompletableFuture<Optional<OrderState>> findRepeated(TableFacts facts, String digest, Predicate<Order> isSame) {
+        if (digest.isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return find(facts, digest, order -> order.origin().idempotencyKey().equals(digest))
+                .thenApply(earlier -> {
+                    if (earlier.isPresent() && !isSame.test(earlier.get().order())) {
+                        throw new RequestRefused(
+                                RequestRefused.Kind.CONFLICT,
+                                "idempotency-key-reused",
+                                "this idempotency key came with another request before; use a new key");
+                    }
+                    return earlier;
+                });
+    }
+
+    Order.Origin origin(String by, String idempotencyKey) {
+        return new Order.Origin(settings.site(), by, loop.wallMicros(), idempotencyKey);
+    }
+
+    /** The full name of an open placement. */
+    String resolve(String placement) {
+        PlacementRegistry placements = settings.placements();
+        return placements
+                .resolve(placement)
+                .orElseThrow(() ->
+                        new RequestRefused(RequestRefused.Kind.INVALID, "unknown-placement", placements.choices()));
+    }
+
+    static void checkShards(int shards) {
+        if (shards < 1 || shards > MAX_SHARDS || Integer.bitCount(shards) != 1) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.INVALID,
+                    "invalid-shards",
+                    "shards must be a power of two from 1 to " + MAX_SHARDS);
+        }
+    }
+
+    private TableFacts noticed(TableFacts facts) {
+        onLook.accept(facts);
+        return facts;
+    }
+}

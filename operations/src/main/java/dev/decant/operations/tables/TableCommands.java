@@ -1,0 +1,160 @@
+package dev.decant.operations.tables;
+
+import dev.decant.mover.catalog.CatalogIndexes;
+import dev.decant.mover.config.Settings;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.OrderState;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Creates, shows and deletes tables. {@code by} names the operator, for the record. */
+public final class TableCommands {
+    /** The table, and whether this call ordered it. */
+    public record Created(TableStatus table, boolean isNew) {}
+
+    /** A deleted table that is retained, and the order that deleted it. */
+    public record Deleted(TableRef table, Order deletion) {}
+
+    private final Ports ports;
+    private final TableCommandQueue commandQueue;
+    private final StatusReporter statuses;
+
+    public TableCommands(Ports ports, Settings settings, TableCommandQueue commandQueue) {
+        this.ports = ports;
+        this.commandQueue = commandQueue;
+        this.statuses = new StatusReporter(ports, settings);
+    }
+
+    /** With an idempotency key, a repeat that comes after the table was deleted does not create it again. */
+    public CompletableFuture<Created> create(
+            String table, String placement, int shards, Optional<String> idempotencyKey, String by) {
+        String key = TableCommandQueue.digest("creation", idempotencyKey);
+        return commandQueue.change(table, facts -> {
+            String fullName = commandQueue.resolve(placement);
+            TableCommandQueue.checkShards(shards);
+            return commandQueue
+                    .findRepeated(
+                            facts, key, order -> order.target().orElseThrow().fits(placement, shards))
+                    .thenCompose(earlier -> {
+                        if (earlier.isPresent()) {
+                            return repeated(facts, earlier.get());
+                        }
+                        return facts.current().isPresent()
+                                ? existing(facts, placement, shards)
+                                : begin(facts, fullName, shards, commandQueue.origin(by, key));
+                    });
+        });
+    }
+
+    public CompletableFuture<TableStatus> describe(String table) {
+        return commandQueue.look(table).thenCompose(statuses::ofTable);
+    }
+
+    /** In name order, those that start with the prefix, from an earlier page's {@code next} or from "". */
+    public CompletableFuture<ResultPage<TableStatus>> list(String prefix, String from, int limit) {
+        String start = from.compareTo(prefix) > 0 ? from : prefix;
+        return ports.metadata().read(CatalogIndexes.DIRECTORY, start, limit + 1).thenCompose(lines -> {
+            List<String> names = lines.stream()
+                    .map(MetadataRow::key)
+                    .filter(name -> name.startsWith(prefix))
+                    .toList();
+            Optional<String> next = names.stream().skip(limit).findFirst();
+            return Async.map(names.stream().limit(limit).toList(), this::describeIfThere)
+                    .thenApply(found -> new ResultPage<>(
+                            found.stream().flatMap(Optional::stream).toList(), next));
+        });
+    }
+
+    /** Final for this life of the name. Its storages are kept for {@code retain}, and can be read until then. */
+    public CompletableFuture<Void> delete(TableRef table, Duration retain, String by) {
+        return commandQueue.change(table.name(), facts -> {
+            TableIncarnation incarnation = table.in(facts).orElseThrow(table::notFound);
+            OrderRank rank = Safeguard.DELETION_OUTRANKS.holds()
+                    ? OrderRank.of(incarnation.number(), OrderRank.FINAL, OrderRank.newId(ports.loop()))
+                    : incarnation.top().rank().next(ports.loop());
+            Order order = new Order(
+                    rank,
+                    Order.Kind.DELETION,
+                    incarnation.primary(),
+                    Optional.empty(),
+                    Order.Terms.retaining(retain),
+                    commandQueue.origin(by, ""));
+            return commandQueue.place(facts, order, Step.PROMOTED).thenApply(placed -> null);
+        });
+    }
+
+    /** The deleted tables of this name that can still be read, the latest first. */
+    public CompletableFuture<List<Deleted>> listDeleted(String table) {
+        return commandQueue
+                .look(table)
+                .thenApply(facts -> facts.retained()
+                        .map(incarnation -> new Deleted(
+                                TableRef.of(table, incarnation.number()),
+                                incarnation.top().order()))
+                        .toList());
+    }
+
+    private CompletableFuture<Created> begin(TableFacts facts, String placement, int shards, Order.Origin origin) {
+        int incarnation =
+                facts.incarnations().isEmpty() ? 1 : facts.incarnations().get(0).number() + 1;
+        OrderRank rank = OrderRank.of(incarnation, 1, OrderRank.newId(ports.loop()));
+        Order order = new Order(
+                rank,
+                Order.Kind.CREATION,
+                Optional.empty(),
+                Optional.of(rank.newStorage(placement, shards)),
+                Order.Terms.retaining(Duration.ZERO),
+                origin);
+        // There is nothing to copy, but MIRRORING must be confirmed: a racing creation may already hold writes.
+        Step first = Safeguard.CREATION_CONFIRMS_MIRRORING.holds() ? Step.MIRRORING : Step.PROMOTED;
+        return commandQueue
+                .place(facts, order, first)
+                .thenCompose(statuses::ofTable)
+                .thenApply(it -> new Created(it, true));
+    }
+
+    private CompletableFuture<Created> repeated(TableFacts facts, OrderState creation) {
+        if (TableRef.of(facts.table(), creation.rank().incarnation()).in(facts).isEmpty()) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.CONFLICT,
+                    "table-deleted",
+                    "the table that this idempotency key created has been deleted; use a new key");
+        }
+        return statuses.ofTable(facts).thenApply(it -> new Created(it, false));
+    }
+
+    private CompletableFuture<Created> existing(TableFacts facts, String placement, int shards) {
+        TableIncarnation incarnation = facts.current().orElseThrow();
+        Storage has =
+                incarnation.primary().or(incarnation.top().order()::target).orElseThrow();
+        if (!has.fits(placement, shards)) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.CONFLICT,
+                    "table-exists",
+                    "table %s is there as %s/%d; move it to change that"
+                            .formatted(facts.table(), has.placement(), has.shards()));
+        }
+        return statuses.ofTable(facts).thenApply(it -> new Created(it, false));
+    }
+
+    private CompletableFuture<Optional<TableStatus>> describeIfThere(String table) {
+        return commandQueue
+                .look(table)
+                .thenCompose(facts -> facts.current().isEmpty()
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : statuses.ofTable(facts).thenApply(Optional::of));
+    }
+}

@@ -1,0 +1,15 @@
+package dev.decant.operations.tables;
+
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.row.Storage;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A table as one site sees it.
+ *
+ * @param storages those not yet purged
+ * @param move the latest
+ */
+public record TableStatus(
+        TableRef table, Optional<Storage> primary, List<Storage> storages, Optional<MoveStatus> move) {}

@@ -1,0 +1,114 @@
+package dev.decant.operations.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.mover.config.Placement;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.BulkTransfer.Disk;
+import dev.decant.protocol.row.Storage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class MoveAdvisorTest {
+    private static final long GB = 1_000_000_000;
+
+    private final List<ClusterSurvey.Table> tables = new ArrayList<>();
+    private final List<Placement> placements = new ArrayList<>();
+    private final Map<String, Disk> disks = new HashMap<>();
+
+    @Test
+    void rebalancesByTheSizeOfEachRing() {
+        placement("hot", 1000 * GB);
+        placement("hot-new", 3000 * GB);
+        placement("cold", 9000 * GB);
+        for (String name : List.of("a", "b", "c", "d")) {
+            table(name, "hot", 64, 10 * GB, 0, 0);
+        }
+
+        assertThat(moves(adviser().rebalance())).containsExactly("a hot-new", "b hot-new", "c hot-new");
+    }
+
+    @Test
+    void doesNotMoveATableThatWouldOnlyTipTheOtherWay() {
+        placement("hot", 1000 * GB);
+        placement("hot-new", 1000 * GB);
+        table("only", "hot", 64, 10 * GB, 0, 0);
+
+        assertThat(moves(adviser().rebalance())).isEmpty();
+    }
+
+    @Test
+    void splitsWhatIsTooLargeOrTooBusyForItsShards() {
+        placement("hot", 1000 * GB);
+        table("large", "hot", 2, 64 * GB, 0, 0);
+        table("busy", "hot", 1, 1000, 3000, 0);
+        table("fine", "hot", 16, GB, 3000, 0);
+
+        assertThat(moves(adviser().splitHot())).containsExactly("large 32", "busy 16");
+    }
+
+    @Test
+    void archivesWhatIsIdleAndFits() {
+        placement("hot", 1000 * GB);
+        placement("cold", 100 * GB);
+        table("fits", "hot", 1, 20 * GB, 0, 40);
+        table("no-more", "hot", 1, 10 * GB, 0, 40);
+        table("in-use", "hot", 1, GB, 0, 29);
+        table("there", "cold", 1, GB, 0, 400);
+
+        PlanProposal proposal = adviser().archive(Duration.ofDays(30), Optional.empty());
+
+        assertThat(moves(proposal)).containsExactly("fits cold");
+        assertThat(proposal.toText("b", Duration.ZERO)).contains("# no-more is left out: it would overfill cold");
+    }
+
+    @Test
+    void drainsIntoItsLikeOrElseAnywhere() {
+        placement("hot", 1000 * GB);
+        table("a", "hot", 1, GB, 0, 0);
+        assertThatThrownBy(() -> adviser().drain("hot", Optional.empty())).isInstanceOf(RequestRefused.class);
+
+        placement("cold", 9000 * GB);
+        assertThat(moves(adviser().drain("hot", Optional.empty()))).containsExactly("a cold");
+
+        placement("hot-new", 1000 * GB);
+        assertThat(moves(adviser().drain("hot", Optional.empty()))).containsExactly("a hot-new");
+    }
+
+    private void placement(String name, long freeBytes) {
+        placements.add(new Placement(name, name.equals("cold"), false));
+        disks.put(name, new Disk(0, freeBytes));
+    }
+
+    private void table(String name, String placement, int shards, long bytes, double rate, int idleDays) {
+        tables.add(new ClusterSurvey.Table(
+                TableRef.of(name, 1),
+                new Storage(name, placement, shards),
+                false,
+                bytes,
+                rate,
+                Duration.ofDays(idleDays)));
+    }
+
+    private MoveAdvisor adviser() {
+        return new MoveAdvisor(new ClusterSurvey(tables, placements, disks, Map.of()));
+    }
+
+    /** Through the file, as an operator would get them. */
+    private static List<String> moves(PlanProposal proposal) {
+        MovePlan plan = MovePlan.parse(proposal.toText("b", Duration.ZERO));
+        assertThat(plan.problems()).isEmpty();
+        assertThat(plan.moves()).allMatch(move -> move.table().incarnation().isPresent());
+        return plan.moves().stream()
+                .map(move -> move.table().name() + " "
+                        + move.placement().orElseGet(() -> "" + move.shards().orElseThrow()))
+                .toList();
+    }
+}

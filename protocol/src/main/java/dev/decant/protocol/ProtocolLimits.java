@@ -1,0 +1,114 @@
+package dev.decant.protocol;
+
+import java.time.Duration;
+
+/** The protocol's own bounds and periods. The simulator overrides some, so that rare paths run. */
+public interface ProtocolLimits {
+
+    default Duration heartbeat() {
+        return Duration.ofMillis(500);
+    }
+
+    /** A server that could not read the bulletin for this long distrusts its whole cache. */
+    default Duration longLapse() {
+        return Duration.ofSeconds(60);
+    }
+
+    /** How long announcements, and the rows of runs that have gone quiet, are kept. Far longer than a long lapse. */
+    default Duration logKeep() {
+        return Duration.ofMinutes(10);
+    }
+
+    /** A server further behind one log than this flushes its cache instead of reading on. */
+    default int logBacklog() {
+        return 256;
+    }
+
+    default int tablesPerAnnouncement() {
+        return 1024;
+    }
+
+    default int cachedTables() {
+        return 200_000;
+    }
+
+    /** A table that was cached is loaded again, unasked, once it has not been announced for this long. */
+    default Duration reloadAfter() {
+        return Duration.ofSeconds(5);
+    }
+
+    /** At most so many at each heartbeat, which is one statement. */
+    default int reloadsAtOnce() {
+        return 32;
+    }
+
+    /** How often a request starts over because its lease or its view did not stand. */
+    default int requestAttempts() {
+        return 8;
+    }
+
+    /** How long a request waits for a lease that has lapsed. */
+    default Duration leaseWait() {
+        return Duration.ofSeconds(2);
+    }
+
+    default long scanBytes() {
+        return 2 << 20;
+    }
+
+    default int partitionPageLines() {
+        return 1000;
+    }
+
+    /** Before anything is known of a table's rows. Even the largest documents must fit one answer of the store. */
+    default int firstPageRows() {
+        return 12;
+    }
+
+    default int pageRows() {
+        return 1024;
+    }
+
+    default long pageBytes() {
+        return 1 << 20;
+    }
+
+    default int pageChanges() {
+        return 8192;
+    }
+
+    /** The keys that one listing remembers, so as not to visit them once for each replica. */
+    default int rememberedKeys() {
+        return 250_000;
+    }
+
+    /** How long to wait for a silent node's log: about as long as it takes to read a table of that size instead. */
+    default Duration logPatience(long tableBytes) {
+        return Duration.ofSeconds(Math.min(90, tableBytes / (8 << 20)));
+    }
+
+    /** A target has caught up with its source once a round of that has taken less than this. */
+    default Duration shortRound() {
+        return Duration.ofSeconds(2);
+    }
+
+    /** Calls that one process has in flight for facts, so that a batch cannot flood the catalog's ring. */
+    default int catalogCalls() {
+        return 128;
+    }
+
+    /** A waiting or failed table is looked at again after this long, then ever less often. */
+    default Duration firstRetry() {
+        return Duration.ofMillis(500);
+    }
+
+    /** How recently the destination must have answered in every site for a target to join the live set. */
+    default Duration lately() {
+        return Duration.ofSeconds(2);
+    }
+
+    /** A table smaller than this is verified so quickly that it has nothing to catch up with. */
+    default long smallTableBytes() {
+        return 2 * pageBytes();
+    }
+}

@@ -1,0 +1,34 @@
+package dev.decant.protocol;
+
+/** A request was refused, and nothing changed. The code is stable; the message says what to change. */
+public final class RequestRefused extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public enum Kind {
+        INVALID,
+        NOT_FOUND,
+        CONFLICT
+    }
+
+    private final Kind kind;
+    private final String code;
+
+    public RequestRefused(Kind kind, String code, String message) {
+        super(message, null, false, false);
+        this.kind = kind;
+        this.code = code;
+    }
+
+    public static RequestRefused noTable(String table) {
+        return new RequestRefused(
+                Kind.NOT_FOUND, "table-not-found", "there is no table " + table + ", or it is not ready yet");
+    }
+
+    public Kind kind() {
+        return kind;
+    }
+
+    public String code() {
+        return code;
+    }
+}

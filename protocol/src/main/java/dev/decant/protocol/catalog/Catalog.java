@@ -1,0 +1,95 @@
+package dev.decant.protocol.catalog;
+
+import dev.decant.protocol.ProtocolLimits;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.protocol.support.MetadataReads;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+
+/** Each table's facts, as one sheet of the ledger. */
+public final class Catalog {
+    private final Ports ports;
+    private final ProtocolLimits limits;
+    private final ConcurrencyLimiter calls;
+
+    /** Calls to other sites hang during a cut, so they must not share a gate with those that a site needs to serve. */
+    private final ConcurrencyLimiter farCalls;
+
+    private Consumer<String> onUnreadable = table -> {};
+
+    public Catalog(Ports ports, ProtocolLimits limits) {
+        this(ports, limits, limits::catalogCalls);
+    }
+
+    public Catalog(Ports ports, ProtocolLimits limits, IntSupplier callsAtOnce) {
+        this.ports = ports;
+        this.limits = limits;
+        this.calls = new ConcurrencyLimiter(callsAtOnce);
+        this.farCalls = new ConcurrencyLimiter(callsAtOnce);
+    }
+
+    /** The listener hears of each table that a load fails for because of a fact, and not for want of an answer. */
+    public void onUnreadable(Consumer<String> listener) {
+        onUnreadable = listener;
+    }
+
+    public static MetadataPartition partitionOf(String table) {
+        return MetadataPartition.inGroup("facts", table);
+    }
+
+    /**
+     * What this site's quorum knows. Pages go from the lowest rank up: facts are pruned only below a finished order, so
+     * whatever a slow load misses at the bottom, it meets that order further on.
+     */
+    public CompletableFuture<TableFacts> load(String table) {
+        return calls.pass(() -> read(table, (from, limit) -> ports.metadata().read(partitionOf(table), from, limit)));
+    }
+
+    /** What any site's quorum knows. Afterwards all of them know it. */
+    public CompletableFuture<TableFacts> settle(String table) {
+        return farCalls.pass(() ->
+                read(table, (from, limit) -> ports.metadata().settle(partitionOf(table), from, limit)));
+    }
+
+    public CompletableFuture<Void> record(String table, List<? extends Fact> facts) {
+        List<MetadataRow> lines = facts.stream().map(Fact::toRow).toList();
+        return calls.pass(() -> ports.metadata().write(partitionOf(table), lines));
+    }
+
+    /** Forgets the orders from the start of a life up to this rank, exclusive. Should any come back, it outranks them. */
+    public CompletableFuture<Void> prune(String table, int fromIncarnation, OrderRank below) {
+        return calls.pass(() -> ports.metadata()
+                .erase(partitionOf(table), OrderRank.incarnationKey(fromIncarnation), below.key(), Fact.STAMP));
+    }
+
+    private CompletableFuture<TableFacts> read(String table, MetadataReads.Pages pages) {
+        return MetadataReads.all(pages, limits.partitionPageLines()).thenApply(lines -> {
+            List<Fact> facts = new ArrayList<>(lines.size());
+            for (int i = 0; i < lines.size(); i++) {
+                MetadataRow line = lines.get(i);
+                if (i + 1 < lines.size() && Fact.implies(lines.get(i + 1), line)) {
+                    continue;
+                }
+                try {
+                    facts.add(Fact.of(line));
+                } catch (Unavailable unreadable) {
+                    onUnreadable.accept(table);
+                    ports.events().record(Event.FACT_UNREADABLE, table, line.key() + ": " + unreadable.getMessage());
+                    throw new Unavailable(
+                            "table " + table + " is not served, because of its fact " + line.key() + ": "
+                                    + unreadable.getMessage(),
+                            unreadable);
+                }
+            }
+            return TableFacts.of(table, facts);
+        });
+    }
+}

@@ -1,0 +1,125 @@
+package dev.decant.protocol.catalog;
+
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.support.Coded;
+import dev.decant.protocol.support.RecordCodec;
+import java.util.HexFormat;
+
+/**
+ * Something true of one order, for good. A site may hold any subset of a table's facts, so a step carries its whole
+ * order. The other facts can only let a step be written, and count for nothing until their order is known.
+ *
+ * <p>A fact's line has the key {@code rank | kind | detail}, so that a table's facts sort by rank.
+ */
+public sealed interface Fact {
+    /** Facts never change, so all have one stamp. */
+    long STAMP = 1;
+
+    OrderRank rank();
+
+    MetadataRow toRow();
+
+    /** The order has reached this step. The same bytes whoever writes it, so that replicas have nothing to settle. */
+    record Reached(Order order, Step step) implements Fact {
+        @Override
+        public OrderRank rank() {
+            return order.rank();
+        }
+
+        @Override
+        public MetadataRow toRow() {
+            return line(rank(), "s" + keyOf(step), order.write(RecordCodec.out()));
+        }
+    }
+
+    /**
+     * The site has done all that this step asks of it.
+     *
+     * @param primary the id of the storage that it worked from, or empty
+     */
+    record Confirmed(OrderRank rank, Step step, String site, long micros, String primary, CopyTotals tally)
+            implements Fact {
+        @Override
+        public MetadataRow toRow() {
+            return line(
+                    rank,
+                    "c" + keyOf(step) + site,
+                    tally.write(RecordCodec.out().number(micros).text(primary)));
+        }
+    }
+
+    /** An operator has let a held move go on. */
+    record Released(OrderRank rank) implements Fact {
+        @Override
+        public MetadataRow toRow() {
+            return line(rank, "r", RecordCodec.out());
+        }
+    }
+
+    /** An operator has given up the rollback, so the old copy need not be kept for the rest of its time. */
+    record Waived(OrderRank rank) implements Fact {
+        @Override
+        public MetadataRow toRow() {
+            return line(rank, "w", RecordCodec.out());
+        }
+    }
+
+    /** By this site's clock, the old copy has been kept for as long as the order asked. */
+    record Elapsed(OrderRank rank, String site) implements Fact {
+        @Override
+        public MetadataRow toRow() {
+            return line(rank, "e" + site, RecordCodec.out());
+        }
+    }
+
+    /** Operators have paused or resumed the order this many times: an odd count means paused. */
+    record Toggled(OrderRank rank, int count) implements Fact {
+        @Override
+        public MetadataRow toRow() {
+            return line(rank, "t" + HexFormat.of().toHexDigits(count), RecordCodec.out());
+        }
+    }
+
+    private static MetadataRow line(OrderRank rank, String detail, RecordCodec.Out value) {
+        return new MetadataRow(rank.key() + detail, STAMP, value.seal());
+    }
+
+    /** Fails on a line that is damaged, or no fact of any kind known here: it might be a promotion. */
+    static Fact of(MetadataRow line) {
+        return RecordCodec.read(line.value(), in -> {
+            OrderRank rank = new OrderRank(line.key().substring(0, OrderRank.KEY_LENGTH));
+            char kind = line.key().charAt(OrderRank.KEY_LENGTH);
+            String detail = line.key().substring(OrderRank.KEY_LENGTH + 1);
+            return switch (kind) {
+                case 's' -> new Reached(Order.read(rank, in), stepOf(detail));
+                case 'c' ->
+                    new Confirmed(
+                            rank,
+                            stepOf(detail.substring(0, 2)),
+                            detail.substring(2),
+                            in.number(),
+                            in.text(),
+                            CopyTotals.read(in));
+                case 'e' -> new Elapsed(rank, detail);
+                case 'r' -> new Released(rank);
+                case 'w' -> new Waived(rank);
+                case 't' -> new Toggled(rank, HexFormat.fromHexDigits(detail));
+                default -> throw new IllegalArgumentException("no kind of fact has the code " + kind);
+            };
+        });
+    }
+
+    /** Whether both are steps of one order, so that the earlier need not be decoded. */
+    static boolean implies(MetadataRow later, MetadataRow earlier) {
+        return earlier.key().startsWith("s", OrderRank.KEY_LENGTH)
+                && later.key().regionMatches(0, earlier.key(), 0, OrderRank.KEY_LENGTH + 1);
+    }
+
+    private static String keyOf(Step step) {
+        return HexFormat.of().toHexDigits((byte) step.code());
+    }
+
+    private static Step stepOf(String key) {
+        return Coded.of(Step.class, HexFormat.fromHexDigits(key));
+    }
+}

@@ -1,0 +1,121 @@
+package dev.decant.protocol.catalog;
+
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Coded;
+import dev.decant.protocol.support.RecordCodec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * "This table should live in that storage."
+ *
+ * @param from the primary as the order's writer knew it, for display: the protocol asks the facts
+ * @param target absent for a deletion
+ * @param spared the old copies that earlier orders still retain, and that this one therefore does not retire
+ */
+public record Order(
+        OrderRank rank,
+        Kind kind,
+        Optional<Storage> from,
+        Optional<Storage> target,
+        Terms terms,
+        Origin origin,
+        List<Spared> spared) {
+
+    /** An old copy, and the order whose {@code retain} it is kept for. */
+    public record Spared(Storage storage, OrderRank by) {}
+
+    public Order(
+            OrderRank rank, Kind kind, Optional<Storage> from, Optional<Storage> target, Terms terms, Origin origin) {
+        this(rank, kind, from, target, terms, origin, List.of());
+    }
+    /** Why the order was given. */
+    public enum Kind implements Coded {
+        CREATION(1),
+        MOVE(2),
+        CANCEL(3),
+        ROLLBACK(4),
+        /** Stands in for a cancel or rollback that came too late. */
+        REPLACEMENT(5),
+        DELETION(6),
+        /** Retires a spared copy whose time is over. Operators do not see it. */
+        EXPIRY(7);
+
+        private final int code;
+
+        Kind(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
+    }
+
+    /**
+     * What the operator asked for. These only delay steps.
+     *
+     * @param priority the greater leaves the queue first
+     * @param batch the batch that the order is part of, or empty
+     */
+    public record Terms(Duration retain, boolean hold, int priority, String batch) {
+        public static Terms retaining(Duration retain) {
+            return new Terms(retain, false, 0, "");
+        }
+    }
+
+    /**
+     * Where the order came from.
+     *
+     * @param site its home: the site that lets it out of the queue, purges first and tidies up
+     * @param idempotencyKey a digest of the request's key, or empty
+     */
+    public record Origin(String site, String by, long micros, String idempotencyKey) {}
+
+    public String moveId() {
+        return rank.moveId();
+    }
+
+    public boolean isDeletion() {
+        return kind == Kind.DELETION;
+    }
+
+    public boolean targets(Storage storage) {
+        return target.isPresent() && target.get().equals(storage);
+    }
+
+    /** Whether this order gives the storage up, once it has expired. */
+    public boolean retires(Storage storage) {
+        return rank.isAboveMakerOf(storage)
+                && !targets(storage)
+                && spared.stream().noneMatch(it -> it.storage.equals(storage));
+    }
+
+    RecordCodec.Out write(RecordCodec.Out out) {
+        return out.code(kind)
+                .optional(from, RecordCodec.Out::storage)
+                .optional(target, RecordCodec.Out::storage)
+                .number(terms.retain.toMillis())
+                .flag(terms.hold)
+                .number(terms.priority)
+                .text(terms.batch)
+                .text(origin.site)
+                .text(origin.by)
+                .number(origin.micros)
+                .text(origin.idempotencyKey)
+                .list(spared, (each, it) -> each.storage(it.storage).text(it.by.key()));
+    }
+
+    static Order read(OrderRank rank, RecordCodec.In in) {
+        return new Order(
+                rank,
+                in.code(Kind.class),
+                in.optional(RecordCodec.In::storage),
+                in.optional(RecordCodec.In::storage),
+                new Terms(Duration.ofMillis(in.number()), in.flag(), in.integer(), in.text()),
+                new Origin(in.text(), in.text(), in.number(), in.text()),
+                in.list(each -> new Spared(each.storage(), new OrderRank(each.text()))));
+    }
+}

@@ -1,0 +1,104 @@
+package dev.decant.protocol.catalog;
+
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.row.Storage;
+import java.util.HexFormat;
+
+/**
+ * An order's place among the orders of its table, fixed for good: a retried promotion is the same fact, never a newer
+ * one. The key is hex digits of fixed width, so that ranks sort as strings do.
+ *
+ * <pre>life (8) | number (8) | time-ordered id (24) | attempt (4) | the mover's tie-break (8)</pre>
+ */
+public record OrderRank(String key) implements Comparable<OrderRank> {
+    public static final int KEY_LENGTH = 52;
+
+    /** A deletion's number, which no other order of its life can reach. */
+    public static final int FINAL = Integer.MAX_VALUE;
+
+    private static final HexFormat HEX = HexFormat.of();
+    private static final int NUMBER_AT = 8;
+    private static final int ID_AT = 16;
+    private static final int ATTEMPT_AT = 40;
+    private static final String FIRST_ATTEMPT = "0".repeat(KEY_LENGTH - ATTEMPT_AT);
+
+    public OrderRank {
+        if (key.length() != KEY_LENGTH) {
+            throw new IllegalArgumentException("not a rank: " + key);
+        }
+    }
+
+    public static OrderRank of(int incarnation, int number, String id) {
+        return new OrderRank(incarnationKey(incarnation) + HEX.toHexDigits(number) + id + FIRST_ATTEMPT);
+    }
+
+    /** 44 bits of milliseconds and 52 random bits. The time only makes the later of two racing orders likely to win. */
+    public static String newId(ProtocolLoop loop) {
+        return HEX.toHexDigits(loop.wallMicros() / 1000, 11)
+                + HEX.toHexDigits(loop.random().nextLong(), 13);
+    }
+
+    /** Whether an id that a user gave could be one of ours. */
+    public static boolean isId(String text) {
+        return text.length() <= KEY_LENGTH - ID_AT
+                && !text.isEmpty()
+                && text.chars().allMatch(HexFormat::isHexDigit);
+    }
+
+    /** Sorts below every rank of that life, and above those of earlier lives. */
+    public static String incarnationKey(int incarnation) {
+        return HEX.toHexDigits(incarnation);
+    }
+
+    /** For an order whose writer knows of none higher than this. */
+    public OrderRank next(ProtocolLoop loop) {
+        return of(incarnation(), number() + 1, newId(loop));
+    }
+
+    /** Above this rank, and below any order that an operator gave later. */
+    public OrderRank justAbove(int tieBreak) {
+        int attempt = HexFormat.fromHexDigits(key, ATTEMPT_AT, ATTEMPT_AT + 4) + 1;
+        return new OrderRank(key.substring(0, ATTEMPT_AT) + HEX.toHexDigits(attempt, 4) + HEX.toHexDigits(tieBreak));
+    }
+
+    /** The operator's order that this one stands in for or follows up, or itself. */
+    public OrderRank firstAttempt() {
+        return new OrderRank(key.substring(0, ATTEMPT_AT) + FIRST_ATTEMPT);
+    }
+
+    public int incarnation() {
+        return HexFormat.fromHexDigits(key, 0, NUMBER_AT);
+    }
+
+    public int number() {
+        return HexFormat.fromHexDigits(key, NUMBER_AT, ID_AT);
+    }
+
+    /** What operators call the order. */
+    public String moveId() {
+        return key.substring(ID_AT, key.endsWith(FIRST_ATTEMPT) ? ATTEMPT_AT : KEY_LENGTH);
+    }
+
+    /** A storage's id is the rank of the order that made it, so that it tells its own age. */
+    public Storage newStorage(String placement, int shards) {
+        return new Storage(key.substring(NUMBER_AT, ATTEMPT_AT), placement, shards);
+    }
+
+    public boolean made(Storage storage) {
+        return key.startsWith(storage.id(), NUMBER_AT) && key.endsWith(FIRST_ATTEMPT);
+    }
+
+    /** For a storage of the same life. */
+    public boolean isAboveMakerOf(Storage storage) {
+        return key.substring(NUMBER_AT).compareTo(storage.id() + FIRST_ATTEMPT) > 0;
+    }
+
+    public boolean isAbove(OrderRank other) {
+        return compareTo(other) > 0;
+    }
+
+    @Override
+    public int compareTo(OrderRank other) {
+        return key.compareTo(other.key);
+    }
+}

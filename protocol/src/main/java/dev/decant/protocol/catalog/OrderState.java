@@ -1,0 +1,86 @@
+package dev.decant.protocol.catalog;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Where one order stands: its furthest step, and all its facts. */
+public record OrderState(Order order, Step step, List<Fact> facts) {
+    /** From the facts of one rank. Empty if none of them names the order. */
+    public static Optional<OrderState> of(List<Fact> facts) {
+        Fact.Reached furthest = null;
+        for (Fact fact : facts) {
+            if (fact instanceof Fact.Reached reached
+                    && (furthest == null || reached.step().isAtLeast(furthest.step()))) {
+                furthest = reached;
+            }
+        }
+        return Optional.ofNullable(furthest).map(reached -> new OrderState(reached.order(), reached.step(), facts));
+    }
+
+    public OrderRank rank() {
+        return order.rank();
+    }
+
+    public boolean reached(Step other) {
+        return step.isAtLeast(other);
+    }
+
+    public Optional<Fact.Confirmed> confirmation(Step of, String site) {
+        for (Fact fact : facts) {
+            if (fact instanceof Fact.Confirmed confirmed
+                    && confirmed.step() == of
+                    && confirmed.site().equals(site)) {
+                return Optional.of(confirmed);
+            }
+        }
+        return Optional.empty();
+    }
+
+    public List<Fact.Confirmed> confirmations() {
+        return facts.stream()
+                .filter(Fact.Confirmed.class::isInstance)
+                .map(Fact.Confirmed.class::cast)
+                .sorted(Comparator.comparing(Fact.Confirmed::step).thenComparing(Fact.Confirmed::site))
+                .toList();
+    }
+
+    /** The sites that have yet to confirm the furthest step. */
+    public List<String> awaited(List<String> sites) {
+        return sites.stream().filter(site -> confirmation(step, site).isEmpty()).toList();
+    }
+
+    public boolean isPurgedIn(List<String> sites) {
+        return step == Step.PURGED && awaited(sites).isEmpty();
+    }
+
+    public boolean isHeld() {
+        return order.terms().hold() && facts.stream().noneMatch(Fact.Released.class::isInstance);
+    }
+
+    /** Whether the old copy is to be kept for a time after the promotion. */
+    public boolean retains() {
+        return !order.terms().retain().isZero() && facts.stream().noneMatch(Fact.Waived.class::isInstance);
+    }
+
+    /** The sites by whose clocks the old copy must still be kept. */
+    public List<String> retainedBy(List<String> sites) {
+        return sites.stream()
+                .filter(site -> retains() && !facts.contains(new Fact.Elapsed(rank(), site)))
+                .toList();
+    }
+
+    public int toggles() {
+        int count = 0;
+        for (Fact fact : facts) {
+            if (fact instanceof Fact.Toggled toggled) {
+                count = Math.max(count, toggled.count());
+            }
+        }
+        return count;
+    }
+
+    public boolean isPaused() {
+        return toggles() % 2 == 1;
+    }
+}

@@ -1,0 +1,92 @@
+package dev.decant.protocol.catalog;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * All that one site knows of one table's name. It depends only on the set of facts, never on their order of arrival.
+ *
+ * @param incarnations the latest first
+ */
+public record TableFacts(String table, List<TableIncarnation> incarnations) {
+    public static TableFacts of(String table, Collection<? extends Fact> facts) {
+        Map<OrderRank, List<Fact>> byRank = new TreeMap<>(Comparator.reverseOrder());
+        for (Fact fact : facts) {
+            byRank.computeIfAbsent(fact.rank(), rank -> new ArrayList<>()).add(fact);
+        }
+        Map<Integer, List<OrderState>> byIncarnation = new TreeMap<>(Comparator.reverseOrder());
+        for (List<Fact> ofOneOrder : byRank.values()) {
+            OrderState.of(ofOneOrder)
+                    .ifPresent(orderState -> byIncarnation
+                            .computeIfAbsent(orderState.rank().incarnation(), incarnation -> new ArrayList<>())
+                            .add(orderState));
+        }
+        return new TableFacts(
+                table,
+                byIncarnation.values().stream().map(TableIncarnation::new).toList());
+    }
+
+    public TableFacts with(Fact fact) {
+        return of(
+                table,
+                Stream.concat(orders().flatMap(it -> it.facts().stream()), Stream.of(fact))
+                        .toList());
+    }
+
+    /** The table that has this name now. A later life ends the earlier ones, even before their deletion is known. */
+    public Optional<TableIncarnation> current() {
+        return incarnations.stream().findFirst().filter(incarnation -> !incarnation.isDeleted());
+    }
+
+    /** The deleted tables of this name that can still be read, the latest first. */
+    public Stream<TableIncarnation> retained() {
+        return incarnations.stream()
+                .filter(incarnation -> incarnation.top().retains()
+                        && incarnation
+                                .retained()
+                                .flatMap(TableIncarnation::primary)
+                                .isPresent());
+    }
+
+    public Optional<TableIncarnation> incarnationOf(OrderRank rank) {
+        return incarnations.stream()
+                .filter(incarnation -> incarnation.number() == rank.incarnation())
+                .findFirst();
+    }
+
+    /** The highest-ranked first. */
+    public Stream<OrderState> orders() {
+        return incarnations.stream().flatMap(incarnation -> incarnation.orders().stream());
+    }
+
+    /** The lives whose top order movers drive: the latest, and those that are being deleted. */
+    public List<TableIncarnation> driven() {
+        return incarnations.stream()
+                .filter(incarnation -> incarnation.isDeleted()
+                        || incarnation.number() == incarnations.get(0).number())
+                .toList();
+    }
+
+    public boolean isDriven(OrderRank rank) {
+        return driven().stream()
+                .anyMatch(incarnation -> incarnation.top().rank().equals(rank));
+    }
+
+    public TableView view() {
+        return current().map(TableIncarnation::view).orElse(TableView.NONE);
+    }
+
+    /** The ranks that the live set rests on. Unlike the live set itself, they never return to an earlier value. */
+    public List<OrderRank> liveRanks() {
+        return current().stream()
+                .flatMap(incarnation -> incarnation.liveOrders().stream())
+                .map(OrderState::rank)
+                .toList();
+    }
+}

@@ -1,0 +1,160 @@
+package dev.decant.protocol.catalog;
+
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.row.Storage;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The merge: what the facts of one life of a table's name mean, from its creation to its deletion.
+ *
+ * <pre>
+ * primary  = target of the highest-ranked order that reached PROMOTED
+ * live set = the primary, and the target of every order above it that reached MIRRORING, superseded or not
+ * </pre>
+ *
+ * @param orders at least one, the highest-ranked first
+ */
+public record TableIncarnation(List<OrderState> orders) {
+    public int number() {
+        return top().rank().incarnation();
+    }
+
+    /** The only order that movers drive. */
+    public OrderState top() {
+        return orders.get(0);
+    }
+
+    public boolean isDeleted() {
+        return top().order().isDeletion();
+    }
+
+    public Optional<Storage> primary() {
+        return highest(Step.PROMOTED).flatMap(promoted -> promoted.order().target());
+    }
+
+    /** The orders whose targets are live: the primary's first. Empty while there is no primary. */
+    public List<OrderState> liveOrders() {
+        Optional<OrderState> promoted =
+                highest(Step.PROMOTED).filter(it -> !it.order().isDeletion());
+        if (promoted.isEmpty()) {
+            return List.of();
+        }
+        // A superseded order may have been promoted in a write that failed, and that only some servers have seen.
+        // Those write to its target alone, so everybody else has to keep reading it.
+        Stream<OrderState> joining = orders.stream()
+                .filter(it -> it.rank().isAbove(promoted.get().rank()) && it.reached(Step.MIRRORING))
+                .filter(it ->
+                        Safeguard.KEEP_SUPERSEDED_LIVE.holds() || it.rank().equals(top().rank()));
+        return Stream.concat(promoted.stream(), joining).toList();
+    }
+
+    public TableView view() {
+        List<Storage> live = targets(liveOrders().stream()).toList();
+        return live.isEmpty() ? TableView.NONE : new TableView(number(), live);
+    }
+
+    /** The storages that may still take up disk space in some site, the latest first. */
+    public List<Storage> storages(List<String> sites) {
+        List<OrderState> purged =
+                orders.stream().filter(it -> it.isPurgedIn(sites)).toList();
+        return orders.stream()
+                .flatMap(it -> Stream.concat(it.order().target().stream(), it.order().from().stream()))
+                .distinct()
+                .filter(storage -> purged.stream().noneMatch(it -> it.order().retires(storage)))
+                .toList();
+    }
+
+    /** Those of them that have been in the live set, and so may hold what clients wrote. */
+    public List<Storage> everLive(List<String> sites) {
+        return targets(orders.stream().filter(it -> it.reached(Step.MIRRORING)))
+                .filter(storages(sites)::contains)
+                .toList();
+    }
+
+    /** What this life was before the order. Empty if nothing is known of that. */
+    public Optional<TableIncarnation> below(OrderRank rank) {
+        List<OrderState> lower =
+                orders.stream().filter(it -> rank.isAbove(it.rank())).toList();
+        return lower.isEmpty() ? Optional.empty() : Optional.of(new TableIncarnation(lower));
+    }
+
+    public Optional<Storage> primaryBelow(OrderRank rank) {
+        return below(rank).flatMap(TableIncarnation::primary);
+    }
+
+    /** Whether it is too late to order the table back to this storage: it may be purged at any moment. */
+    public boolean hasExpired(Storage storage) {
+        for (OrderState it : orders) {
+            // No site found this order void, so no expiry below it can have been confirmed by all.
+            if (it.reached(Step.PROMOTED) && it.order().targets(storage)) {
+                return false;
+            }
+            if (it.reached(Step.EXPIRED) && it.order().retires(storage)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The old copies that a next order must spare, since it may not cut short what an earlier one retains. */
+    public List<Order.Spared> stillRetained(List<String> sites) {
+        OrderState top = top();
+        Stream<Order.Spared> own = primaryBelow(top.rank()).or(top.order()::from).stream()
+                .filter(old -> top.reached(Step.PROMOTED))
+                .map(old -> new Order.Spared(old, top.rank()));
+        return Stream.concat(top.order().spared().stream(), own)
+                .filter(it -> !primary().equals(Optional.of(it.storage())) && !hasExpired(it.storage()))
+                .filter(it -> find(it.by())
+                        .map(by -> !by.retainedBy(sites).isEmpty())
+                        // Before a purge the sites exchange all facts, so after one an unknown order is a pruned one.
+                        .orElse(!top.isPurgedIn(sites)))
+                .toList();
+    }
+
+    /**
+     * The latest order that operators see. Under an expiry that is the finished one which it follows: a rival replacement
+     * may surface between the two, and will never be driven.
+     */
+    public OrderState latestMove(List<String> sites) {
+        if (top().order().kind() != Order.Kind.EXPIRY) {
+            return top();
+        }
+        List<OrderState> moves = orders.stream()
+                .filter(it -> it.order().kind() != Order.Kind.EXPIRY)
+                .toList();
+        return moves.stream()
+                .filter(it -> it.rank().firstAttempt().equals(top().rank().firstAttempt()) && it.isPurgedIn(sites))
+                .findFirst()
+                .orElse(moves.isEmpty() ? top() : moves.get(0));
+    }
+
+    public Optional<OrderState> find(OrderRank rank) {
+        return orders.stream().filter(it -> it.rank().equals(rank)).findFirst();
+    }
+
+    /** Whether the order came too late. */
+    public boolean isVoid(Order order) {
+        return order.target().isPresent()
+                && below(order.rank())
+                        .filter(lower -> lower.hasExpired(order.target().get()))
+                        .isPresent();
+    }
+
+    /** A deleted table as it last was, for as long as its storages are retained. */
+    public Optional<TableIncarnation> retained() {
+        List<OrderState> moves =
+                orders.stream().filter(it -> !it.order().isDeletion()).toList();
+        boolean expired = orders.stream().anyMatch(it -> it.order().isDeletion() && it.reached(Step.EXPIRED));
+        return !isDeleted() || expired || moves.isEmpty() ? Optional.empty() : Optional.of(new TableIncarnation(moves));
+    }
+
+    private Optional<OrderState> highest(Step step) {
+        return orders.stream().filter(it -> it.reached(step)).findFirst();
+    }
+
+    private static Stream<Storage> targets(Stream<OrderState> orders) {
+        return orders.flatMap(it -> it.order().target().stream()).distinct();
+    }
+}

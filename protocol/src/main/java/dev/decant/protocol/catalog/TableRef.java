@@ -1,0 +1,62 @@
+package dev.decant.protocol.catalog;
+
+import dev.decant.protocol.RequestRefused;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.OptionalInt;
+
+/**
+ * Which table a request means: whichever has the name when it arrives, or one life of that name and no other.
+ *
+ * <p>Clients know a life as the table's id. That has the life's number, which no move, prune or racing creation
+ * changes, after a hash of the name, so that an id given with the wrong name is refused.
+ */
+public record TableRef(String name, OptionalInt incarnation) {
+    private static final HexFormat HEX = HexFormat.of();
+
+    public static TableRef named(String name) {
+        return new TableRef(name, OptionalInt.empty());
+    }
+
+    public static TableRef of(String name, int incarnation) {
+        return new TableRef(name, OptionalInt.of(incarnation));
+    }
+
+    /** @throws IllegalArgumentException if no table of this name can have the id */
+    public static TableRef parse(String name, Optional<String> id) {
+        if (id.isEmpty()) {
+            return named(name);
+        }
+        if (!id.get().matches(hashOf(name) + "[0-9a-f]{8}")) {
+            throw new IllegalArgumentException("give the id just as a table named " + name + " shows it");
+        }
+        return of(name, HexFormat.fromHexDigits(id.get(), 8, 16));
+    }
+
+    /** Only for one that means a life. */
+    public String id() {
+        return hashOf(name) + HEX.toHexDigits(incarnation.orElseThrow());
+    }
+
+    public boolean allows(int otherIncarnation) {
+        return incarnation.isEmpty() || incarnation.getAsInt() == otherIncarnation;
+    }
+
+    /** The table, unless it has been deleted. */
+    public Optional<TableIncarnation> in(TableFacts facts) {
+        return facts.current().filter(current -> allows(current.number()));
+    }
+
+    public RequestRefused notFound() {
+        return RequestRefused.noTable(toString());
+    }
+
+    @Override
+    public String toString() {
+        return incarnation.isEmpty() ? name : name + " with id " + id();
+    }
+
+    private static String hashOf(String name) {
+        return HEX.toHexDigits(name.hashCode());
+    }
+}

@@ -1,0 +1,18 @@
+package dev.decant.protocol.catalog;
+
+import dev.decant.protocol.row.Storage;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * All that a request needs to know of a table.
+ *
+ * @param live the primary first; empty while the table has no primary
+ */
+public record TableView(int incarnation, List<Storage> live) {
+    public static final TableView NONE = new TableView(0, List.of());
+
+    public Optional<Storage> primary() {
+        return live.stream().findFirst();
+    }
+}

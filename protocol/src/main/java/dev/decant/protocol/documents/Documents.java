@@ -1,0 +1,188 @@
+package dev.decant.protocol.documents;
+
+import dev.decant.protocol.ProtocolLimits;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.catalog.TableView;
+import dev.decant.protocol.lease.ServerLease;
+import dev.decant.protocol.lease.ViewCache;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowPage;
+import dev.decant.protocol.row.Version;
+import dev.decant.protocol.support.AdaptivePageSize;
+import dev.decant.protocol.support.Async;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/** What clients do with a table. A {@link RequestRefused} changed nothing; after any other failure a write may yet land. */
+public final class Documents {
+    /** Bounds the work for one page of a scan, where most rows are deletion markers or most shards are empty. */
+    private static final int STORE_PAGES_PER_SCAN = 6;
+
+    /** A page, and the table that it came from, which is the only one that the scan may go on in. */
+    public record Scanned(TableRef table, RowPage page) {}
+
+    /** A write that has its version, in one life of the table. */
+    private record Write(int incarnation, Row row) {}
+
+    private final Ports ports;
+    private final ProtocolLimits limits;
+    private final Catalog catalog;
+    private final LeaseGuard guard;
+    private final RequestListener listener;
+
+    public Documents(
+            Ports ports,
+            ProtocolLimits limits,
+            Catalog catalog,
+            ServerLease lease,
+            ViewCache cache,
+            RequestListener listener) {
+        this.ports = ports;
+        this.limits = limits;
+        this.catalog = catalog;
+        this.guard = new LeaseGuard(lease, cache, listener, limits, ports.events());
+        this.listener = listener;
+    }
+
+    /** Empty if there is no such document, or it has been deleted. */
+    public CompletableFuture<Optional<Row>> get(TableRef table, Key key) {
+        CompletableFuture<Optional<Row>> read =
+                guard.run(table, view -> live(view).read(key));
+        listener.readBegan(read);
+        return read.thenApply(found -> found.filter(row -> !row.isDeletion()));
+    }
+
+    public CompletableFuture<Version> put(TableRef table, Key key, byte[] document) {
+        return write(table, key, version -> Row.document(key, version, document));
+    }
+
+    public CompletableFuture<Version> delete(TableRef table, Key key) {
+        return write(table, key, version -> Row.deletion(key, version));
+    }
+
+    /** Stores a document from a backup, with the version that it had. Like any copy of a row, it yields to a greater one. */
+    public CompletableFuture<Version> restore(TableRef table, Key key, Version version, byte[] document) {
+        return write(table, key, next -> Row.document(key, version, document));
+    }
+
+    /** The first documents of a span. The scan goes on at the page's end, on any server and in any later storage. */
+    public CompletableFuture<Scanned> scan(TableRef table, HashRange range, int limit) {
+        return guard.run(table, view -> scan(table.name(), view, range, limit));
+    }
+
+    /** Like {@link #scan}, in a deleted table that is still retained: without an id, the latest such. */
+    public CompletableFuture<Scanned> scanDeleted(TableRef table, HashRange range, int limit) {
+        return retained(table)
+                .thenCompose(view -> scan(table.name(), view, range, limit)
+                        // Nothing is purged before this site knows of the expiry, so a second look shows that the page
+                        // is whole.
+                        .thenCompose(scanned -> retained(scanned.table()).thenApply(after -> {
+                            if (!after.equals(view)) {
+                                throw new Unavailable("the facts of deleted table " + table + " changed");
+                            }
+                            return scanned;
+                        })));
+    }
+
+    private CompletableFuture<Scanned> scan(String table, TableView view, HashRange range, int limit) {
+        return fill(live(view), range, limit)
+                .thenApply(page -> new Scanned(TableRef.of(table, view.incarnation()), page));
+    }
+
+    /** The version is chosen once. A write that took a new one when it repeats could be read, replaced, and return. */
+    private CompletableFuture<Version> write(TableRef table, Key key, Function<Version, Row> row) {
+        CompletableFuture<Version> written = guard.run(
+                        table,
+                        Safeguard.CHECK_AFTER_VERSION_READ.holds(),
+                        view -> nextVersion(view, key)
+                                .thenApply(version -> new Write(view.incarnation(), row.apply(version))))
+                .thenCompose(write -> store(TableRef.of(table.name(), write.incarnation()), write.row()));
+        listener.writeBegan(written);
+        return written;
+    }
+
+    /** Above what is there, so that a slow clock cannot hide this write behind an earlier one. */
+    private CompletableFuture<Version> nextVersion(TableView view, Key key) {
+        return live(view).newest(key).thenApply(newest -> {
+            long above = newest.filter(row -> Safeguard.VERSION_READ.holds())
+                    .map(row -> row.micros() + 1)
+                    .orElse(1L);
+            return new Version(
+                    Math.max(above, ports.loop().wallMicros()),
+                    ports.loop().random().nextLong());
+        });
+    }
+
+    private CompletableFuture<Version> store(TableRef table, Row row) {
+        return guard.run(table, view -> live(view).write(row).thenApply(written -> row.version()))
+                .exceptionally(failure -> {
+                    // By now the row may have been stored, so this is no refusal.
+                    Throwable cause = Async.cause(failure);
+                    throw cause instanceof RequestRefused
+                            ? new Unavailable("table " + table + " was deleted during the write")
+                            : new CompletionException(cause);
+                });
+    }
+
+    private CompletableFuture<RowPage> fill(LiveSet live, HashRange range, int limit) {
+        AdaptivePageSize size = new AdaptivePageSize(limits, ports.events());
+        List<Row> documents = new ArrayList<>();
+        var scan = new Object() {
+            HashRange rest = range;
+            long bytes;
+            int pages;
+        };
+        return Async.repeatWhile(
+                        () -> !scan.rest.isEmpty()
+                                && documents.size() < limit
+                                && scan.bytes < limits.scanBytes()
+                                && scan.pages++ < STORE_PAGES_PER_SCAN,
+                        () -> size.read(rows -> live.scan(scan.rest, Math.min(rows, limit - documents.size() + 1)))
+                                .thenAccept(page -> {
+                                    page.rows().stream()
+                                            .filter(row -> !row.isDeletion())
+                                            .forEach(documents::add);
+                                    scan.bytes += page.bytes();
+                                    scan.rest = scan.rest.startingAt(page.end());
+                                }))
+                .thenApply(filled -> atMost(limit, new RowPage(documents, scan.rest.from())));
+    }
+
+    /** A page ends between two hashes, so the rows of its first hash stay together whatever the limit. */
+    private static RowPage atMost(int limit, RowPage page) {
+        if (page.rows().size() <= limit) {
+            return page;
+        }
+        long first = page.rows().get(0).key().hash();
+        return page.before(Math.max(first + 1, page.rows().get(limit).key().hash()));
+    }
+
+    private CompletableFuture<TableView> retained(TableRef table) {
+        return catalog.load(table.name())
+                .thenApply(facts -> facts.retained()
+                        .filter(incarnation -> table.allows(incarnation.number()))
+                        .findFirst()
+                        .flatMap(TableIncarnation::retained)
+                        .map(TableIncarnation::view)
+                        .orElseThrow(() -> new RequestRefused(
+                                RequestRefused.Kind.NOT_FOUND,
+                                "table-not-found",
+                                "no deleted table " + table + " is retained")));
+    }
+
+    private LiveSet live(TableView view) {
+        return new LiveSet(ports, view.live());
+    }
+}

@@ -1,0 +1,103 @@
+package dev.decant.protocol.documents;
+
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.CorruptRow;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowPage;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+
+/** Several storages that act as one. Any of them may be the only one that another server of the site uses. */
+final class LiveSet {
+    private static final BinaryOperator<Row> NEWER = (one, other) -> other.isNewerThan(one) ? other : one;
+
+    private final Ports ports;
+    private final List<Storage> storages;
+
+    LiveSet(Ports ports, List<Storage> storages) {
+        this.ports = ports;
+        this.storages = storages;
+    }
+
+    /** For a write to go above. It may be damaged, or on one storage only: it is not shown to anybody. */
+    CompletableFuture<Optional<Row>> newest(Key key) {
+        if (storages.size() == 1) {
+            return ports.rows().read(storages.get(0), key);
+        }
+        return Async.map(asked(), storage -> ports.rows().read(storage, key))
+                .thenApply(found -> found.stream().flatMap(Optional::stream).reduce(NEWER));
+    }
+
+    CompletableFuture<Optional<Row>> read(Key key) {
+        if (storages.size() == 1) {
+            return newest(key).thenApply(found -> found.map(row -> CorruptRow.check(storages.get(0), row)));
+        }
+        return Async.map(
+                        asked(),
+                        storage -> ports.rows()
+                                .read(storage, key)
+                                .thenApply(found -> found.stream().toList()))
+                .thenCompose(this::reconcile)
+                .thenApply(rows -> rows.stream().findFirst());
+    }
+
+    /** The storages share one order, so their pages merge up to where the shortest ends. */
+    CompletableFuture<RowPage> scan(HashRange range, int limit) {
+        return Async.map(asked(), storage -> ports.rows().scan(storage, range, limit))
+                .thenCompose(pages -> {
+                    long end = pages.stream().mapToLong(RowPage::end).min().orElseThrow();
+                    return reconcile(pages.stream()
+                                    .map(page -> page.before(end).rows())
+                                    .toList())
+                            .thenApply(rows -> new RowPage(rows, end));
+                });
+    }
+
+    CompletableFuture<?> write(Row row) {
+        if (storages.size() == 1 || !Safeguard.WRITE_BOTH.holds()) {
+            return ports.rows().write(storages.get(0), List.of(row));
+        }
+        return Async.map(storages, storage -> ports.rows().write(storage, List.of(row)));
+    }
+
+    private List<Storage> asked() {
+        return Safeguard.READ_BOTH.holds() ? storages : storages.subList(0, 1);
+    }
+
+    /**
+     * Gives the newest of each key, once every storage has it. Were it answered first, the storage that lacks it could
+     * become the only one, and a later read would take the answer back.
+     */
+    private CompletableFuture<List<Row>> reconcile(List<List<Row>> found) {
+        Map<Key, Row> newest = new TreeMap<>();
+        for (int i = 0; i < found.size(); i++) {
+            for (Row row : found.get(i)) {
+                Row before = newest.get(row.key());
+                if (before == null || row.isNewerThan(before)) {
+                    newest.put(row.key(), CorruptRow.check(storages.get(i), row));
+                }
+            }
+        }
+        List<Row> rows = List.copyOf(newest.values());
+        List<CompletableFuture<Void>> repairs = new ArrayList<>();
+        for (int i = 0; i < found.size() && found.size() > 1 && Safeguard.READ_REPAIR.holds(); i++) {
+            List<Row> lacking = Row.lackingIn(found.get(i), rows);
+            if (!lacking.isEmpty()) {
+                ports.events().record(Event.READ_REPAIRED, "", lacking.size() + " rows into " + storages.get(i));
+                repairs.add(ports.rows().write(storages.get(i), lacking));
+            }
+        }
+        return Async.map(repairs, repair -> repair).thenApply(repaired -> rows);
+    }
+}

@@ -1,0 +1,93 @@
+package dev.decant.protocol.lease;
+
+import dev.decant.protocol.ProtocolLimits;
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A sheet with one line for each run of a process. The run is the line's only writer, and its counter is the stamp, so
+ * there is no clock in it and no TTL. A reader tells by its own clock how long a line has stood still.
+ */
+public final class HeartbeatTable {
+    /** A line, and a time for which it has certainly not been written. */
+    public record Seen(MetadataRow line, Duration still) {}
+
+    private record Since(long counter, long nanos) {}
+
+    private final Ports ports;
+    private final ProtocolLimits limits;
+    private final MetadataPartition partition;
+    private Map<String, Since> since = new HashMap<>();
+
+    public HeartbeatTable(Ports ports, ProtocolLimits limits, MetadataPartition partition) {
+        this.ports = ports;
+        this.limits = limits;
+        this.partition = partition;
+    }
+
+    /** A new run for each start: a counter that began again would hide behind the old one. */
+    public static String newRun(Ports ports, String name) {
+        return name + "@" + HexFormat.of().toHexDigits(ports.loop().random().nextLong());
+    }
+
+    public static String nameOf(String run) {
+        return run.substring(0, Math.max(0, run.lastIndexOf('@')));
+    }
+
+    public CompletableFuture<Void> write(String run, long counter, byte[] value) {
+        return ports.metadata().write(partition, List.of(new MetadataRow(run, counter, value)));
+    }
+
+    /** Stillness runs from the end of one read to the start of another, so that a pause here never adds to it. */
+    public CompletableFuture<List<Seen>> read() {
+        long began = ports.loop().nanos();
+        return MetadataReads.all(ports, partition, limits.partitionPageLines()).thenApply(lines -> {
+            long ended = ports.loop().nanos();
+            Map<String, Since> next = new HashMap<>();
+            for (MetadataRow line : lines) {
+                Since before = since.get(line.key());
+                boolean same = before != null && before.counter() == line.stamp();
+                next.put(line.key(), same ? before : new Since(line.stamp(), ended));
+            }
+            since = next;
+            return lines.stream()
+                    .map(line -> new Seen(
+                            line,
+                            Duration.ofNanos(
+                                    Math.max(0, began - next.get(line.key()).nanos()))))
+                    .toList();
+        });
+    }
+
+    /** Only up to that counter: should the run wake and write again, it must show again. */
+    public CompletableFuture<Void> erase(String run, long counter) {
+        return ports.metadata()
+                .erase(partition, run, run, Safeguard.ERASE_AT_LAST_COUNTER.holds() ? counter : 1L << 60);
+    }
+
+    /** Erases the lines that have stood still for as long as logs are kept, and gives them. */
+    public CompletableFuture<List<MetadataRow>> eraseDead(List<Seen> seen) {
+        List<MetadataRow> dead = seen.stream()
+                .filter(it -> it.still().compareTo(limits.logKeep()) > 0)
+                .map(Seen::line)
+                .toList();
+        return Async.forEach(
+                        dead,
+                        1,
+                        line -> erase(line.key(), line.stamp())
+                                .thenRun(() ->
+                                        ports.events().record(Event.DEAD_RUN_ERASED, line.key(), partition.name())))
+                .thenApply(erased -> dead);
+    }
+}

@@ -1,0 +1,170 @@
+package dev.decant.protocol.lease;
+
+import dev.decant.protocol.ProtocolLimits;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A mover's side of the leases. One announcement, and one wait, covers every table that asked in the meantime. */
+public final class InvalidationHandshake {
+    private static final Duration FIRST_LOOK = Duration.ofMillis(4);
+
+    /** An announcement on its way. */
+    private record Unsent(InvalidationLog.Entry entry, List<CompletableFuture<Void>> waiters) {}
+
+    /** An announcement that is on a quorum, since that time. */
+    private record Stored(long number, long nanos, List<CompletableFuture<Void>> waiters) {}
+
+    private final Ports ports;
+    private final ProtocolLimits limits;
+    private final String run;
+    private final Supplier<Duration> gathering;
+    private final ServerRegistry registry;
+    private final InvalidationLog invalidations;
+    private final PeriodicTask announcing;
+    private final PeriodicTask watching;
+    private final PeriodicTask tidying;
+
+    private final Map<String, CompletableFuture<Void>> asked = new LinkedHashMap<>();
+    private final Deque<Unsent> unsent = new ArrayDeque<>(1);
+    private final Deque<Stored> stored = new ArrayDeque<>();
+    private List<ServerRegistry.Server> servers = List.of();
+    private List<String> awaited = List.of();
+    private long announced;
+    private long trimmed;
+    private long trimNext;
+    private long trimNextSince;
+
+    /** @param gathering how long to let further tables ask, after an announcement */
+    public InvalidationHandshake(Ports ports, ProtocolLimits limits, String run, Supplier<Duration> gathering) {
+        this.gathering = gathering;
+        this.ports = ports;
+        this.limits = limits;
+        this.run = run;
+        this.registry = new ServerRegistry(ports, limits);
+        this.invalidations = new InvalidationLog(ports, limits);
+        this.announcing = new PeriodicTask(ports, limits::heartbeat, this::announce);
+        this.watching = new PeriodicTask(ports, this::untilNextLook, this::watch);
+        this.tidying = new PeriodicTask(ports, () -> limits.logKeep().dividedBy(8), this::tidy);
+    }
+
+    public List<PeriodicTask> routines() {
+        return List.of(announcing, watching, tidying);
+    }
+
+    /** Done when no server of this site can answer by facts of the table that it loaded before this call. */
+    public CompletableFuture<Void> flush(String table) {
+        CompletableFuture<Void> flushed = asked.computeIfAbsent(table, it -> new CompletableFuture<>());
+        // Not at once: other tables may be about to ask too.
+        ports.loop().execute(announcing::hurry);
+        return flushed;
+    }
+
+    /** The servers that hold up the oldest handshake. */
+    public List<String> awaited() {
+        return awaited;
+    }
+
+    private CompletableFuture<Void> announce() {
+        if (unsent.isEmpty() && asked.isEmpty()) {
+            return Async.done();
+        }
+        if (unsent.isEmpty()) {
+            unsent.add(gather());
+        }
+        Unsent next = unsent.element();
+        return invalidations.announce(next.entry()).thenCompose(written -> {
+            unsent.remove();
+            announced = next.entry().number();
+            stored.add(new Stored(announced, ports.loop().nanos(), next.waiters()));
+            servers.forEach(server -> ports.wakeup().ring(server.heartbeat().wakeup()));
+            ports.loop().after(FIRST_LOOK, watching::hurry);
+            if (!asked.isEmpty()) {
+                announcing.hurry();
+            }
+            // Every server answers every announcement, so the more there are, the longer the next one gathers.
+            return Async.sleep(ports.loop(), gathering.get().plusMillis(20 + 2L * servers.size()));
+        });
+    }
+
+    private Unsent gather() {
+        List<String> tables = new ArrayList<>();
+        List<CompletableFuture<Void>> waiters = new ArrayList<>();
+        Iterator<Map.Entry<String, CompletableFuture<Void>>> oldest =
+                asked.entrySet().iterator();
+        while (oldest.hasNext() && tables.size() < limits.tablesPerAnnouncement()) {
+            Map.Entry<String, CompletableFuture<Void>> next = oldest.next();
+            tables.add(next.getKey());
+            waiters.add(next.getValue());
+            oldest.remove();
+        }
+        return new Unsent(new InvalidationLog.Entry(run, announced + 1, tables), waiters);
+    }
+
+    /** A roster read counts only for what was stored before it began: a server may have joined in between. */
+    private CompletableFuture<Void> watch() {
+        long upTo = announced;
+        long began = ports.loop().nanos();
+        return registry.read().thenAccept(read -> {
+            servers = read;
+            awaited = List.of();
+            while (!stored.isEmpty() && stored.element().number() <= upTo && isOver(stored.element(), began)) {
+                stored.remove().waiters().forEach(waiter -> waiter.complete(null));
+            }
+        });
+    }
+
+    private boolean isOver(Stored announcement, long now) {
+        Duration age = Duration.ofNanos(now - announcement.nanos());
+        List<ServerRegistry.Server> behind = servers.stream()
+                .filter(server -> server.heartbeat().applied().getOrDefault(run, 0L) < announcement.number())
+                .toList();
+        awaited = behind.stream()
+                .filter(server -> !server.leaseEndsWithin(server.still()) && !server.leaseEndsWithin(age))
+                .map(ServerRegistry.Server::name)
+                .toList();
+        if (awaited.isEmpty()) {
+            Event how = behind.isEmpty() ? Event.HANDSHAKE_DONE : Event.HANDSHAKE_OUTWAITED;
+            ports.events().record(how, run, announcement.waiters().size() + " tables in " + age.toMillis() + " ms");
+        }
+        return awaited.isEmpty();
+    }
+
+    /** Looks often at first, when servers answer the doorbell, and seldom once it waits for a lease to end. */
+    private Duration untilNextLook() {
+        if (stored.isEmpty()) {
+            return limits.heartbeat().multipliedBy(4);
+        }
+        long waited = ports.loop().nanos() - stored.element().nanos();
+        long least = FIRST_LOOK.toNanos() * (1 + servers.size() / 16);
+        return Duration.ofNanos(
+                Math.min(Math.max(least, waited / 4), limits.heartbeat().toNanos()));
+    }
+
+    private CompletableFuture<Void> tidy() {
+        return trimOwnLog().thenCompose(done -> registry.tidy()).thenCompose(done -> invalidations.tidy());
+    }
+
+    private CompletableFuture<Void> trimOwnLog() {
+        long now = ports.loop().nanos();
+        if (trimNext == trimmed) {
+            trimNext = announced;
+            trimNextSince = now;
+        }
+        if (trimNext == trimmed || now - trimNextSince < limits.logKeep().toNanos()) {
+            return Async.done();
+        }
+        return invalidations.trim(run, trimNext).thenRun(() -> trimmed = trimNext);
+    }
+}

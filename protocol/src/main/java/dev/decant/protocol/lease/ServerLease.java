@@ -1,0 +1,162 @@
+package dev.decant.protocol.lease;
+
+import dev.decant.protocol.ProtocolSettings;
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A server's right to trust its cache, renewed with every heartbeat. */
+public final class ServerLease {
+    /** A moment by both clocks, because the monotonic one may stand still while the machine is suspended. */
+    private record Moment(long nanos, long wallMicros) {
+        static Moment now(ProtocolLoop loop) {
+            return new Moment(loop.nanos(), loop.wallMicros());
+        }
+
+        boolean isWithin(Duration duration, ProtocolLoop loop) {
+            long limit = duration.toNanos();
+            return loop.nanos() - nanos < limit
+                    && (loop.wallMicros() - wallMicros < limit / 1000 || !Safeguard.WALL_CLOCK_LEASE.holds());
+        }
+    }
+
+    private final Ports ports;
+    private final ProtocolSettings settings;
+    private final String run;
+    private final ViewCache cache;
+    private final ServerRegistry registry;
+    private final InvalidationLog invalidations;
+    private final PeriodicTask heartbeats;
+    private final Supplier<byte[]> report;
+    private final Map<String, Long> applied = new TreeMap<>();
+    private Optional<Moment> renewed = Optional.empty();
+    private CompletableFuture<Void> nextRenewal = new CompletableFuture<>();
+    private long counter;
+    private boolean rung;
+
+    /** @param report gives what else goes out with each heartbeat */
+    public ServerLease(Ports ports, ProtocolSettings settings, String run, ViewCache cache, Supplier<byte[]> report) {
+        this.ports = ports;
+        this.settings = settings;
+        this.run = run;
+        this.cache = cache;
+        this.registry = new ServerRegistry(ports, settings.limits());
+        this.invalidations = new InvalidationLog(ports, settings.limits());
+        this.heartbeats = new PeriodicTask(ports, settings.limits()::heartbeat, this::round);
+        this.report = report;
+    }
+
+    public void start() {
+        ports.wakeup().onRing(() -> {
+            rung = true;
+            heartbeats.hurry();
+        });
+        heartbeats.start();
+    }
+
+    /** The lease ends here before the roster says so, or a mover would go on while this server still answers. */
+    public CompletableFuture<Void> giveUp() {
+        heartbeats.stop();
+        renewed = Optional.empty();
+        return registry.leave(run, counter);
+    }
+
+    public boolean holds() {
+        return renewed.isPresent() && renewed.get().isWithin(settings.lease(), ports.loop());
+    }
+
+    /** Done at the next renewal, if that comes soon enough for a request to wait for it. */
+    public CompletableFuture<Void> renewal() {
+        CompletableFuture<Void> renewal = nextRenewal.copy();
+        ports.loop()
+                .after(
+                        settings.limits().leaseWait(),
+                        () -> renewal.completeExceptionally(new Unavailable("server " + settings.name()
+                                + " has no lease: it cannot reach the catalog in " + settings.site())));
+        return renewal;
+    }
+
+    /** After a ring, reading first lets this very heartbeat tell the mover what it waits for. */
+    private CompletableFuture<Void> round() {
+        CompletableFuture<Boolean> early = rung ? applyInvalidations() : CompletableFuture.completedFuture(false);
+        rung = false;
+        return early.thenCompose(ignored -> heartbeats.isStarted() ? renew() : Async.done());
+    }
+
+    /** The time is noted first: the lease must not outlast what the bulletin said, however long the calls take. */
+    private CompletableFuture<Void> renew() {
+        Moment noted = Moment.now(ports.loop());
+        ServerRegistry.Heartbeat heartbeat =
+                new ServerRegistry.Heartbeat(settings.lease(), ports.wakeup().address(), applied, report.get());
+        return registry.beat(run, ++counter, heartbeat)
+                .thenCompose(written -> applyInvalidations())
+                .thenAccept(foundNews -> {
+                    extend(noted);
+                    if (foundNews) {
+                        heartbeats.hurry();
+                    }
+                });
+    }
+
+    private void extend(Moment noted) {
+        if (!heartbeats.isStarted()) {
+            return;
+        }
+        if (renewed.isPresent() && !holds()) {
+            ports.events().record(Event.LEASE_LAPSED, run, "");
+        }
+        // A whole log may have appeared and been erased meanwhile, and left no gap to see.
+        boolean longLapse = renewed.filter(
+                        last -> last.isWithin(settings.limits().longLapse(), ports.loop()))
+                .isEmpty();
+        if (longLapse && Safeguard.FLUSH_AFTER_LAPSE.holds()) {
+            cache.markAllStale("after a long lapse");
+        }
+        renewed = Optional.of(noted);
+        CompletableFuture<Void> waiting = nextRenewal;
+        nextRenewal = new CompletableFuture<>();
+        waiting.complete(null);
+    }
+
+    /** Marks what has been announced as stale, and says whether there was anything. */
+    private CompletableFuture<Boolean> applyInvalidations() {
+        return invalidations.heads().thenCompose(heads -> {
+            applied.keySet().retainAll(heads.stream().map(MetadataRow::key).toList());
+            List<MetadataRow> ahead = heads.stream()
+                    .filter(head -> head.stamp() > appliedOf(head))
+                    .toList();
+            return Async.map(
+                            ahead,
+                            head -> invalidations
+                                    .since(appliedOf(head), head)
+                                    .thenAccept(tables -> apply(head, tables)))
+                    .thenApply(all -> !ahead.isEmpty());
+        });
+    }
+
+    private void apply(MetadataRow head, Optional<Collection<String>> tables) {
+        if (tables.isPresent()) {
+            tables.get().forEach(cache::markStale);
+        } else if (Safeguard.FLUSH_AT_GAP.holds()) {
+            cache.markAllStale("a gap in the log of " + head.key());
+        }
+        applied.put(head.key(), head.stamp());
+    }
+
+    private long appliedOf(MetadataRow head) {
+        return applied.getOrDefault(head.key(), 0L);
+    }
+}

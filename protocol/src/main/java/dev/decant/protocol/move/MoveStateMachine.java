@@ -1,0 +1,142 @@
+package dev.decant.protocol.move;
+
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.OrderState;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableIncarnation;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The state machine of a move: from the facts and the time, what this site does next about a life's top order. Movers
+ * act on it, and a move's status tells it to operators.
+ */
+public record MoveStateMachine(String site, List<String> sites) {
+    /** The other sites leave the closing to the order's home, unless that has not come to it in this time. */
+    private static final long HOME_CLOSES_MICROS = Duration.ofMinutes(1).toNanos() / 1000;
+
+    public NextAction next(TableIncarnation incarnation, long wallMicros) {
+        OrderState top = incarnation.top();
+        if (top.isPaused() && !top.isPurgedIn(sites)) {
+            return new NextAction.AwaitResume();
+        }
+        return switch (top.step()) {
+            case QUEUED -> isHome(top) ? new NextAction.Admit() : new NextAction.AwaitAdmission();
+            case CONSISTENT -> top.isHeld() ? new NextAction.AwaitRelease() : new NextAction.Confirm(Step.PROMOTED);
+            default -> confirmOrGoOn(incarnation, wallMicros);
+        };
+    }
+
+    private NextAction confirmOrGoOn(TableIncarnation incarnation, long wallMicros) {
+        OrderState top = incarnation.top();
+        List<String> awaited = top.awaited(sites);
+        if (awaited.contains(site)) {
+            // The home's tombstones reach every site, so the others wait for them and mostly find nothing to do.
+            boolean afterHome = top.step() == Step.PURGED && !isHome(top) && awaited.contains(home(top));
+            return afterHome
+                    ? new NextAction.AwaitSites(top.step(), List.of(home(top)))
+                    : new NextAction.Confirm(top.step());
+        }
+        if (!awaited.isEmpty() && Safeguard.EVERY_SITE_CONFIRMS.holds()) {
+            return new NextAction.AwaitSites(top.step(), awaited);
+        }
+        return afterEverySite(incarnation, wallMicros);
+    }
+
+    private NextAction afterEverySite(TableIncarnation incarnation, long wallMicros) {
+        OrderState top = incarnation.top();
+        long confirmedHere = top.confirmation(top.step(), site).orElseThrow().micros();
+        return switch (top.step()) {
+            // The order is void in no site, and each has filled its target.
+            case CREATED -> new NextAction.Confirm(Step.MIRRORING);
+            // In every site, the target has all that was acknowledged there, and gets every new write.
+            case MIRRORING -> new NextAction.Confirm(isFirstStorage(top) ? Step.PROMOTED : Step.COPIED);
+            // Nothing that is still on its way between sites is needed any more.
+            case COPIED -> new NextAction.Reach(Step.CONSISTENT);
+            // No server reads the old storage any more.
+            case PROMOTED -> {
+                if (top.order().kind() == Order.Kind.CREATION
+                        && incarnation.storages(sites).size() == 1) {
+                    yield close(top, wallMicros - confirmedHere);
+                }
+                yield top.retainedBy(sites).isEmpty()
+                        ? new NextAction.Confirm(Step.EXPIRED)
+                        : retain(List.of(top), confirmedHere, wallMicros);
+            }
+            // Every site wrote the expiry and then saw no higher order, so any cancel still to come is void everywhere.
+            case EXPIRED -> new NextAction.Confirm(Step.DROPPED);
+            // Every site knows that, so none will count on a retired storage again.
+            case DROPPED -> new NextAction.Confirm(Step.PURGED);
+            case PURGED ->
+                top.order().spared().isEmpty()
+                        ? close(top, wallMicros - confirmedHere)
+                        : retainSpared(incarnation, confirmedHere, wallMicros);
+            case QUEUED, CONSISTENT -> throw new IllegalStateException("no site confirms " + top.step());
+        };
+    }
+
+    /** A creation that met no rival in any site has nothing to compare. */
+    private static boolean isFirstStorage(OrderState top) {
+        return top.order().kind() == Order.Kind.CREATION
+                && top.confirmations().stream().allMatch(it -> it.primary().isEmpty());
+    }
+
+    private NextAction retainSpared(TableIncarnation incarnation, long confirmedHere, long wallMicros) {
+        List<Order.Spared> retained = incarnation.stillRetained(sites);
+        List<OrderState> orders = retained.stream()
+                .flatMap(it -> incarnation.find(it.by()).stream())
+                .toList();
+        NextAction next = orders.isEmpty() ? new NextAction.Finished() : retain(orders, confirmedHere, wallMicros);
+        boolean someAreOver = !retained.containsAll(incarnation.top().order().spared());
+        // Those that are over here are recorded first, so that one expiry takes them all.
+        return someAreOver && isHome(incarnation.top()) && !(next instanceof NextAction.Work)
+                ? new NextAction.ExpireSpared()
+                : next;
+    }
+
+    /**
+     * Each site times a retention by its own clock, from its own confirmation of the promotion, and it ends when all say
+     * so. A wrong clock can then only make it longer.
+     */
+    private NextAction retain(List<OrderState> orders, long latestStart, long wallMicros) {
+        List<NextAction.AwaitRetention> running = orders.stream()
+                .filter(it -> it.retainedBy(sites).contains(site))
+                .map(it -> {
+                    Duration length = it.order().terms().retain();
+                    long start = it.confirmation(Step.PROMOTED, site)
+                            .map(Fact.Confirmed::micros)
+                            .orElse(latestStart);
+                    return new NextAction.AwaitRetention(it.rank(), length, start + length.toMillis() * 1000);
+                })
+                .sorted(Comparator.comparingLong(NextAction.AwaitRetention::untilMicros))
+                .toList();
+        if (running.isEmpty()) {
+            return new NextAction.AwaitClocks(orders.get(0).retainedBy(sites));
+        }
+        // All at once, or the home would start an expiry for the first, and the rest would wait for it to end.
+        List<OrderRank> over = running.stream()
+                .filter(it -> it.untilMicros() <= wallMicros)
+                .map(NextAction.AwaitRetention::rank)
+                .toList();
+        return over.isEmpty() ? running.get(0) : new NextAction.EndRetention(over);
+    }
+
+    private NextAction close(OrderState top, long finishedForMicros) {
+        return isHome(top) || finishedForMicros > HOME_CLOSES_MICROS
+                ? new NextAction.Close()
+                : new NextAction.Finished();
+    }
+
+    public boolean isHome(OrderState orderState) {
+        return home(orderState).equals(site);
+    }
+
+    private String home(OrderState orderState) {
+        String origin = orderState.order().origin().site();
+        return sites.contains(origin) ? origin : sites.get(0);
+    }
+}

@@ -1,0 +1,84 @@
+package dev.decant.protocol.move;
+
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableIncarnation;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** One action on one table, from the facts that called for it to its end. */
+public final class MoveTask {
+    private final TableFacts facts;
+    private final TableIncarnation incarnation;
+    private final NextAction action;
+    private Supplier<Optional<String>> obstacle = Optional::empty;
+    private boolean wanted = true;
+
+    public MoveTask(TableFacts facts, TableIncarnation incarnation, NextAction action) {
+        this.facts = facts;
+        this.incarnation = incarnation;
+        this.action = action;
+    }
+
+    public TableFacts facts() {
+        return facts;
+    }
+
+    public String table() {
+        return facts.table();
+    }
+
+    public TableIncarnation incarnation() {
+        return incarnation;
+    }
+
+    public Order order() {
+        return incarnation.top().order();
+    }
+
+    public NextAction action() {
+        return action;
+    }
+
+    /** The step that this turn works on. */
+    public Step step() {
+        if (action instanceof NextAction.Admit) {
+            return Step.CREATED;
+        }
+        if (action instanceof NextAction.Reach reach) {
+            return reach.step();
+        }
+        return action instanceof NextAction.Confirm confirm
+                ? confirm.step()
+                : incarnation.top().step();
+    }
+
+    /** Equal for two turns between which the table has not come any further. */
+    public Object point() {
+        return List.of(order().rank(), step(), action.getClass());
+    }
+
+    public String subject() {
+        return table() + " " + order().moveId();
+    }
+
+    /** From now on, this says what the turn waits for, should it take long enough for anybody to ask. */
+    void mayWaitFor(Supplier<Optional<String>> what) {
+        obstacle = what;
+    }
+
+    public Optional<String> obstacle() {
+        return obstacle.get();
+    }
+
+    /** Only saves effort: a turn that goes on regardless does no harm. */
+    public void abandon() {
+        wanted = false;
+    }
+
+    public boolean isWanted() {
+        return wanted;
+    }
+}

@@ -1,0 +1,46 @@
+package dev.decant.protocol.move;
+
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.Step;
+import java.time.Duration;
+import java.util.List;
+
+/** What one site does next about one order. */
+public sealed interface NextAction {
+    /** Work for a mover. Any other action is a reason to wait. */
+    sealed interface Work extends NextAction {}
+
+    /** Let the order out of the queue, when there is room. */
+    record Admit() implements Work {}
+
+    /** Write the step, do this site's part of it, and confirm it. */
+    record Confirm(Step step) implements Work {}
+
+    /** Write a step that no site has to confirm. */
+    record Reach(Step step) implements Work {}
+
+    /** Write that, by this site's clock, these orders' old copies have been kept for long enough. */
+    record EndRetention(List<OrderRank> ranks) implements Work {}
+
+    /** Order the expiry of the spared copies whose time is over. */
+    record ExpireSpared() implements Work {}
+
+    /** The order is finished: file and prune the older ones, and take it off the agenda. */
+    record Close() implements Work {}
+
+    record AwaitSites(Step step, List<String> sites) implements NextAction {}
+
+    /** Queued in another site. */
+    record AwaitAdmission() implements NextAction {}
+
+    record AwaitResume() implements NextAction {}
+
+    record AwaitRelease() implements NextAction {}
+
+    record AwaitRetention(OrderRank rank, Duration length, long untilMicros) implements NextAction {}
+
+    /** The retention is over here, but not yet by the clocks of these sites. */
+    record AwaitClocks(List<String> sites) implements NextAction {}
+
+    record Finished() implements NextAction {}
+}

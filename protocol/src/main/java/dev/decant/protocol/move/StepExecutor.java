@@ -1,0 +1,255 @@
+package dev.decant.protocol.move;
+
+import dev.decant.protocol.ProtocolSettings;
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.CopyTotals;
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.FactRecorder;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * How one site confirms a step, using only its own quorum: write the step, shake hands, look again, do the step's work,
+ * and write the confirmation.
+ */
+public final class StepExecutor {
+    private static final CompletableFuture<CopyTotals> NO_WORK = CompletableFuture.completedFuture(CopyTotals.NONE);
+
+    private final Ports ports;
+    private final ProtocolSettings settings;
+    private final Catalog catalog;
+    private final FactRecorder recorder;
+    private final ViewChangeAnnouncer announcer;
+    private final Copier copier;
+    private final StoragePurger purger;
+    private final DestinationProbe destinations;
+
+    public StepExecutor(
+            Ports ports,
+            ProtocolSettings settings,
+            Catalog catalog,
+            FactRecorder recorder,
+            ViewChangeAnnouncer announcer,
+            Copier copier,
+            StoragePurger purger) {
+        this.ports = ports;
+        this.settings = settings;
+        this.catalog = catalog;
+        this.recorder = recorder;
+        this.announcer = announcer;
+        this.copier = copier;
+        this.purger = purger;
+        this.destinations = new DestinationProbe(ports, settings.limits());
+    }
+
+    public CompletableFuture<Void> confirm(MoveTask turn, Step step) {
+        Fact.Reached reached = new Fact.Reached(turn.order(), step);
+        TableFacts known = turn.facts().with(reached);
+        return mayReach(turn, step)
+                .thenCompose(allowed -> reach(turn, step))
+                .thenCompose(written -> shakeHands(turn, step, known))
+                // After the write, never before: a cancel and an expiry each write and then read, so one sees the
+                // other. And after the handshake, so that the sweep starts from a primary as new as any server's.
+                .thenCompose(flushed -> lookAgain(turn, step, known))
+                .thenCompose(facts -> finish(turn, step, facts));
+    }
+
+    public CompletableFuture<Void> reach(MoveTask turn, Step step) {
+        Fact.Reached reached = new Fact.Reached(turn.order(), step);
+        if (turn.incarnation().top().reached(step)) {
+            return catalog.record(turn.table(), List.of(reached));
+        }
+        // Only a move's start is news. The other sites come to any later step by the same confirmations as this one.
+        CompletableFuture<Void> written = step == Step.CREATED
+                ? recorder.record(turn.table(), reached)
+                : catalog.record(turn.table(), List.of(reached));
+        return written.thenRun(() -> ports.events().record(Event.STEP_REACHED, turn.subject(), step.toString()));
+    }
+
+    /** From MIRRORING on, clients need the target. It must not join while its ring is down in any site. */
+    private CompletableFuture<Void> mayReach(MoveTask turn, Step step) {
+        Optional<Storage> joining = turn.order()
+                .target()
+                .filter(target -> source(turn.incarnation()).isPresent());
+        if (step != Step.MIRRORING || turn.incarnation().top().reached(step) || joining.isEmpty()) {
+            return Async.done();
+        }
+        return destinations.answeredLately(joining.get());
+    }
+
+    private CompletableFuture<Void> shakeHands(MoveTask turn, Step step, TableFacts known) {
+        // Only these change the live set, which is all that servers go by. The others are a matter between movers.
+        if (step != Step.MIRRORING && step != Step.PROMOTED) {
+            return Async.done();
+        }
+        turn.mayWaitFor(announcer::obstacle);
+        CompletableFuture<Void> flushed = announcer.flush(known);
+        return Safeguard.HANDSHAKE.holds() ? flushed : Async.done();
+    }
+
+    private CompletableFuture<TableFacts> lookAgain(MoveTask turn, Step step, TableFacts known) {
+        // The comparison needs to know what each site swept from, and the step may have got here before that.
+        if (step == Step.COPIED && sweptFrom(turn.incarnation()).isEmpty()) {
+            return catalog.settle(known.table());
+        }
+        // A site may hold copied rows of a superseded order that it never heard of, and miss the tombstones too. So
+        // whoever may be the first to purge gives every site the facts that any has.
+        if (step == Step.PURGED
+                && Safeguard.SETTLE_BEFORE_PURGE.holds()
+                && turn.incarnation().top().confirmations().stream().noneMatch(it -> it.step() == Step.PURGED)) {
+            return catalog.settle(known.table());
+        }
+        return Safeguard.LOOK_AGAIN.holds() ? catalog.load(known.table()) : CompletableFuture.completedFuture(known);
+    }
+
+    private CompletableFuture<Void> finish(MoveTask turn, Step step, TableFacts facts) {
+        Order order = turn.order();
+        if (!facts.isDriven(order.rank())) {
+            ports.events().record(Event.HIGHER_ORDER_SEEN, turn.subject(), step.toString());
+            return Async.done();
+        }
+        TableIncarnation incarnation = facts.incarnationOf(order.rank()).orElseThrow();
+        if (step == Step.CREATED && incarnation.isVoid(order) && Safeguard.VOID_CHECK.holds()) {
+            return replace(turn, incarnation);
+        }
+        // Every site has confirmed the step, this one too.
+        if (incarnation.top().step() != step && incarnation.top().reached(step)) {
+            return Async.done();
+        }
+        turn.mayWaitFor(copier::obstacle);
+        return work(turn, step, incarnation).thenCompose(tally -> {
+            Fact.Confirmed confirmed = new Fact.Confirmed(
+                    order.rank(), step, settings.site(), ports.loop().wallMicros(), idOf(incarnation.primary()), tally);
+            return recorder.confirm(turn.table(), order, confirmed)
+                    .thenRun(() -> ports.events().record(Event.STEP_CONFIRMED, turn.subject(), step.toString()));
+        });
+    }
+
+    private CompletableFuture<CopyTotals> work(MoveTask turn, Step step, TableIncarnation incarnation) {
+        return switch (step) {
+            case CREATED ->
+                source(incarnation)
+                        .map(from -> prefill(turn, from))
+                        .orElseGet(() -> mirror(turn).skipPrefill());
+            case MIRRORING -> source(incarnation).map(from -> sweep(turn, from)).orElse(NO_WORK);
+            case COPIED -> compareSites(turn, incarnation);
+            case PURGED -> purge(turn, incarnation).thenApply(purged -> CopyTotals.NONE);
+            default -> NO_WORK;
+        };
+    }
+
+    /** The primary, unless it is the target already, as after an early cancel: that works with the destination dead. */
+    private static Optional<Storage> source(TableIncarnation incarnation) {
+        return incarnation
+                .primary()
+                .filter(primary -> !incarnation.top().order().targets(primary));
+    }
+
+    private CompletableFuture<CopyTotals> prefill(MoveTask turn, Storage from) {
+        // Asked now, the answer is there by the time a short copy ends.
+        Async.bestEffort(destinations.answeredLately(turn.order().target().orElseThrow()));
+        return mirror(turn).prefill(from);
+    }
+
+    private CompletableFuture<CopyTotals> sweep(MoveTask turn, Storage from) {
+        boolean sweeps = Safeguard.SWEEP_EVERY_SITE.holds() || settings.sites().indexOf(settings.site()) == 0;
+        return sweeps ? mirror(turn).sweep(from).thenApply(swept -> CopyTotals.NONE) : NO_WORK;
+    }
+
+    private CompletableFuture<CopyTotals> compareSites(MoveTask turn, TableIncarnation incarnation) {
+        if (!Safeguard.COMPARE_SITES.holds()) {
+            return NO_WORK;
+        }
+        Optional<Storage> sweptFrom = sweptFrom(incarnation);
+        if (sweptFrom.isEmpty()) {
+            ports.events().record(Event.SITES_SWEPT_APART, turn.subject(), "so every row is compared");
+        }
+        return mirror(turn).compareSites(sweptFrom).thenApply(compared -> CopyTotals.NONE);
+    }
+
+    /** The primary, if every site swept from it. They differ when only some have met an earlier order's promotion. */
+    private Optional<Storage> sweptFrom(TableIncarnation incarnation) {
+        return incarnation
+                .primary()
+                .filter(primary -> settings.sites().stream()
+                        .allMatch(site -> incarnation
+                                .top()
+                                .confirmation(Step.MIRRORING, site)
+                                .filter(it -> it.primary().equals(primary.id()))
+                                .isPresent()));
+    }
+
+    private static String idOf(Optional<Storage> storage) {
+        return storage.map(Storage::id).orElse("");
+    }
+
+    private MirrorSynchronizer mirror(MoveTask turn) {
+        return new MirrorSynchronizer(ports, settings, copier, turn);
+    }
+
+    private CompletableFuture<Void> purge(MoveTask turn, TableIncarnation incarnation) {
+        boolean first = new MoveStateMachine(settings.site(), settings.sites()).isHome(incarnation.top());
+        List<Storage> retired = incarnation.storages(settings.sites()).stream()
+                .filter(turn.order()::retires)
+                .toList();
+        // A spared copy may still be rolled back to.
+        if (turn.order().spared().isEmpty()) {
+            Async.bestEffort(new BaselineStore(ports, settings.limits())
+                    .forget(turn.table(), turn.order().rank()));
+        }
+        return Async.forEach(retired, 1, storage -> purger.purge(turn.subject(), storage, first));
+    }
+
+    /**
+     * The void order's target may be gone, but the order outranks the expiry and would stop all work on the table. Its
+     * replacement says "stay where you are", and ranks just above it so as never to undo an operator's later order.
+     */
+    private CompletableFuture<Void> replace(MoveTask turn, TableIncarnation incarnation) {
+        Order late = turn.order();
+        ports.events().record(Event.ORDER_VOID, turn.subject(), "its target has expired");
+        OrderRank rank = Safeguard.REPLACEMENT_RANK.holds()
+                ? late.rank().justAbove(ports.loop().random().nextInt())
+                : late.rank().next(ports.loop());
+        Order replacement = stay(rank, Order.Kind.REPLACEMENT, incarnation.primaryBelow(late.rank()), incarnation);
+        return recorder.place(turn.table(), new Fact.Reached(replacement, Step.CREATED));
+    }
+
+    public CompletableFuture<Void> endRetention(MoveTask turn, List<OrderRank> ranks) {
+        return Async.map(ranks, rank -> recorder.record(turn.table(), new Fact.Elapsed(rank, settings.site())))
+                .thenAccept(recorded -> {});
+    }
+
+    /**
+     * The finished order's promotion is confirmed everywhere, and this one has the same target. So it starts at its
+     * expiry, which races a rollback as any other does.
+     */
+    public CompletableFuture<Void> expireSpared(MoveTask turn) {
+        OrderRank rank = turn.order().rank().justAbove(ports.loop().random().nextInt());
+        Order expiry = stay(rank, Order.Kind.EXPIRY, turn.order().target(), turn.incarnation());
+        ports.events().record(Event.KEPT_COPY_EXPIRED, turn.subject(), "its retention is over");
+        return recorder.place(turn.table(), new Fact.Reached(expiry, Step.EXPIRED));
+    }
+
+    private Order stay(OrderRank rank, Order.Kind kind, Optional<Storage> primary, TableIncarnation incarnation) {
+        return new Order(
+                rank,
+                kind,
+                primary,
+                primary,
+                Order.Terms.retaining(Duration.ZERO),
+                new Order.Origin(settings.site(), settings.name(), ports.loop().wallMicros(), ""),
+                incarnation.stillRetained(settings.sites()));
+    }
+}

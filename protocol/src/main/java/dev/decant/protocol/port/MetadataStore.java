@@ -1,0 +1,27 @@
+package dev.decant.protocol.port;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The catalog's store: sheets of sorted lines, at this site's quorum. Facts, roster and bulletin are all sheets.
+ *
+ * <p>A read returns all that was written or read at this site's quorum before it was called. It may return more, such
+ * as a write that failed or came from another site, and then it has put that on a quorum before it answers.
+ */
+public interface MetadataStore {
+    /** Done when a quorum of this site has the lines on disk. A failed write may land in part. */
+    CompletableFuture<Void> write(MetadataPartition partition, List<MetadataRow> lines);
+
+    /**
+     * Hides the lines from {@code first} to {@code last}, both included, whose stamp is at most {@code stamp}, also
+     * those written later. The store forgets an erasure after some minutes, so an erased line may come back.
+     */
+    CompletableFuture<Void> erase(MetadataPartition partition, String first, String last, long stamp);
+
+    /** The first {@code limit} lines whose key is at least {@code from}. Fewer means that there are no more. */
+    CompletableFuture<List<MetadataRow>> read(MetadataPartition partition, String from, int limit);
+
+    /** Like {@link #read}, at a quorum of every site: what one site's quorum had, all have when it returns. */
+    CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit);
+}

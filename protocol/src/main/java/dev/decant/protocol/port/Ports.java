@@ -1,0 +1,11 @@
+package dev.decant.protocol.port;
+
+/** The world as one process meets it. */
+public record Ports(
+        ProtocolLoop loop,
+        MetadataStore metadata,
+        RowStore rows,
+        BulkTransfer bulk,
+        ChangeLog changeLog,
+        WakeupChannel wakeup,
+        EventListener events) {}

@@ -1,0 +1,24 @@
+package dev.decant.protocol.port;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** A process's one protocol thread, with its clocks. The process may pause for any time between two tasks. */
+public interface ProtocolLoop extends Executor {
+    /** Ticks at nearly the same rate on every machine, but may stand still while the machine is suspended. */
+    long nanos();
+
+    /** May show any time, and may step either way. */
+    long wallMicros();
+
+    /** Runs the task on the loop after at least this long. */
+    void after(Duration delay, Runnable task);
+
+    /** Runs the task on the loop soon. The only method that other threads may call. */
+    @Override
+    void execute(Runnable task);
+
+    /** Differs from run to run and from process to process: tags and ids come from it. */
+    RandomGenerator random();
+}

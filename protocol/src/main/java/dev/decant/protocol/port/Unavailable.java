@@ -1,0 +1,15 @@
+package dev.decant.protocol.port;
+
+/** A call did not succeed in time. If it was a write, nobody knows whether it will take effect. */
+public final class Unavailable extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    /** The message is shown to operators, so it names what did not answer. */
+    public Unavailable(String message) {
+        this(message, null);
+    }
+
+    public Unavailable(String message, Throwable cause) {
+        super(message, cause, false, false);
+    }
+}

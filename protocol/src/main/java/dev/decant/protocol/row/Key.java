@@ -1,0 +1,36 @@
+package dev.decant.protocol.row;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+
+/** A document's key with its hash. Keys sort by hash, then by their UTF-8 bytes, whatever the shard count. */
+public record Key(long hash, String text) implements Comparable<Key> {
+    /** Two bits short of a long, so that hashes and the end of their range are positive everywhere. */
+    public static final int HASH_BITS = 62;
+
+    /** The hash is the top of SHA-256: it is a stored format, and no client can aim many keys at one value. */
+    public static Key of(String text) {
+        try {
+            byte[] digest = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
+            return new Key(ByteBuffer.wrap(digest).getLong() >>> (Long.SIZE - HASH_BITS), text);
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JDK has SHA-256", e);
+        }
+    }
+
+    public byte[] bytes() {
+        return text.getBytes(UTF_8);
+    }
+
+    @Override
+    public int compareTo(Key other) {
+        if (hash != other.hash) {
+            return Long.compare(hash, other.hash);
+        }
+        return text.equals(other.text) ? 0 : Arrays.compareUnsigned(bytes(), other.bytes());
+    }
+}

@@ -1,0 +1,17 @@
+package dev.decant.protocol.row;
+
+import java.util.HexFormat;
+
+/** Orders the writes to one key: by the cell's timestamp, then by a tag unique to the write. */
+public record Version(long micros, long tag) implements Comparable<Version> {
+    @Override
+    public int compareTo(Version other) {
+        return micros != other.micros ? Long.compare(micros, other.micros) : Long.compareUnsigned(tag, other.tag);
+    }
+
+    /** What clients see. These strings compare as the versions do. */
+    @Override
+    public String toString() {
+        return HexFormat.of().toHexDigits(micros) + HexFormat.of().toHexDigits(tag);
+    }
+}

@@ -1,0 +1,74 @@
+package dev.decant.protocol.support;
+
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.CorruptRow;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Work that a process does again and again, one round at a time, whether or not the last round failed. */
+public final class PeriodicTask {
+    private final Ports ports;
+    private final Supplier<Duration> rest;
+    private final Supplier<CompletableFuture<?>> round;
+    private long rounds;
+    private boolean started;
+    private boolean running;
+    private boolean hurried;
+
+    public PeriodicTask(Ports ports, Supplier<Duration> rest, Supplier<CompletableFuture<?>> round) {
+        this.ports = ports;
+        this.rest = rest;
+        this.round = round;
+    }
+
+    public void start() {
+        started = true;
+        hurry();
+    }
+
+    public void stop() {
+        started = false;
+    }
+
+    public boolean isStarted() {
+        return started;
+    }
+
+    /** Has a round begin now, or as soon as the one under way has ended. */
+    public void hurry() {
+        hurried = true;
+        if (started && !running) {
+            run();
+        }
+    }
+
+    private void run() {
+        hurried = false;
+        running = true;
+        long thisRound = ++rounds;
+        Async.call(() -> round.get().thenApply(ignored -> null)).whenComplete((ignored, failure) -> {
+            running = false;
+            if (failure != null) {
+                reportIfBug(ports, "", failure);
+            }
+            ports.loop().after(hurried && failure == null ? Duration.ZERO : rest.get(), () -> {
+                if (started && rounds == thisRound) {
+                    run();
+                }
+            });
+        });
+    }
+
+    /** Stores fail and rows rot. Anything else is our own mistake, and must not pass in silence. */
+    public static void reportIfBug(Ports ports, String subject, Throwable failure) {
+        Throwable cause = Async.cause(failure);
+        if (!(cause instanceof Unavailable || cause instanceof CorruptRow)) {
+            StackTraceElement[] stack = cause.getStackTrace();
+            ports.events()
+                    .record(Event.INVARIANT_BROKEN, subject, cause + (stack.length == 0 ? "" : " at " + stack[0]));
+        }
+    }
+}

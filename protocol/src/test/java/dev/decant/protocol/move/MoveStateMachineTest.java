@@ -1,0 +1,99 @@
+package dev.decant.protocol.move;
+
+import static dev.decant.protocol.catalog.Orders.*;
+import static dev.decant.protocol.catalog.Step.*;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableFacts;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MoveStateMachineTest {
+    private static final long NOW = 2_000_000;
+
+    private final Order created = creation(1, 0);
+    private final Order move = move(2, 1);
+
+    @Test
+    void onlyItsHomeLetsAnOrderOutOfTheQueue() {
+        assertThat(next("a", at(move, QUEUED))).isEqualTo(new NextAction.Admit());
+        assertThat(next("b", at(move, QUEUED))).isEqualTo(new NextAction.AwaitAdmission());
+    }
+
+    @Test
+    void eachStepWaitsForEverySite() {
+        List<Step> steps = List.of(CREATED, MIRRORING, COPIED, PROMOTED, EXPIRED, DROPPED, PURGED);
+        for (int i = 0; i < steps.size() - 1; i++) {
+            Step step = steps.get(i);
+            assertThat(next("a", at(move, step, "b"))).isEqualTo(new NextAction.Confirm(step));
+            assertThat(next("a", at(move, step, "a"))).isEqualTo(new NextAction.AwaitSites(step, List.of("b")));
+            assertThat(next("a", at(move, step, "a", "b")))
+                    .isEqualTo(
+                            step == COPIED
+                                    ? new NextAction.Reach(CONSISTENT)
+                                    : new NextAction.Confirm(steps.get(i + 1)));
+        }
+    }
+
+    @Test
+    void aHeldMoveStopsAtConsistentUntilReleased() {
+        Order held = move(2, 1, new Order.Terms(Duration.ZERO, true, 0, ""));
+        assertThat(next("a", at(held, COPIED, "a", "b"))).isEqualTo(new NextAction.Reach(CONSISTENT));
+        assertThat(next("a", at(held, CONSISTENT))).isEqualTo(new NextAction.AwaitRelease());
+        assertThat(next("a", at(held, CONSISTENT).with(new Fact.Released(held.rank()))))
+                .isEqualTo(new NextAction.Confirm(PROMOTED));
+    }
+
+    @Test
+    void aPauseLastsUntilTheNextToggle() {
+        TableFacts paused = at(move, MIRRORING).with(new Fact.Toggled(move.rank(), 1));
+        assertThat(next("a", paused)).isEqualTo(new NextAction.AwaitResume());
+        assertThat(next("a", paused.with(new Fact.Toggled(move.rank(), 2))))
+                .isEqualTo(new NextAction.Confirm(MIRRORING));
+    }
+
+    @Test
+    void theOldCopyIsRetainedUntilEverySitesClockSaysThatItsTimeIsOver() {
+        Duration retain = Duration.ofSeconds(5);
+        TableFacts promoted = at(move(2, 1, Order.Terms.retaining(retain)), PROMOTED, "a", "b");
+        assertThat(next("a", promoted)).isEqualTo(new NextAction.AwaitRetention(move.rank(), retain, 6_000_000));
+        assertThat(new MoveStateMachine("a", SITES).next(promoted.incarnations().get(0), 6_000_000))
+                .isEqualTo(new NextAction.EndRetention(List.of(move.rank())));
+
+        TableFacts overInA = promoted.with(new Fact.Elapsed(move.rank(), "a"));
+        assertThat(next("a", overInA)).isEqualTo(new NextAction.AwaitClocks(List.of("b")));
+        assertThat(next("b", overInA)).isInstanceOf(NextAction.AwaitRetention.class);
+        assertThat(next("a", overInA.with(new Fact.Elapsed(move.rank(), "b"))))
+                .isEqualTo(new NextAction.Confirm(EXPIRED));
+    }
+
+    @Test
+    void theHomePurgesFirstAndCloses() {
+        assertThat(next("b", at(move, PURGED))).isEqualTo(new NextAction.AwaitSites(PURGED, List.of("a")));
+        assertThat(next("b", at(move, PURGED, "a"))).isEqualTo(new NextAction.Confirm(PURGED));
+        assertThat(next("a", at(move, PURGED, "a", "b"))).isEqualTo(new NextAction.Close());
+        assertThat(next("b", at(move, PURGED, "a", "b"))).isEqualTo(new NextAction.Finished());
+    }
+
+    @Test
+    void aCreationEndsAtItsPromotionUnlessItOutranksAnother() {
+        assertThat(next("a", at(created, PROMOTED, "a", "b"))).isEqualTo(new NextAction.Close());
+        assertThat(next("a", at(creation(1, 9), PROMOTED, "a", "b"))).isEqualTo(new NextAction.Confirm(EXPIRED));
+    }
+
+    private TableFacts at(Order order, Step step, String... confirmedBy) {
+        TableFacts facts = facts(reached(created, PROMOTED), reached(order, step));
+        for (String site : confirmedBy) {
+            facts = facts.with(confirmed(order, step, site));
+        }
+        return facts;
+    }
+
+    private static NextAction next(String site, TableFacts facts) {
+        return new MoveStateMachine(site, SITES).next(facts.incarnations().get(0), NOW);
+    }
+}

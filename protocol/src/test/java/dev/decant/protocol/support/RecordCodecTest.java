@@ -1,0 +1,71 @@
+package dev.decant.protocol.support;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.Orders;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Unavailable;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.zip.CRC32C;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+class RecordCodecTest {
+    private static final MetadataRow PROMOTION =
+            Orders.reached(Orders.move(2, 7), Step.PROMOTED).toRow();
+
+    @Test
+    void aRecordOfTheFirstReleaseIsRefusedByName() {
+        // What 0.1 stored for a fact without fields.
+        assertRefused(() -> RecordCodec.read(HexFormat.of().parseHex("ffffffff"), in -> ""), "Decant 0.1");
+    }
+
+    @Test
+    void aRecordOfALaterFormatIsRefused() {
+        byte[] version = {RecordCodec.VERSION + 1};
+        CRC32C crc = new CRC32C();
+        crc.update(version);
+        byte[] later =
+                ByteBuffer.allocate(5).put(version).putInt((int) crc.getValue()).array();
+
+        assertRefused(() -> RecordCodec.read(later, in -> ""), "has format " + (RecordCodec.VERSION + 1));
+    }
+
+    @Test
+    void aFieldIsNeverSkipped() {
+        assertRefused(
+                () -> RecordCodec.read(
+                        RecordCodec.out().text("known").flag(true).seal(), RecordCodec.In::text),
+                "last known field");
+    }
+
+    @Test
+    void aFactOfAnUnknownKindOrStepIsNeverTakenForNone() {
+        String rank = Orders.rank(1, 2, 7).key();
+
+        assertRefused(
+                () -> Fact.of(new MetadataRow(rank + "x", 1, RecordCodec.out().seal())),
+                "no kind of fact has the code x");
+        assertRefused(() -> Fact.of(new MetadataRow(rank + "s65", 1, PROMOTION.value())), "no Step has the code 101");
+        assertRefused(() -> Fact.of(new MetadataRow("short", 1, PROMOTION.value())), "cannot be read");
+    }
+
+    /** The catalog decodes only the last step of each order. */
+    @Test
+    void theStepsOfAnOrderSortAsTheyFollowEachOther() {
+        assertThat(Arrays.stream(Step.values())
+                        .map(step ->
+                                Orders.reached(Orders.move(2, 7), step).toRow().key()))
+                .doesNotHaveDuplicates()
+                .isSorted();
+    }
+
+    private static void assertRefused(ThrowingCallable read, String why) {
+        assertThatThrownBy(read).isInstanceOf(Unavailable.class).hasMessageContaining(why);
+    }
+}

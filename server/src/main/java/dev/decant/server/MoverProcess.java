@@ -1,0 +1,76 @@
+package dev.decant.server;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.repair.RepairRequests;
+import dev.decant.operations.role.MoverRole;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.server.access.AuditLog;
+import dev.decant.server.access.Tokens;
+import dev.decant.server.http.RouteGroup;
+import dev.decant.server.monitoring.RepairMeters;
+import dev.decant.server.monitoring.SiteGauges;
+import dev.decant.server.monitoring.SiteReports;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Core's mover, which also reports on its site. */
+final class MoverProcess implements ProcessRole {
+    private final MoverRole role;
+    private final SiteReports reports;
+    private final RepairRequests repairs;
+    private final SiteGauges gauges;
+    private final PeriodicTask reporting;
+    private boolean reachesCatalog;
+
+    MoverProcess(SharedComponents parts) {
+        Ports ports = parts.ports();
+        Limits limits = parts.settings().limits();
+        role = new MoverRole(ports, parts.settings());
+        RepairMeters.register(role.repairCounts(), parts.meters());
+        role.keepSettled(
+                () -> Stream.concat(Stream.of(Tokens.PARTITION), AuditLog.latestPartitions(ports.loop()).stream())
+                        .toList());
+        reports = parts.reports();
+        repairs = new RepairRequests(ports, parts.settings(), new Catalog(ports, limits));
+        gauges = new SiteGauges(ports.loop(), parts.settings().site(), parts.meters());
+        reporting =
+                new PeriodicTask(ports, () -> reachesCatalog ? SiteReports.EVERY : limits.heartbeat(), this::report);
+    }
+
+    private CompletableFuture<Void> report() {
+        return reports.processes()
+                .whenComplete((read, failure) -> reachesCatalog = failure == null)
+                .thenCompose(reports::publish)
+                .thenCompose(published -> reports.read().thenAcceptBoth(repairs.agreement(), gauges::show));
+    }
+
+    @Override
+    public List<RouteGroup> routes() {
+        return List.of();
+    }
+
+    @Override
+    public void start() {
+        role.start();
+        reporting.start();
+    }
+
+    @Override
+    public boolean isReady() {
+        return reachesCatalog;
+    }
+
+    @Override
+    public long copiedBytes() {
+        return role.copiedBytes();
+    }
+
+    @Override
+    public CompletableFuture<?> stop() {
+        reporting.stop();
+        return role.stop();
+    }
+}

@@ -1,0 +1,21 @@
+package dev.decant.server;
+
+import dev.decant.server.http.RouteGroup;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What tells an API server from a mover. All is called on the loop. */
+interface ProcessRole {
+    List<RouteGroup> routes();
+
+    void start();
+
+    boolean isReady();
+
+    /** Logical bytes, for moves, since it started. */
+    default long copiedBytes() {
+        return 0;
+    }
+
+    CompletableFuture<?> stop();
+}

@@ -1,0 +1,194 @@
+package dev.decant.server;
+
+import dev.decant.bulk.BulkClient;
+import dev.decant.cassandra.CassandraStore;
+import dev.decant.cassandra.DriverNetwork;
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.PlacementRegistry;
+import dev.decant.mover.config.Settings;
+import dev.decant.os.TimeSlices;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
+import dev.decant.server.access.AuditLog;
+import dev.decant.server.access.Tokens;
+import dev.decant.server.api.HealthRoutes;
+import dev.decant.server.http.Authorizer;
+import dev.decant.server.http.HttpListener;
+import dev.decant.server.http.RouteGroup;
+import dev.decant.server.http.Routes;
+import dev.decant.server.monitoring.JsonLogs;
+import dev.decant.server.monitoring.Meters;
+import dev.decant.server.monitoring.ProcessHealth;
+import dev.decant.server.monitoring.RequestMetrics;
+import dev.decant.server.monitoring.SiteReports;
+import dev.decant.server.port.LoggingEventListener;
+import dev.decant.server.port.NettyLoop;
+import dev.decant.server.port.PlacementKeyspaces;
+import dev.decant.server.port.UdpWakeupChannel;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.File;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import sun.misc.Signal;
+
+/** An API server or a mover as a process: wired by hand, started, and stopped in good order on SIGTERM. */
+public final class ServerProcess {
+    private static final Logger LOG = LoggerFactory.getLogger("process");
+    private static final long GOODBYE_SECONDS = 3;
+
+    public enum Role {
+        SERVER,
+        MOVER;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    private final Role role;
+    private final SharedComponents parts;
+    private final ProcessRole duty;
+    private final HttpListener listener;
+    private final ProcessHealth pulse;
+    private boolean stopping;
+
+    private ServerProcess(Role role, SharedComponents parts) {
+        this.role = role;
+        this.parts = parts;
+        this.duty = role == Role.SERVER ? new ApiServer(parts) : new MoverProcess(parts);
+        RequestMetrics traffic = new RequestMetrics(parts.meters());
+        List<RouteGroup> groups = new ArrayList<>(duty.routes());
+        groups.add(new HealthRoutes(this::isReady, parts.meters()));
+        this.listener = new HttpListener(new Routes(groups), parts.gate(), traffic);
+        ProcessHealth.Who who = new ProcessHealth.Who(
+                parts.config().name(), role.toString(), parts.config().url());
+        this.pulse = new ProcessHealth(parts.ports(), who, this::isReady, traffic, duty::copiedBytes, parts.meters());
+    }
+
+    /**
+     * Returns the exit code once a signal has stopped it. It starts whether or not storage answers.
+     *
+     * @throws IllegalArgumentException if it cannot run as configured
+     */
+    public static int run(Role role, Config config, ProcessEnvironment surroundings) {
+        config.requireRunnable();
+        TimeSlices.favourRequests();
+        Optional<SslContext> tls = Optional.ofNullable(config.tls()).map(ServerProcess::loadTls);
+        CompletableFuture<Signal> signalled = new CompletableFuture<>();
+        List.of("TERM", "INT").forEach(name -> Signal.handle(new Signal(name), signalled::complete));
+
+        try (JsonLogs logs = new JsonLogs(config.name(), config.site());
+                NettyLoop loop = new NettyLoop(surroundings.wall())) {
+            SharedComponents parts = wire(config, loop, surroundings);
+            ServerProcess daemon =
+                    onLoop(loop, () -> CompletableFuture.completedFuture(new ServerProcess(role, parts)));
+            onLoop(loop, () -> daemon.start(loop, tls));
+            LOG.atInfo()
+                    .addKeyValue("role", role)
+                    .addKeyValue("url", config.url())
+                    .log("started");
+
+            LOG.atInfo().addKeyValue("signal", signalled.join()).log("stopping");
+            onLoop(loop, daemon::stop);
+            LOG.info("stopped");
+            return 0;
+        }
+    }
+
+    static SharedComponents wire(Config config, NettyLoop loop, ProcessEnvironment surroundings) {
+        PrometheusMeterRegistry meters = Meters.of(loop);
+        CassandraStore store =
+                CassandraStore.open(config.storage(), loop, new DriverNetwork(loop.netty(), channel -> {}));
+        BulkClient bulk = new BulkClient(
+                loop,
+                placement -> config.bulk() ? store.bulkRing(placement) : Optional.empty(),
+                surroundings.beforeBulkCall());
+        UdpWakeupChannel wakeup = new UdpWakeupChannel(loop, resolve(config.advertisedHost()));
+        Ports ports = new Ports(
+                loop, store.metadata(), store.rows(), bulk, bulk.changeLog(), wakeup, new LoggingEventListener(meters));
+        PlacementKeyspaces keyspaces = new PlacementKeyspaces(loop, store, config.sites());
+        Settings settings = new Settings(
+                config.site(),
+                config.sites(),
+                config.name(),
+                config.lease(),
+                new PlacementRegistry(ports, Limits.STANDARD, keyspaces.configured()),
+                Limits.STANDARD);
+        Tokens tokens = new Tokens(loop, store.metadata(), new SecureRandom(), config.bootstrapTokenSha256());
+        Authorizer gate =
+                new Authorizer(loop, config.site(), config.name(), tokens, new AuditLog(loop, store.metadata()));
+        SiteReports reports = new SiteReports(
+                ports, settings, () -> Set.copyOf(settings.placements().open()));
+        return new SharedComponents(config, settings, ports, store, keyspaces, gate, reports, meters);
+    }
+
+    private CompletableFuture<Void> start(NettyLoop loop, Optional<SslContext> tls) {
+        return listener.listen(loop.netty(), parts.config().listenAddress(), tls)
+                .exceptionally(failure -> {
+                    throw new IllegalArgumentException(
+                            "cannot listen on " + parts.config().listen() + ": " + failure.getMessage(), failure);
+                })
+                .thenRun(() -> {
+                    duty.start();
+                    pulse.start();
+                });
+    }
+
+    private boolean isReady() {
+        return !stopping && duty.isReady();
+    }
+
+    /** The lease goes last, as the last requests need it. If storage is away it lapses by itself. */
+    private CompletableFuture<Void> stop() {
+        stopping = true;
+        return listener.drain(role == Role.SERVER ? parts.config().notice() : Duration.ZERO)
+                .thenCompose(drained -> Async.bestEffort(CompletableFuture.allOf(duty.stop(), pulse.stop()))
+                        .thenCompose(left -> Async.bestEffort(parts.store().close()))
+                        .completeOnTimeout(null, GOODBYE_SECONDS, TimeUnit.SECONDS));
+    }
+
+    private static <T> T onLoop(NettyLoop loop, Supplier<CompletableFuture<T>> step) {
+        try {
+            return CompletableFuture.supplyAsync(step, loop)
+                    .thenCompose(running -> running)
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private static SslContext loadTls(Config.Tls tls) {
+        try {
+            return SslContextBuilder.forServer(new File(tls.certificate()), new File(tls.key()))
+                    .protocols("TLSv1.3", "TLSv1.2")
+                    .build();
+        } catch (SSLException e) {
+            throw new IllegalArgumentException("cannot use " + tls + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static InetAddress resolve(String host) {
+        try {
+            return InetAddress.getByName(host);
+        } catch (UnknownHostException e) {
+            throw new IllegalArgumentException("cannot advertise " + host + ": no such host", e);
+        }
+    }
+}

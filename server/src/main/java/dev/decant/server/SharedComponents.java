@@ -1,0 +1,20 @@
+package dev.decant.server;
+
+import dev.decant.cassandra.CassandraStore;
+import dev.decant.mover.config.Settings;
+import dev.decant.protocol.port.Ports;
+import dev.decant.server.http.Authorizer;
+import dev.decant.server.monitoring.SiteReports;
+import dev.decant.server.port.PlacementKeyspaces;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+
+/** What every process has, and builds its {@link ProcessRole} from. */
+record SharedComponents(
+        Config config,
+        Settings settings,
+        Ports ports,
+        CassandraStore store,
+        PlacementKeyspaces keyspaces,
+        Authorizer gate,
+        SiteReports reports,
+        PrometheusMeterRegistry meters) {}

@@ -1,0 +1,148 @@
+package dev.decant.server.api;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Version;
+import dev.decant.server.access.Role;
+import dev.decant.server.http.ApiCall;
+import dev.decant.server.http.Problem;
+import dev.decant.server.json.RawJson;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** One entry of a batch. An invalid one has only a problem. */
+record BatchOp(Kind kind, TableRef table, Key key, RawJson document, Version version, Problem problem) {
+    static final int MOST = 1000;
+    static final String TOO_MANY = "batch-too-large";
+
+    private static final int LONGEST_NAME_BYTES = 6 * InputValidation.KEY_BYTES + 2;
+
+    private static final List<String> FIELDS = List.of("op", "table", "tableId", "key", "doc", "version");
+
+    enum Kind {
+        GET,
+        PUT,
+        DELETE,
+        RESTORE
+    }
+
+    /** Throws only for what spoils the whole batch. Touches nothing of the loop's, so any thread may call it. */
+    static List<BatchOp> parseAll(ApiCall call) {
+        return InputValidation.orInvalid(
+                "invalid-body", () -> RawJson.parse(call.body(), json -> readBody(call, json)));
+    }
+
+    private static List<BatchOp> readBody(ApiCall call, JsonParser json) throws IOException {
+        List<BatchOp> ops = null;
+        boolean isObject = json.hasToken(JsonToken.START_OBJECT);
+        while (isObject && json.nextToken() == JsonToken.FIELD_NAME) {
+            if (!json.currentName().equals("ops") || ops != null || json.nextToken() != JsonToken.START_ARRAY) {
+                throw notABatch();
+            }
+            ops = readOps(call, json);
+        }
+        if (ops == null) {
+            throw notABatch();
+        }
+        return ops;
+    }
+
+    private static Problem notABatch() {
+        return Problem.invalid("invalid-body", "send one object whose only field is the array \"ops\"");
+    }
+
+    private static List<BatchOp> readOps(ApiCall call, JsonParser json) throws IOException {
+        List<BatchOp> ops = new ArrayList<>();
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            if (ops.size() == MOST) {
+                throw new Problem(413, TOO_MANY, "send at most 1,000 ops in a batch");
+            }
+            Fields fields = new Fields();
+            fields.read(call.body(), json);
+            try {
+                ops.add(fields.check(call));
+            } catch (Problem problem) {
+                ops.add(new BatchOp(null, null, null, null, null, problem));
+            }
+        }
+        return ops;
+    }
+
+    int bytes() {
+        return document == null ? 0 : document.length();
+    }
+
+    private static final class Fields {
+        private String op = "";
+        private String table;
+        private String key;
+        private RawJson doc;
+        private String tableId;
+        private String version;
+        private final Set<String> seen = new HashSet<>();
+        private boolean hasOtherField;
+
+        void read(byte[] body, JsonParser json) throws IOException {
+            if (!json.hasToken(JsonToken.START_OBJECT)) {
+                json.skipChildren();
+                return;
+            }
+            while (json.nextToken() == JsonToken.FIELD_NAME) {
+                String name = json.currentName();
+                json.nextToken();
+                if (!FIELDS.contains(name) || !seen.add(name)) {
+                    hasOtherField = true;
+                    json.skipChildren();
+                    continue;
+                }
+                switch (name) {
+                    case "op" -> op = text(body, json);
+                    case "table" -> table = text(body, json);
+                    case "key" -> key = text(body, json);
+                    case "version" -> version = text(body, json);
+                    case "tableId" -> tableId = text(body, json);
+                    default -> doc = json.hasToken(JsonToken.VALUE_NULL) ? null : RawJson.skip(body, json);
+                }
+            }
+        }
+
+        /** Empty for anything but a string of a sensible length, and nothing empty is valid. */
+        private static String text(byte[] body, JsonParser json) throws IOException {
+            RawJson value = RawJson.skip(body, json);
+            return value.length() > LONGEST_NAME_BYTES ? "" : value.text().orElse("");
+        }
+
+        BatchOp check(ApiCall call) {
+            Kind kind =
+                    switch (op) {
+                        case "get" -> Kind.GET;
+                        case "put" -> Kind.PUT;
+                        case "delete" -> Kind.DELETE;
+                        case "restore" -> Kind.RESTORE;
+                        default -> throw Problem.invalid("invalid-op", "\"op\" must be get, put, delete or restore");
+                    };
+            boolean restores = kind == Kind.RESTORE;
+            if (hasOtherField || (doc != null && kind != Kind.PUT && !restores) || (version != null) != restores) {
+                throw Problem.invalid(
+                        "invalid-op",
+                        "give op, table, key and perhaps tableId, each once; doc too for a put; doc and version for a restore");
+            }
+            call.require(restores ? Role.OPERATOR : kind == Kind.GET ? Role.READER : Role.WRITER);
+            return new BatchOp(
+                    kind,
+                    InputValidation.table(call.table(table), Optional.ofNullable(tableId)),
+                    InputValidation.key(key),
+                    restores
+                            ? InputValidation.documentIn(doc)
+                            : kind == Kind.PUT ? InputValidation.document(doc) : null,
+                    restores ? InputValidation.version(version) : null,
+                    null);
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package dev.decant.server.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.decant.protocol.documents.Documents;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Version;
+import dev.decant.server.http.ApiCall;
+import dev.decant.server.http.Problem;
+import dev.decant.server.http.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Runs a batch in waves. A wave's ops are on different keys and start together, so that those of one shard share a
+ * statement; the next wave starts when it has ended, so that ops on one key apply in order.
+ *
+ * <p>A batch of gets may ask for a gigabyte. So the answer leaves in parts, at the pace at which the client reads, and
+ * a document that there was no room to keep is read again when its turn comes.
+ */
+final class BatchOpExecutor {
+    private static final int OPS = 512;
+    private static final int FIRST_GETS = 16;
+    private static final int FEWEST_GETS = 4;
+    private static final int WAVE_BYTES = 2 << 20;
+    private static final int PART_BYTES = 256 << 10;
+    private static final Duration LONGEST = Duration.ofMinutes(2);
+    private static final Problem TOO_LATE =
+            new Problem(429, "overloaded", "the batch took too long, so this op was not tried: send it again");
+
+    /** Writes a result's fields. */
+    private interface Result extends Consumer<DocumentJsonWriter> {}
+
+    private static final Result READ_AGAIN = answer -> {};
+
+    private record Name(String table, Key key) {}
+
+    private final ProtocolLoop loop;
+    private final Documents documents;
+    private final ApiCall call;
+    private final List<BatchOp> ops;
+    private final long deadline;
+    private final DocumentJsonWriter answer = new DocumentJsonWriter().add("{\"results\":[");
+    private final CompletableFuture<Reply> reply = new CompletableFuture<>();
+    private final List<CompletableFuture<Result>> results = new ArrayList<>();
+    private int written;
+    private int gets = FIRST_GETS;
+    private long bytesRead;
+
+    BatchOpExecutor(ProtocolLoop loop, Documents documents, ApiCall call, List<BatchOp> ops) {
+        this.loop = loop;
+        this.documents = documents;
+        this.call = call;
+        this.ops = ops;
+        this.deadline = loop.nanos() + LONGEST.toNanos();
+    }
+
+    CompletableFuture<Reply> run() {
+        proceed();
+        return reply;
+    }
+
+    private void proceed() {
+        while (written < results.size() && answer.size() < PART_BYTES) {
+            Result result = results.get(written).join();
+            if (result == READ_AGAIN) {
+                results.set(written, start(ops.get(written), true));
+                proceedAfter(results.get(written));
+                return;
+            }
+            result.accept(answer.add(written == 0 ? "{" : ",{"));
+            answer.add("}");
+            results.set(written++, null);
+        }
+        if (written == ops.size()) {
+            reply.complete(Reply.ok(answer.add("]}").take()));
+        } else if (answer.size() >= PART_BYTES) {
+            proceedAfter(call.sendPart(answer.take()));
+        } else {
+            proceedAfter(startWave());
+        }
+    }
+
+    /** Always by way of the loop, so that a thousand steps that are done at once do not nest. */
+    private void proceedAfter(CompletableFuture<?> step) {
+        step.thenRunAsync(this::proceed, loop).exceptionally(failure -> {
+            reply.completeExceptionally(failure);
+            return null;
+        });
+    }
+
+    private CompletableFuture<Void> startWave() {
+        if (bytesRead > 0) {
+            gets = (int)
+                    Math.max(FEWEST_GETS, Math.min(Math.min(OPS, 4L * gets), gets * (WAVE_BYTES / 2L) / bytesRead));
+        }
+        bytesRead = 0;
+        call.letGo();
+        Set<Name> names = new HashSet<>();
+        int getsLeft = gets;
+        int bytesLeft = WAVE_BYTES;
+        while (results.size() < ops.size() && names.size() < OPS && getsLeft > 0 && bytesLeft > 0) {
+            BatchOp op = ops.get(results.size());
+            if (op.problem() == null && !names.add(new Name(op.table().name(), op.key()))) {
+                break;
+            }
+            getsLeft -= op.kind() == BatchOp.Kind.GET ? 1 : 0;
+            bytesLeft -= op.bytes();
+            results.add(start(op, false));
+        }
+        return CompletableFuture.allOf(results.subList(written, results.size()).toArray(CompletableFuture[]::new));
+    }
+
+    private CompletableFuture<Result> start(BatchOp op, boolean itsTurn) {
+        if (op.problem() != null || loop.nanos() - deadline > 0) {
+            return completedFuture(failed(op.problem() != null ? op.problem() : TOO_LATE));
+        }
+        return completedFuture(op)
+                .thenCompose(valid -> switch (op.kind()) {
+                    case GET -> documents.get(op.table(), op.key()).thenApply(row -> read(row, itsTurn));
+                    case PUT ->
+                        documents
+                                .put(op.table(), op.key(), op.document().bytes())
+                                .thenApply(BatchOpExecutor::stored);
+                    case RESTORE ->
+                        documents
+                                .restore(
+                                        op.table(),
+                                        op.key(),
+                                        op.version(),
+                                        op.document().bytes())
+                                .thenApply(BatchOpExecutor::stored);
+                    case DELETE -> documents.delete(op.table(), op.key()).thenApply(BatchOpExecutor::stored);
+                })
+                // A get may have waited in vain behind the others of a wave that turned out far too large.
+                .exceptionally(failure -> op.kind() == BatchOp.Kind.GET && !itsTurn && isOverfull()
+                        ? READ_AGAIN
+                        : failed(call.problemOf(failure)));
+    }
+
+    private Result read(Optional<Row> found, boolean itsTurn) {
+        if (found.isEmpty()) {
+            return failed(DocumentRoutes.NOT_FOUND);
+        }
+        Row row = found.get();
+        bytesRead += row.bytes();
+        if (!itsTurn && (isOverfull() || !call.tryHold(row.bytes()))) {
+            return READ_AGAIN;
+        }
+        return json -> json.add("\"status\":200,").addVersionAndDocument(row);
+    }
+
+    private boolean isOverfull() {
+        return bytesRead > 2 * WAVE_BYTES;
+    }
+
+    private static Result stored(Version version) {
+        return json -> json.add("\"status\":200,").addVersion(version);
+    }
+
+    private static Result failed(Problem problem) {
+        return json -> json.add("\"status\":" + problem.status() + ",\"code\":")
+                .addText(problem.code())
+                .add(",\"detail\":")
+                .addText(problem.getMessage());
+    }
+}

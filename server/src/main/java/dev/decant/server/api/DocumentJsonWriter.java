@@ -1,0 +1,54 @@
+package dev.decant.server.api;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Version;
+import dev.decant.server.json.Json;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+
+/** JSON around stored documents, which were checked when they came in and go out as they are. */
+final class DocumentJsonWriter {
+    private ByteBuf bytes = Unpooled.buffer(64);
+
+    DocumentJsonWriter add(String syntax) {
+        bytes.writeCharSequence(syntax, US_ASCII);
+        return this;
+    }
+
+    /** A string, or null. */
+    DocumentJsonWriter addText(String text) {
+        bytes.writeBytes(Json.write(text));
+        return this;
+    }
+
+    DocumentJsonWriter addVersion(Version version) {
+        return add("\"version\":\"").add(version.toString()).add("\"");
+    }
+
+    DocumentJsonWriter addVersionAndDocument(Row row) {
+        addVersion(row.version()).add(",\"doc\":");
+        bytes.writeBytes(row.document());
+        return this;
+    }
+
+    /** The document as one string, in which even the spaces around it survive any JSON parser. */
+    DocumentJsonWriter addVersionAndText(Row row) {
+        return addVersion(row.version())
+                .add(",\"doc\":")
+                .addText(UTF_8.decode(row.document()).toString());
+    }
+
+    int size() {
+        return bytes.readableBytes();
+    }
+
+    /** All that was added since it was last taken. */
+    ByteBuf take() {
+        ByteBuf taken = bytes;
+        bytes = Unpooled.buffer(0);
+        return taken;
+    }
+}

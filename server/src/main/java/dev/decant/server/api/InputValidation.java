@@ -1,0 +1,115 @@
+package dev.decant.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Version;
+import dev.decant.server.http.ApiCall;
+import dev.decant.server.http.Problem;
+import dev.decant.server.json.RawJson;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/** The rules for what clients send, which single calls and batches share. */
+final class InputValidation {
+    static final int KEY_BYTES = 1024;
+    static final int DOCUMENT_BYTES = 1 << 20;
+    static final String DOCUMENT_TOO_LARGE = "document-too-large";
+    static final String TABLE_ID = "tableId";
+    static final Duration USUAL_RETAIN = Duration.ofHours(24);
+
+    private static final int LARGEST_PAGE = 1000;
+    private static final int USUAL_PAGE = 100;
+
+    /** With a timestamp that is positive, and low enough that later writes and a purge can go above it. */
+    private static final Pattern VERSION = Pattern.compile("(?!0{16})0[0-9a-f]{31}");
+
+    private InputValidation() {}
+
+    static Key key(String text) {
+        // Half of a surrogate pair would be stored as "?", and so land on another client's key.
+        if (text == null || text.isEmpty() || !isWellFormed(text) || text.getBytes(UTF_8).length > KEY_BYTES) {
+            throw Problem.invalid("invalid-key", "a key must be 1 to 1,024 bytes of well-formed UTF-8");
+        }
+        return Key.of(text);
+    }
+
+    static RawJson document(RawJson value) {
+        if (value == null || !value.isObject()) {
+            throw Problem.invalid("invalid-document", "a document must be one JSON object");
+        }
+        if (value.length() > DOCUMENT_BYTES) {
+            throw tooLarge();
+        }
+        if (!value.isUtf8()) {
+            throw Problem.invalid("invalid-document", "a document must be well-formed UTF-8");
+        }
+        return value;
+    }
+
+    /** A document's text, given as one JSON string so that every byte of it survives. */
+    static RawJson documentIn(RawJson string) {
+        // Each byte of a document takes at most one escape of six.
+        if (string != null && string.length() > 6L * DOCUMENT_BYTES + 2) {
+            throw tooLarge();
+        }
+        byte[] text = Optional.ofNullable(string)
+                .flatMap(RawJson::text)
+                .filter(InputValidation::isWellFormed)
+                .orElseThrow(() -> Problem.invalid("invalid-document", "give the document's text as a string"))
+                .getBytes(UTF_8);
+        if (text.length > DOCUMENT_BYTES) {
+            throw tooLarge();
+        }
+        DocumentRoutes.check(text);
+        return new RawJson(text, 0, text.length);
+    }
+
+    static Version version(String text) {
+        if (!VERSION.matcher(text).matches()) {
+            throw Problem.invalid("invalid-version", "give a version just as a scan showed it");
+        }
+        return new Version(HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 16, 32));
+    }
+
+    static boolean flag(ApiCall call, String name) {
+        String value = call.query(name).orElse("false");
+        if (!value.equals("true") && !value.equals("false")) {
+            throw Problem.invalid("invalid-" + name, name + " must be true or false");
+        }
+        return value.equals("true");
+    }
+
+    private static Problem tooLarge() {
+        return new Problem(413, DOCUMENT_TOO_LARGE, "send a document of at most " + DOCUMENT_BYTES + " bytes");
+    }
+
+    private static boolean isWellFormed(String text) {
+        return text.codePoints().noneMatch(c -> c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE);
+    }
+
+    static <T> T orInvalid(String code, Supplier<T> parse) {
+        try {
+            return parse.get();
+        } catch (IllegalArgumentException e) {
+            throw Problem.invalid(code, e.getMessage());
+        }
+    }
+
+    /** The path's table, and only the one with the query's {@code tableId} if there is one. */
+    static TableRef table(ApiCall call) {
+        return table(call.table(), call.query(TABLE_ID));
+    }
+
+    static TableRef table(String name, Optional<String> id) {
+        return orInvalid("invalid-table-id", () -> TableRef.parse(name, id));
+    }
+
+    static int limit(ApiCall call) {
+        return call.query("limit", 1, LARGEST_PAGE, USUAL_PAGE);
+    }
+}

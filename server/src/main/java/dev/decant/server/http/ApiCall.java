@@ -1,0 +1,117 @@
+package dev.decant.server.http;
+
+import dev.decant.server.access.Grant;
+import dev.decant.server.access.Role;
+import dev.decant.server.json.Json;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A request as its handler sees it. What is wrong with it is thrown as a {@link Problem}. */
+public final class ApiCall {
+    static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+
+    private final HttpExchange exchange;
+    private final Grant grant;
+    private final byte[] body;
+
+    ApiCall(HttpExchange exchange, Grant grant, byte[] body) {
+        this.exchange = exchange;
+        this.grant = grant;
+        this.body = body;
+    }
+
+    public Grant grant() {
+        return grant;
+    }
+
+    /** For what needs more than the route's role. */
+    public void require(Role role) {
+        Authorizer.requireRole(grant, role);
+    }
+
+    public String path(String name) {
+        return exchange.parameter(name).orElseThrow();
+    }
+
+    /** The path's table: well formed, and one that the token may touch. */
+    public String table() {
+        return exchange.table();
+    }
+
+    /** For a table that is named elsewhere than in the path. */
+    public String table(String name) {
+        return Authorizer.requireTable(grant, name);
+    }
+
+    public Optional<String> query(String name) {
+        return target().parameter(name);
+    }
+
+    public int query(String name, int least, int most, int otherwise) {
+        Optional<String> text = query(name);
+        if (text.isEmpty()) {
+            return otherwise;
+        }
+        long value = text.get().matches("[0-9]{1,10}") ? Long.parseLong(text.get()) : -1;
+        if (value < least || value > most) {
+            throw Problem.invalid(
+                    "invalid-" + name, "%s must be a whole number from %d to %d".formatted(name, least, most));
+        }
+        return (int) value;
+    }
+
+    /** Several lines of one header count as one, with commas between. */
+    public Optional<String> header(String name) {
+        HttpHeaders headers = exchange.head().headers();
+        return headers.contains(name) ? Optional.of(String.join(",", headers.getAll(name))) : Optional.empty();
+    }
+
+    public Optional<String> idempotencyKey() {
+        return header(IDEMPOTENCY_KEY).filter(key -> !key.isEmpty());
+    }
+
+    public byte[] body() {
+        return body;
+    }
+
+    /** No body at all is taken as an object with no fields. */
+    public <T> T body(Class<T> type) {
+        try {
+            return Json.read(body.length == 0 ? new byte[] {'{', '}'} : body, type);
+        } catch (IllegalArgumentException e) {
+            throw Problem.invalid("invalid-body", e.getMessage());
+        }
+    }
+
+    /** Counts bytes that were read for the answer until they are sent. Throws a 429 if there is no room for them. */
+    public void hold(int bytes) {
+        if (!tryHold(bytes)) {
+            throw Problem.overloaded(RequestAdmission.ANSWERS);
+        }
+    }
+
+    public boolean tryHold(int bytes) {
+        return exchange.share().holdAnswer(bytes);
+    }
+
+    /** What was held has been sent. */
+    public void letGo() {
+        exchange.share().releaseAnswer();
+    }
+
+    /** For a failure that is only part of the answer. It is logged as that of a whole request would be. */
+    public Problem problemOf(Throwable failure) {
+        return exchange.problemOf(failure);
+    }
+
+    /** Sends the start of a 200 in JSON, which the handler's reply will end. Done when the socket has taken it. */
+    public CompletableFuture<Void> sendPart(ByteBuf json) {
+        return exchange.sendPart(json);
+    }
+
+    RequestTarget target() {
+        return exchange.target();
+    }
+}

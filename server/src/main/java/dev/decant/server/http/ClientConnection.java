@@ -1,0 +1,134 @@
+package dev.decant.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** One client's socket: one exchange at a time, in order. What cannot be handled yet is left in the socket. */
+final class ClientConnection extends ChannelInboundHandlerAdapter {
+    private final HttpListener listener;
+    private final Channel channel;
+    private final Queue<HttpObject> unread = new ArrayDeque<>(4);
+    private HttpExchange exchange;
+    private boolean delivering;
+    private boolean closing;
+    private long idleSince;
+
+    ClientConnection(HttpListener listener, Channel channel) {
+        this.listener = listener;
+        this.channel = channel;
+        this.idleSince = listener.now();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (closing || !(message instanceof HttpObject object)) {
+            ReferenceCountUtil.release(message);
+            return;
+        }
+        unread.add(object);
+        deliver();
+    }
+
+    void deliver() {
+        if (delivering) {
+            return;
+        }
+        delivering = true;
+        try {
+            while (!unread.isEmpty() && (exchange == null || exchange.wantsBody())) {
+                deliver(unread.remove());
+            }
+        } finally {
+            delivering = false;
+        }
+        channel.config().setAutoRead(unread.isEmpty());
+    }
+
+    private void deliver(HttpObject object) {
+        try {
+            if (exchange == null && object instanceof HttpRequest head) {
+                exchange = new HttpExchange(listener, this, head);
+                exchange.begin();
+            } else if (exchange != null && object instanceof HttpContent piece) {
+                exchange.receive(piece);
+            } else {
+                close();
+            }
+        } finally {
+            ReferenceCountUtil.release(object);
+        }
+    }
+
+    ChannelFuture send(HttpObject object) {
+        return channel.writeAndFlush(object);
+    }
+
+    void exchangeEnded(boolean keepAlive) {
+        exchange = null;
+        idleSince = listener.now();
+        if (keepAlive) {
+            deliver();
+        } else {
+            close();
+        }
+    }
+
+    ChannelFuture close() {
+        dropUnread();
+        return channel.close();
+    }
+
+    private void dropUnread() {
+        closing = true;
+        unread.forEach(ReferenceCountUtil::release);
+        unread.clear();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        dropUnread();
+        listener.closed(this);
+        if (exchange != null) {
+            exchange.abandon();
+        }
+    }
+
+    /** A reset, or a failed TLS handshake: the client's affair, and no reason to log. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        close();
+    }
+
+    /** A client that neither sends its body nor reads its answer would hold its share for ever. */
+    void closeIfStalledSince(long nanos) {
+        if (exchange != null && exchange.hasWaitedForClientSince(nanos)) {
+            exchange.abandon();
+            close();
+        }
+    }
+
+    boolean isOpen() {
+        return !closing;
+    }
+
+    boolean isIdle() {
+        return exchange == null && !closing;
+    }
+
+    /** Closing it loses no work. */
+    boolean isExpendable() {
+        return !closing && (exchange == null || exchange.isRefused());
+    }
+
+    long idleSince() {
+        return idleSince;
+    }
+}

@@ -1,0 +1,323 @@
+package dev.decant.server.http;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.server.access.Grant;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One request and its answer. Its body is not read, let alone kept, before it has a token and room. */
+final class HttpExchange {
+    private static final Logger LOG = LoggerFactory.getLogger("http");
+    private static final byte[] NO_BODY = {};
+    private static final long MOST_DISCARDED_BYTES = 128 << 20;
+
+    enum Phase {
+        ADMITTING,
+        RECEIVING,
+        /** Refused, but many clients listen only once they have sent all, and closing on them loses the answer. */
+        DISCARDING,
+        WORKING,
+        SENDING
+    }
+
+    private final HttpListener listener;
+    private final ClientConnection connection;
+    private final HttpRequest head;
+    private final RequestTarget target;
+    private final Route route;
+    private final RequestAdmission.Share share;
+    private final String id;
+    private final long beganAt;
+
+    private Phase phase = Phase.ADMITTING;
+    private long phaseBeganAt;
+    private Grant grant;
+    private String table;
+    private byte[] body = NO_BODY;
+    private long received;
+    private Throwable refusal;
+    private boolean keepAlive;
+    private boolean streaming;
+
+    HttpExchange(HttpListener listener, ClientConnection connection, HttpRequest head) {
+        this.listener = listener;
+        this.connection = connection;
+        this.head = head;
+        this.target = RequestTarget.of(head.uri());
+        this.route = listener.routes().find(head.method(), target.segments());
+        this.share = listener.capacity().new Share();
+        this.id = listener.nextRequestId();
+        this.beganAt = listener.now();
+        this.keepAlive = HttpUtil.isKeepAlive(head) && head.protocolVersion().isKeepAliveDefault();
+    }
+
+    void begin() {
+        if (head.decoderResult().isFailure()) {
+            giveUp(malformed(head.decoderResult().cause()));
+            return;
+        }
+        ResourceBudget.GRANTED.thenCompose(now -> admit()).whenComplete((admitted, failure) -> awaitBody(failure));
+    }
+
+    private CompletableFuture<Void> admit() {
+        long length = HttpUtil.getContentLength(head, 0L);
+        if (route.role() == null) {
+            route.requireRoomFor(length);
+            return ResourceBudget.GRANTED;
+        }
+        return listener.gate().identify(head).thenCompose(identified -> {
+            grant = identified;
+            table = listener.gate().authorize(grant, this);
+            route.requireRoomFor(length);
+            return share.enter(grant, route.lane(), length)
+                    .thenRun(() -> body = length == 0 ? NO_BODY : new byte[(int) length]);
+        });
+    }
+
+    private void awaitBody(Throwable failure) {
+        boolean waitsForUs = HttpUtil.is100ContinueExpected(head);
+        if (!connection.isOpen()) {
+            giveUp(bodyNeverCame());
+        } else if (failure != null && waitsForUs) {
+            giveUp(failure);
+        } else {
+            if (waitsForUs) {
+                connection.send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            }
+            refusal = failure;
+            enter(failure == null ? Phase.RECEIVING : Phase.DISCARDING);
+            connection.deliver();
+        }
+    }
+
+    boolean wantsBody() {
+        return phase == Phase.RECEIVING || phase == Phase.DISCARDING;
+    }
+
+    void receive(HttpContent piece) {
+        if (piece.decoderResult().isFailure()) {
+            giveUp(malformed(piece.decoderResult().cause()));
+            return;
+        }
+        if (phase == Phase.RECEIVING) {
+            keep(piece.content());
+        }
+        received += piece.content().readableBytes();
+        if (piece instanceof LastHttpContent && phase == Phase.RECEIVING) {
+            work();
+        } else if (piece instanceof LastHttpContent) {
+            send(replyTo(refusal));
+        } else if (received > MOST_DISCARDED_BYTES) {
+            giveUp(refusal);
+        }
+    }
+
+    private void keep(ByteBuf bytes) {
+        int length = (int) received + bytes.readableBytes();
+        try {
+            if (length > body.length) {
+                route.requireRoomFor(length);
+                share.growBodyTo(length + length / 2);
+                body = Arrays.copyOf(body, length + length / 2);
+            }
+            bytes.getBytes(bytes.readerIndex(), body, (int) received, bytes.readableBytes());
+        } catch (Problem problem) {
+            refusal = problem;
+            body = NO_BODY;
+            enter(Phase.DISCARDING);
+        }
+    }
+
+    private void work() {
+        enter(Phase.WORKING);
+        ApiCall call = new ApiCall(this, grant, received == body.length ? body : Arrays.copyOf(body, (int) received));
+        body = NO_BODY;
+        ResourceBudget.GRANTED.thenCompose(now -> answer(call)).whenComplete((reply, failure) -> {
+            share.worked(listener.now() - phaseBeganAt);
+            send(failure == null ? reply : replyTo(failure));
+        });
+    }
+
+    private CompletableFuture<Reply> answer(ApiCall call) {
+        route.requireRoomFor(received);
+        if (listener.routes().isKnown(route)) {
+            UnsupportedInputCheck.refuse(route, target, head.headers(), call.body());
+        }
+        return route.isOperatorAction()
+                ? listener.gate().answerOnRecord(this, call)
+                : route.handler().answer(call);
+    }
+
+    Reply replyTo(Throwable failure) {
+        return problemOf(failure).reply();
+    }
+
+    /** The log gets the route's pattern, never the path or a header, so tokens stay out of it. */
+    Problem problemOf(Throwable failure) {
+        Problem problem = Problem.of(failure);
+        if (problem.status() >= 500) {
+            LOG.atWarn()
+                    .addKeyValue("requestId", id)
+                    .addKeyValue("route", route.method() + " " + route.pattern())
+                    .addKeyValue("table", table)
+                    .addKeyValue("code", problem.code())
+                    .addKeyValue("detail", problem.getMessage())
+                    .setCause(problem.getCause())
+                    .log("request-failed");
+            return grant == null
+                    ? problem
+                    : new Problem(problem.status(), problem.code(), grant.show(problem.getMessage()));
+        }
+        return problem;
+    }
+
+    CompletableFuture<Void> sendPart(ByteBuf json) {
+        if (!head.protocolVersion().isKeepAliveDefault()) {
+            throw new Unavailable("an answer this large needs HTTP/1.1");
+        }
+        if (!streaming) {
+            streaming = true;
+            HttpHeaders headers = stamp(Reply.ok(Unpooled.EMPTY_BUFFER).headers())
+                    .add(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+            connection.send(new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers));
+        }
+        enter(Phase.SENDING);
+        CompletableFuture<Void> sent = new CompletableFuture<>();
+        connection.send(new DefaultHttpContent(json)).addListener(write -> {
+            enter(Phase.WORKING);
+            if (write.isSuccess()) {
+                sent.complete(null);
+            } else {
+                sent.completeExceptionally(new Unavailable("the client stopped reading"));
+            }
+        });
+        return sent;
+    }
+
+    private void send(Reply reply) {
+        enter(Phase.SENDING);
+        write(reply).addListener(write -> {
+            share.release();
+            listener.answered(route, reply.status(), listener.now() - beganAt);
+            connection.exchangeEnded(keepAlive && write.isSuccess());
+        });
+    }
+
+    private ChannelFuture write(Reply reply) {
+        if (streaming) {
+            // Once a 200 has begun, only a broken connection can say that it failed.
+            return reply.status() == 200
+                    ? connection.send(new DefaultLastHttpContent(reply.body()))
+                    : connection.close();
+        }
+        HttpHeaders headers = stamp(reply.headers());
+        if (reply.status() != HttpResponseStatus.NOT_MODIFIED.code()) {
+            headers.addInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().readableBytes());
+        }
+        return connection.send(new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(reply.status()),
+                reply.body(),
+                headers,
+                EmptyHttpHeaders.INSTANCE));
+    }
+
+    private HttpHeaders stamp(HttpHeaders headers) {
+        keepAlive &= !listener.isDraining();
+        if (!keepAlive) {
+            headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        }
+        return headers.add(Authorizer.SITE_HEADER, listener.gate().site()).add("X-Request-Id", id);
+    }
+
+    /** Answers without the rest of the body, after which nobody knows where the next request would begin. */
+    private void giveUp(Throwable failure) {
+        keepAlive = false;
+        send(replyTo(failure));
+    }
+
+    /** The connection has closed, or the client has taken too long. Work under way still runs to its end. */
+    void abandon() {
+        if (wantsBody()) {
+            giveUp(bodyNeverCame());
+        }
+    }
+
+    /** It has been refused, and is only being heard out. */
+    boolean isRefused() {
+        return phase == Phase.DISCARDING;
+    }
+
+    boolean hasWaitedForClientSince(long nanos) {
+        return (wantsBody() || phase == Phase.SENDING) && phaseBeganAt - nanos < 0;
+    }
+
+    private void enter(Phase next) {
+        phase = next;
+        phaseBeganAt = listener.now();
+    }
+
+    private static Problem bodyNeverCame() {
+        return new Problem(408, "body-too-slow", "send the whole body within a minute");
+    }
+
+    private static Problem malformed(Throwable cause) {
+        if (cause instanceof TooLongHttpLineException) {
+            return new Problem(414, "path-too-long", "send a shorter path: a key has at most 1,024 bytes");
+        } else if (cause instanceof TooLongHttpHeaderException) {
+            return new Problem(431, "headers-too-large", "send fewer or shorter headers");
+        }
+        return Problem.invalid("malformed-request", "send a well-formed HTTP/1.1 request");
+    }
+
+    Optional<String> parameter(String name) {
+        return Optional.ofNullable(route.parameter(name, target.segments()))
+                .map(raw -> RequestTarget.decode(raw, name));
+    }
+
+    HttpRequest head() {
+        return head;
+    }
+
+    RequestTarget target() {
+        return target;
+    }
+
+    Route route() {
+        return route;
+    }
+
+    RequestAdmission.Share share() {
+        return share;
+    }
+
+    String table() {
+        return table;
+    }
+
+    String id() {
+        return id;
+    }
+}

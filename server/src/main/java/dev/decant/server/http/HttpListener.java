@@ -1,0 +1,187 @@
+package dev.decant.server.http;
+
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.server.monitoring.RequestMetrics;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** A process's HTTP port, from the first connection to the last answer. */
+public final class HttpListener {
+    private static final int MOST_CONNECTIONS = 8192;
+    private static final int LINE_BYTES = 8 << 10;
+    private static final int HEADER_BYTES = 8 << 10;
+    private static final int PIECE_BYTES = 64 << 10;
+    private static final Duration CLIENT_PATIENCE = Duration.ofMinutes(1);
+    private static final Duration SWEEP_EVERY = Duration.ofSeconds(5);
+    private static final Duration LAST_REQUESTS_TAKE = Duration.ofSeconds(20);
+    private static final Duration QUIET_BEFORE_CLOSING = Duration.ofSeconds(1);
+    private static final Duration LOOK_EVERY = Duration.ofMillis(200);
+
+    private final ProtocolLoop loop;
+    private final Routes routes;
+    private final Authorizer gate;
+    private final RequestMetrics traffic;
+    private final RequestAdmission capacity;
+    private final Set<ClientConnection> connections = new HashSet<>();
+    private final String run;
+    private long requests;
+    private long lastRequestAt;
+    private Channel port;
+    private boolean draining;
+
+    public HttpListener(Routes routes, Authorizer gate, RequestMetrics traffic) {
+        this.loop = gate.loop();
+        this.lastRequestAt = loop.nanos();
+        this.routes = routes;
+        this.gate = gate;
+        this.traffic = traffic;
+        this.capacity = new RequestAdmission(loop, Runtime.getRuntime().maxMemory());
+        this.run = HexFormat.of().toHexDigits(loop.random().nextLong(), 10) + "-";
+        traffic.watchConnections(connections);
+    }
+
+    /** Gives the address that it got. */
+    public CompletableFuture<InetSocketAddress> listen(
+            EventLoop thread, InetSocketAddress address, Optional<SslContext> tls) {
+        CompletableFuture<InetSocketAddress> bound = new CompletableFuture<>();
+        var binding = new ServerBootstrap()
+                .group(thread)
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        accept(channel, tls);
+                    }
+                })
+                .bind(address);
+        binding.addListener(result -> {
+            if (result.isSuccess()) {
+                port = binding.channel();
+                sweep();
+                bound.complete((InetSocketAddress) port.localAddress());
+            } else {
+                bound.completeExceptionally(result.cause());
+            }
+        });
+        return bound;
+    }
+
+    private void accept(Channel channel, Optional<SslContext> tls) {
+        if (connections.size() >= MOST_CONNECTIONS && !closeLongestIdle()) {
+            channel.close();
+            return;
+        }
+        ClientConnection connection = new ClientConnection(this, channel);
+        connections.add(connection);
+        tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
+        HttpDecoderConfig limits = new HttpDecoderConfig()
+                .setMaxInitialLineLength(LINE_BYTES)
+                .setMaxHeaderSize(HEADER_BYTES)
+                .setMaxChunkSize(PIECE_BYTES);
+        channel.pipeline().addLast(new HttpServerCodec(limits), connection);
+    }
+
+    /** Idle connections have no timeout, which could cross a request on its way. They go only to make room,
+     * as do those that still send a request which has been refused. */
+    private boolean closeLongestIdle() {
+        Optional<ClientConnection> longest = connections.stream()
+                .filter(ClientConnection::isExpendable)
+                .min(Comparator.comparingLong(ClientConnection::idleSince));
+        longest.ifPresent(ClientConnection::close);
+        return longest.isPresent();
+    }
+
+    private void sweep() {
+        long since = now() - CLIENT_PATIENCE.toNanos();
+        List.copyOf(connections).forEach(connection -> connection.closeIfStalledSince(since));
+        loop.after(SWEEP_EVERY, this::sweep);
+    }
+
+    /**
+     * Ends without failing a request. For the length of the notice all is served, while balancers see that this server
+     * is not ready. Then new connections are refused, which a client knows to have changed nothing, and each answer
+     * closes its connection. In the other order clients would reconnect, and be reset as the port closed on them.
+     */
+    public CompletableFuture<Void> drain(Duration notice) {
+        CompletableFuture<Void> drained = new CompletableFuture<>();
+        loop.after(notice, () -> {
+            port.close();
+            draining = true;
+            closeWhenQuiet(now() + LAST_REQUESTS_TAKE.toNanos(), drained);
+        });
+        return drained;
+    }
+
+    private void closeWhenQuiet(long deadline, CompletableFuture<Void> drained) {
+        loop.after(LOOK_EVERY, () -> {
+            boolean late = now() - deadline > 0;
+            // While any client still sends, it may take any connection from its pool, however long that has been idle.
+            long quietSince = now() - QUIET_BEFORE_CLOSING.toNanos();
+            boolean quiet = lastRequestAt - quietSince < 0;
+            for (ClientConnection connection : List.copyOf(connections)) {
+                if (late || (quiet && connection.isIdle() && connection.idleSince() - quietSince < 0)) {
+                    connection.close();
+                }
+            }
+            if (late || connections.isEmpty()) {
+                drained.complete(null);
+            } else {
+                closeWhenQuiet(deadline, drained);
+            }
+        });
+    }
+
+    void closed(ClientConnection connection) {
+        connections.remove(connection);
+    }
+
+    void answered(Route route, int status, long nanos) {
+        traffic.count(route.method().name(), route.pattern(), status, nanos);
+        if (route.lane() == Route.Lane.DOCUMENT) {
+            traffic.sample(route.method().equals(HttpMethod.GET), nanos);
+        }
+    }
+
+    String nextRequestId() {
+        lastRequestAt = now();
+        return run + Long.toString(++requests, Character.MAX_RADIX);
+    }
+
+    boolean isDraining() {
+        return draining;
+    }
+
+    long now() {
+        return loop.nanos();
+    }
+
+    Routes routes() {
+        return routes;
+    }
+
+    Authorizer gate() {
+        return gate;
+    }
+
+    RequestAdmission capacity() {
+        return capacity;
+    }
+}

@@ -1,0 +1,131 @@
+package dev.decant.server.http;
+
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.server.access.Grant;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Bounds all that requests in flight hold, so that an overload is answered with 429s and not with a dead server. */
+final class RequestAdmission {
+    static final String ANSWERS = "large answers waiting to be read";
+    private static final int MOST_SCANS_AND_BATCHES = 32;
+
+    /** A scan holds up to half of this while it reads, whatever the sizes of its documents. A batch holds less. */
+    private static final int HEAP_PER_SCAN = 16 << 20;
+
+    /** Bodies and answers this small are bounded by the number of requests alone. */
+    private static final int SMALL_BYTES = 8 << 10;
+
+    private static final int CONTROL_CALLS = 512;
+
+    private static final int FEWEST_DOCUMENT_CALLS = 256;
+    private static final int MOST_DOCUMENT_CALLS = 2048;
+    private static final Duration SHORT_WAIT = Duration.ofSeconds(1);
+    private static final Duration LONG_WAIT = Duration.ofSeconds(10);
+    private static final Duration SLOW = Duration.ofMillis(1500);
+    private static final int CALLS_A_VERDICT = 64;
+
+    private final ProtocolLoop loop;
+    private final ResourceBudget control;
+    private final ResourceBudget documents;
+    private final ResourceBudget scansAndBatches;
+    private final ResourceBudget bodies;
+    private final ResourceBudget answers;
+    private int judged;
+    private int slow;
+
+    RequestAdmission(ProtocolLoop loop, long heapBytes) {
+        this.loop = loop;
+        long bytes = Math.min(heapBytes / 8, 256 << 20);
+        control = new ResourceBudget(loop, "calls on tables and moves", CONTROL_CALLS, LONG_WAIT);
+        documents = new ResourceBudget(loop, "calls on documents", MOST_DOCUMENT_CALLS, SHORT_WAIT);
+        scansAndBatches = new ResourceBudget(loop, "scans and batches", scansAndBatches(heapBytes), LONG_WAIT);
+        bodies = new ResourceBudget(loop, "large requests", bytes, LONG_WAIT);
+        answers = new ResourceBudget(loop, ANSWERS, 2 * bytes, Duration.ZERO);
+    }
+
+    static long scansAndBatches(long heapBytes) {
+        return Math.min(MOST_SCANS_AND_BATCHES, heapBytes / HEAP_PER_SCAN);
+    }
+
+    /**
+     * When most calls are slow, storage has a queue, and more calls would only time out in it and crowd out the lease.
+     * Most, and not some: one table with a dead ring must not shut out the others.
+     */
+    private void judge(long nanos) {
+        slow += nanos > SLOW.toNanos() ? 1 : 0;
+        if (++judged < CALLS_A_VERDICT) {
+            return;
+        }
+        long size = 2 * slow > judged ? documents.size() * 9 / 10 : documents.size() + CALLS_A_VERDICT / 4;
+        documents.resize(Math.max(FEWEST_DOCUMENT_CALLS, Math.min(MOST_DOCUMENT_CALLS, size)));
+        judged = 0;
+        slow = 0;
+    }
+
+    /** What one request holds. */
+    final class Share {
+        private String token;
+        private ResourceBudget lane;
+        private long bodyBytes;
+        private long answerBytes;
+
+        /** Always the lane first and then the bytes, so that no two requests wait for each other. */
+        CompletableFuture<Void> enter(Grant grant, Route.Lane which, long length) {
+            token = grant.actor();
+            ResourceBudget wanted =
+                    switch (which) {
+                        case CONTROL -> control;
+                        case DOCUMENT -> documents;
+                        case MANY_DOCUMENTS -> scansAndBatches;
+                    };
+            return wanted.take(token, 1).thenCompose(turn -> {
+                lane = wanted;
+
+                return length <= SMALL_BYTES
+                        ? ResourceBudget.GRANTED
+                        : bodies.take(token, length).thenRun(() -> bodyBytes = length);
+            });
+        }
+
+        /** For a body whose length was not told. It cannot wait: it holds bytes that those ahead of it wait for. */
+        void growBodyTo(long length) {
+            if (length > SMALL_BYTES && length > bodyBytes) {
+                if (!bodies.tryTake(token, length - bodyBytes)) {
+                    throw bodies.refusal();
+                }
+                bodyBytes = length;
+            }
+        }
+
+        boolean holdAnswer(long bytes) {
+            if (bytes <= SMALL_BYTES && lane == documents) {
+                return true;
+            }
+            boolean fits = answers.tryTake(token, bytes);
+            answerBytes += fits ? bytes : 0;
+            return fits;
+        }
+
+        void releaseAnswer() {
+            answers.giveBack(token, answerBytes);
+            answerBytes = 0;
+        }
+
+        /** Only the work is timed: a client that sends or reads slowly says nothing about storage. */
+        void worked(long nanos) {
+            if (lane == documents) {
+                judge(nanos);
+            }
+        }
+
+        void release() {
+            releaseAnswer();
+            bodies.giveBack(token, bodyBytes);
+
+            if (lane != null) {
+                lane.giveBack(token, 1);
+            }
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package dev.decant.server.http;
+
+import dev.decant.protocol.port.ProtocolLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A bounded amount of something, with a short line in front: a burst waits, and an overload is refused.
+ *
+ * <p>No token can shut out another, however slowly it sends or reads. Each has a line of its own, and may hold only twice
+ * what it leaves free. So one token alone gets {@code size}, a second a third of that, and all together half as much
+ * again as one.
+ */
+final class ResourceBudget {
+    static final CompletableFuture<Void> GRANTED = CompletableFuture.completedFuture(null);
+
+    private static final int LONGEST_LINE = 1024;
+    private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+    private record Waiter(long amount, long since, CompletableFuture<Void> turn) {}
+
+    private final ProtocolLoop loop;
+    private final String what;
+    private final Duration patience;
+    private final Map<String, Long> held = new HashMap<>();
+
+    /** None is empty. */
+    private final Map<String, Queue<Waiter>> lines = new LinkedHashMap<>();
+
+    private long size;
+    private long taken;
+    private boolean watching;
+
+    ResourceBudget(ProtocolLoop loop, String what, long size, Duration patience) {
+        this.loop = loop;
+        this.what = what;
+        this.size = size;
+        this.patience = patience;
+    }
+
+    /** Fails with a 429 if its turn does not come in time. */
+    CompletableFuture<Void> take(String token, long amount) {
+        if (!lines.containsKey(token) && tryTake(token, amount)) {
+            return GRANTED;
+        }
+        Queue<Waiter> line = lines.computeIfAbsent(token, first -> new ArrayDeque<>());
+        if (line.size() >= LONGEST_LINE) {
+            return CompletableFuture.failedFuture(refusal());
+        }
+        Waiter waiter = new Waiter(amount, loop.nanos(), new CompletableFuture<>());
+        line.add(waiter);
+        watchLines();
+        return waiter.turn();
+    }
+
+    /** One taker alone always fits, however large. A token's first take needs only to fit. */
+    boolean tryTake(String token, long amount) {
+        long has = held.getOrDefault(token, 0L);
+        long freeTwice = 3 * size - 2 * (taken + amount);
+        boolean fits = taken == 0 || freeTwice >= (has == 0 ? 0 : has + amount);
+        if (fits) {
+            add(token, amount);
+        }
+        return fits;
+    }
+
+    void giveBack(String token, long amount) {
+        if (amount > 0) {
+            add(token, -amount);
+            serveLines();
+        }
+    }
+
+    private void add(String token, long amount) {
+        taken += amount;
+        if (held.merge(token, amount, Long::sum) == 0) {
+            held.remove(token);
+        }
+    }
+
+    void resize(long newSize) {
+        size = newSize;
+        serveLines();
+    }
+
+    long size() {
+        return size;
+    }
+
+    Problem refusal() {
+        return Problem.overloaded(what);
+    }
+
+    private void serveLines() {
+        lines.forEach((token, line) -> {
+            while (!line.isEmpty() && tryTake(token, line.element().amount())) {
+                CompletableFuture<Void> turn = line.remove().turn();
+                // Not on this stack: a waiter that fails at once gives back, and so would nest one call for each
+                // waiter.
+                loop.execute(() -> turn.complete(null));
+            }
+        });
+        lines.values().removeIf(Queue::isEmpty);
+    }
+
+    private void watchLines() {
+        if (watching || lines.isEmpty()) {
+            return;
+        }
+        watching = true;
+        loop.after(LOOK_EVERY, () -> {
+            watching = false;
+            lines.values().forEach(this::refuseTheLate);
+            serveLines();
+            watchLines();
+        });
+    }
+
+    private void refuseTheLate(Queue<Waiter> line) {
+        while (!line.isEmpty() && loop.nanos() - line.element().since() > patience.toNanos()) {
+            CompletableFuture<Void> turn = line.remove().turn();
+            loop.execute(() -> turn.completeExceptionally(refusal()));
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package dev.decant.server.monitoring;
+
+import dev.decant.mover.config.Settings;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.PlacementName;
+import dev.decant.protocol.support.Async;
+import dev.decant.server.json.Json;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * One mover of each site sums up the site's pulses and disks in one line, and only that line crosses to the others.
+ * It stays when the site is cut off, and its age shows it.
+ */
+public final class SiteReports {
+    public static final Duration EVERY = Duration.ofSeconds(3);
+
+    private static final MetadataPartition PARTITION = MetadataPartition.everywhere("site-reports");
+    private static final int MOST_PULSES = 4096;
+    private static final Duration SILENT_AFTER = ProcessHealth.EVERY.multipliedBy(3);
+
+    public record Disk(String placement, long usedBytes, long freeBytes) {}
+
+    /** One that has gone silent is not ready, and has no traffic. */
+    public record Process(
+            String name,
+            String role,
+            String url,
+            boolean ready,
+            double ageSeconds,
+            double requestsPerSecond,
+            double readP99Millis,
+            double writeP99Millis,
+            double moveMbPerSecond) {}
+
+    public record Report(long atMillis, List<Process> processes, List<Disk> disks) {
+        public Report {
+            processes = List.copyOf(processes);
+            disks = List.copyOf(disks);
+        }
+    }
+
+    /** When this process first saw a pulse's counter, by its own steady clock. */
+    private record Sighting(long counter, long nanos) {}
+
+    private final Ports ports;
+    private final Settings settings;
+    private final Supplier<Collection<String>> placements;
+    private Map<String, Sighting> sightings = Map.of();
+    private long lookedAt;
+
+    public SiteReports(Ports ports, Settings settings, Supplier<Collection<String>> placements) {
+        this.ports = ports;
+        this.settings = settings;
+        this.placements = placements;
+    }
+
+    public Collection<String> placements() {
+        return placements.get();
+    }
+
+    /** The latest report of each site that has ever been heard from. */
+    public CompletableFuture<Map<String, Report>> read() {
+        return ports.metadata().read(PARTITION, "", MOST_PULSES).thenApply(lines -> {
+            Map<String, Report> reports = new TreeMap<>();
+            lines.forEach(
+                    line -> Json.readStored(line.value(), Report.class).ifPresent(it -> reports.put(line.key(), it)));
+            return reports;
+        });
+    }
+
+    /** For a mover to call regularly. It writes only if no mover that is heard from comes before it by name. */
+    public CompletableFuture<Void> publish(List<Process> processes) {
+        boolean anotherDoes = processes.stream()
+                .anyMatch(it ->
+                        it.ready() && "mover".equals(it.role()) && it.name().compareTo(settings.name()) < 0);
+        return anotherDoes ? Async.done() : disks().thenCompose(disks -> write(processes, disks));
+    }
+
+    /** Above the last report, so that one from a fast clock does not hide those after it. */
+    private CompletableFuture<Void> write(List<Process> processes, List<Disk> disks) {
+        return ports.metadata().read(PARTITION, settings.site(), 1).thenCompose(last -> {
+            long stamp = 1 + last.stream().mapToLong(MetadataRow::stamp).max().orElse(0);
+            Report report = new Report(ports.loop().wallMicros() / 1000, processes, disks);
+            return ports.metadata().write(PARTITION, List.of(new MetadataRow(settings.site(), stamp, encode(report))));
+        });
+    }
+
+    /** This site's, by name. Of a process that was restarted, the run that was heard last. */
+    public CompletableFuture<List<Process>> processes() {
+        return ports.metadata().read(ProcessHealth.PARTITION, "", MOST_PULSES).thenApply(lines -> {
+            Map<String, Sighting> seen = new HashMap<>();
+            Map<String, Process> byName = new TreeMap<>();
+            for (MetadataRow line : lines) {
+                Json.readStored(line.value(), ProcessHealth.Beat.class).ifPresent(beat -> {
+                    Sighting sighting = sight(line, beat);
+                    seen.put(line.key(), sighting);
+                    byName.merge(
+                            beat.who().name(),
+                            describe(beat, Duration.ofNanos(ports.loop().nanos() - sighting.nanos())),
+                            (one, other) -> one.ageSeconds() <= other.ageSeconds() ? one : other);
+                });
+            }
+            sightings = seen;
+            lookedAt = ports.loop().nanos();
+            return List.copyOf(byName.values());
+        });
+    }
+
+    /** Trusts the other process's clock only as far as its counter leaves room for doubt. */
+    private Sighting sight(MetadataRow line, ProcessHealth.Beat beat) {
+        Sighting before = sightings.get(line.key());
+        if (before != null && before.counter() == line.stamp()) {
+            return before;
+        }
+        long claimedAge = Math.max(0, ports.loop().wallMicros() / 1000 - beat.atMillis());
+        long at = ports.loop().nanos()
+                - Duration.ofMillis(Math.min(claimedAge, Integer.MAX_VALUE)).toNanos();
+        return new Sighting(line.stamp(), before == null ? at : Math.max(at, lookedAt));
+    }
+
+    private static Process describe(ProcessHealth.Beat beat, Duration age) {
+        boolean heard = age.compareTo(SILENT_AFTER) < 0;
+        double weight = heard ? 1 : 0;
+        return new Process(
+                beat.who().name(),
+                beat.who().role(),
+                beat.who().url(),
+                heard && beat.ready(),
+                age.toMillis() / 1000.0,
+                weight * beat.requestsPerSecond(),
+                weight * beat.readP99Millis(),
+                weight * beat.writeP99Millis(),
+                weight * beat.moveMbPerSecond());
+    }
+
+    /** Only a ring with the bulk service tells of its disks. */
+    private CompletableFuture<List<Disk>> disks() {
+        List<String> served =
+                placements.get().stream().filter(ports.bulk()::serves).sorted().toList();
+        return Async.map(
+                        served,
+                        placement -> ports.bulk()
+                                .disk(placement)
+                                .handle((disk, failure) -> Optional.ofNullable(disk)
+                                        .map(it -> new Disk(
+                                                PlacementName.shorten(placement), it.usedBytes(), it.freeBytes()))))
+                .thenApply(disks -> disks.stream().flatMap(Optional::stream).toList());
+    }
+
+    private static byte[] encode(Report report) {
+        return Json.writeStored(report);
+    }
+}

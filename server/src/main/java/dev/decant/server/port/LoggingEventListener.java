@@ -1,0 +1,62 @@
+package dev.decant.server.port;
+
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.EventListener;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+import org.slf4j.spi.LoggingEventBuilder;
+
+/** Counts every event of the protocol, and logs those that an operator may want to find later. */
+public final class LoggingEventListener implements EventListener {
+    private static final Logger LOG = LoggerFactory.getLogger("protocol");
+
+    private final Map<Event, Counter> counters = new EnumMap<>(Event.class);
+
+    public LoggingEventListener(MeterRegistry meters) {
+        for (Event event : Event.values()) {
+            counters.put(
+                    event,
+                    Counter.builder("decant.events")
+                            .description("What the protocol has done in this process")
+                            .tag("event", nameOf(event))
+                            .register(meters));
+        }
+    }
+
+    @Override
+    public void record(Event event, String subject, String detail) {
+        counters.get(event).increment();
+        Level level = levelOf(event);
+        if (!LOG.isEnabledForLevel(level)) {
+            return;
+        }
+        LoggingEventBuilder line = LOG.atLevel(level);
+        int space = subject.indexOf(' ');
+        if (space >= 0) {
+            line = line.addKeyValue("table", subject.substring(0, space))
+                    .addKeyValue("move", subject.substring(space + 1));
+        } else {
+            line = line.addKeyValue("subject", subject);
+        }
+        line.addKeyValue("detail", detail).log(nameOf(event));
+    }
+
+    private static Level levelOf(Event event) {
+        return switch (event) {
+            case INVARIANT_BROKEN, CORRUPT_ROW, FACT_UNREADABLE -> Level.ERROR;
+            case LEASE_LAPSED, HANDSHAKE_OUTWAITED, STEP_FAILED, BULK_FELL_BACK, ORDER_VOID -> Level.WARN;
+            case READ_REPAIRED, REQUEST_REPEATED, LOAD_OVERTAKEN, LOG_TRIMMED -> Level.DEBUG;
+            default -> Level.INFO;
+        };
+    }
+
+    private static String nameOf(Event event) {
+        return event.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

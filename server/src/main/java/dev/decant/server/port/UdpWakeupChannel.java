@@ -1,0 +1,87 @@
+package dev.decant.server.port;
+
+import dev.decant.protocol.port.WakeupChannel;
+import dev.decant.protocol.support.RecordCodec;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DatagramPacket;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A ring is one datagram. An address is {@code SECRET@IP:PORT}, and a datagram without the secret is ignored, so only
+ * those who can read the catalog can make a process look at it.
+ */
+public final class UdpWakeupChannel implements WakeupChannel {
+    private static final Pattern ADDRESS = Pattern.compile("([0-9a-f]{32})@(.+):([0-9]{1,5})");
+
+    private final List<Runnable> listeners = new ArrayList<>();
+    private final byte[] ownDatagram;
+    private final Channel channel;
+    private final String address;
+
+    /** Blocks, so not on the loop. Others reach this process at {@code host}. */
+    public UdpWakeupChannel(NettyLoop loop, InetAddress host) {
+        byte[] random = new byte[16];
+        new SecureRandom().nextBytes(random);
+        String hex = HexFormat.of().formatHex(random);
+        this.ownDatagram = datagram(hex);
+        this.channel = new Bootstrap()
+                .group(loop.netty())
+                .channel(NioDatagramChannel.class)
+                .handler(new Ear())
+                .bind(host, 0)
+                .syncUninterruptibly()
+                .channel();
+        int port = ((InetSocketAddress) channel.localAddress()).getPort();
+        this.address = hex + "@" + NetUtil.toAddressString(host) + ":" + port;
+    }
+
+    @Override
+    public String address() {
+        return address;
+    }
+
+    /** Takes only numeric hosts: looking up a name would block the loop. */
+    @Override
+    public void ring(String other) {
+        Matcher parts = ADDRESS.matcher(other);
+        InetAddress host = parts.matches() ? NetUtil.createInetAddressFromIpAddressString(parts.group(2)) : null;
+        if (host == null || Integer.parseInt(parts.group(3)) > 0xffff || !channel.isWritable()) {
+            return;
+        }
+        InetSocketAddress to = new InetSocketAddress(host, Integer.parseInt(parts.group(3)));
+        channel.writeAndFlush(new DatagramPacket(Unpooled.wrappedBuffer(datagram(parts.group(1))), to));
+    }
+
+    @Override
+    public void onRing(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    private static byte[] datagram(String secret) {
+        return RecordCodec.out().text(secret).seal();
+    }
+
+    private final class Ear extends SimpleChannelInboundHandler<DatagramPacket> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
+            if (MessageDigest.isEqual(ownDatagram, ByteBufUtil.getBytes(packet.content()))) {
+                listeners.forEach(Runnable::run);
+            }
+        }
+    }
+}

@@ -1,2 +1,0 @@
-/** What operators see of running processes: logs, metrics, and each site's report on itself. */
-package dev.decant.server.watch;

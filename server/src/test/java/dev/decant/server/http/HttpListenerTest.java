@@ -1,0 +1,211 @@
+package dev.decant.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.server.access.Role;
+import dev.decant.server.access.Tokens;
+import dev.decant.server.http.RawClient.Response;
+import dev.decant.server.monitoring.RequestMetrics;
+import dev.decant.server.port.NettyLoop;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The HTTP layer on a real socket, with handlers that only echo or wait. */
+@Timeout(120)
+class HttpListenerTest {
+    private static final String TOKEN = "Authorization: Bearer secret\r\n";
+
+    private final NettyLoop loop = new NettyLoop(Clock.systemUTC());
+    private final CompletableFuture<Void> release = new CompletableFuture<>();
+    private final Semaphore waiting = new Semaphore(0);
+    private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+    private final HttpListener listener = new HttpListener(
+            new Routes(List.of(this::addRoutes)),
+            new Authorizer(loop, "here", "one", new Tokens(loop, null, loop.random(), Tokens.digestOf("secret")), null),
+            new RequestMetrics(meters));
+    private final InetSocketAddress address = listener.listen(
+                    loop.netty(), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty())
+            .join();
+
+    private void addRoutes(Routes routes) {
+        routes.put("/echo", Role.WRITER, call -> completedFuture(Reply.of(200, "text/plain", call.body())))
+                .withBodyUpTo(100_000, "too-much");
+        routes.get("/name/{key+}", Role.READER, call -> completedFuture(Reply.json(200, call.path("key"))))
+                .withQuery("q");
+        routes.get("/wait", Role.READER, call -> {
+                    waiting.release();
+                    return release.thenApplyAsync(released -> Reply.json(200, "done"), loop);
+                })
+                .in(Route.Lane.MANY_DOCUMENTS);
+        routes.get("/bug", Role.READER, call -> {
+            throw new IllegalStateException("private detail");
+        });
+    }
+
+    @AfterEach
+    void stop() {
+        loop.close();
+    }
+
+    @Test
+    void pathsAreDecodedButNeverNormalized() throws IOException {
+        assertThat(ask(get("/name/a%2Fb+c%20d")).body()).isEqualTo("\"a/b+c d\"");
+        assertThat(ask(get("/name/../x//")).body()).isEqualTo("\"../x//\"");
+        assertThat(ask(get("http://host/name/%2525?q")).body()).isEqualTo("\"%25\"");
+        for (String bad : List.of("%", "%2", "%zz", "%+1", "%ff", "%c0%af", "%ed%a0%80")) {
+            assertThat(ask(get("/name/" + bad)).body()).contains("invalid-key");
+        }
+    }
+
+    @Test
+    void onlyATokenLearnsWhichPathsExist() throws IOException {
+        assertThat(ask("GET /nowhere HTTP/1.1\r\n\r\n").status()).isEqualTo(401);
+        assertThat(ask(get("/nowhere")).status()).isEqualTo(404);
+        assertThat(ask(get("/echo")).headers()).containsEntry("Allow", "PUT");
+    }
+
+    @Test
+    void aBugIsA500ThatTellsNothing() throws IOException {
+        assertThat(ask(get("/bug")).body()).contains("internal-error").doesNotContain("private detail");
+    }
+
+    @Test
+    void pipelinedRequestsAreAnsweredInOrder() throws Exception {
+        try (RawClient client = new RawClient(address)) {
+            client.send(get("/wait") + put("one") + get("/name/x").repeat(500));
+            waiting.acquire();
+            release.complete(null);
+            assertThat(client.receive().body()).isEqualTo("\"done\"");
+            assertThat(client.receive().body()).isEqualTo("one");
+            for (int i = 0; i < 500; i++) {
+                assertThat(client.receive().body()).isEqualTo("\"x\"");
+            }
+        }
+    }
+
+    @Test
+    void aBodyOverTheLimitIsRefusedAndTheConnectionGoesOn() throws IOException {
+        try (RawClient client = new RawClient(address)) {
+            assertThat(client.send(put("x".repeat(8 << 20))).receive().body()).contains("too-much");
+            assertThat(client.send(chunked(100_001)).receive().status()).isEqualTo(413);
+            assertThat(client.send(chunked(100_000)).receive().body()).hasSize(100_000);
+        }
+    }
+
+    @Test
+    void aClientThatAsksFirstIsToldBeforeItSends() throws IOException {
+        String head = "PUT /echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n";
+        assertThat(ask(head + "\r\n").status()).isEqualTo(401);
+        try (RawClient client = new RawClient(address)) {
+            assertThat(client.send(head + TOKEN + "\r\n").receive().status()).isEqualTo(100);
+            assertThat(client.send("ok").receive().body()).isEqualTo("ok");
+        }
+    }
+
+    @Test
+    void whatIsNotHttpGetsAProblemToo() throws IOException {
+        assertThat(ask("hello\r\n\r\n").body()).contains("malformed-request");
+        assertThat(ask(get("/name/" + "k".repeat(9000))).status()).isEqualTo(414);
+        assertThat(ask("GET / HTTP/1.1\r\nX: " + "y".repeat(9000) + "\r\n\r\n").status())
+                .isEqualTo(431);
+    }
+
+    @Test
+    void damagedRequestsCauseNo5xx() throws IOException {
+        Random random = new Random(1);
+        List<String> samples = List.of(get("/name/a%20b?limit=1"), put("body"), chunked(20));
+        for (int i = 0; i < 2000; i++) {
+            byte[] bytes = samples.get(i % samples.size()).getBytes(ISO_8859_1);
+            for (int damage = random.nextInt(4); damage >= 0; damage--) {
+                bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(256);
+            }
+            try (RawClient client = new RawClient(address)) {
+                client.send(new String(bytes, ISO_8859_1));
+                if (i % 100 == 0) {
+                    assertThat(ask(put("alive")).body()).isEqualTo("alive");
+                }
+            }
+        }
+        assertThat(ask(put("alive")).body()).isEqualTo("alive");
+        assertThat(meters.get("decant.http.requests").timers())
+                .extracting(timer -> timer.getId().getTag("status"))
+                .contains("400", "401")
+                .noneMatch(status -> status.startsWith("5"));
+    }
+
+    @Test
+    void anOverloadIsRefusedWhileOtherLanesServeAndThenRecovers() throws Exception {
+        List<RawClient> held = new ArrayList<>();
+        while (held.size()
+                < RequestAdmission.scansAndBatches(Runtime.getRuntime().maxMemory())) {
+            held.add(new RawClient(address).send(get("/wait")));
+            waiting.acquire();
+        }
+        Response refused = ask(get("/wait"));
+        assertThat(refused.status()).isEqualTo(429);
+        assertThat(refused.headers()).containsKey("Retry-After");
+        assertThat(ask(put("other lane")).status()).isEqualTo(200);
+
+        for (RawClient client : held) {
+            client.close();
+        }
+        release.complete(null);
+        assertThat(ask(get("/wait")).status()).isEqualTo(200);
+    }
+
+    @Test
+    void drainingFinishesRequestsAndThenRefusesConnections() throws Exception {
+        try (RawClient idle = new RawClient(address);
+                RawClient busy = new RawClient(address).send(get("/wait"))) {
+            waiting.acquire();
+            CompletableFuture<Void> drained = CompletableFuture.supplyAsync(() -> listener.drain(Duration.ZERO), loop)
+                    .thenCompose(draining -> draining);
+
+            assertThat(idle.isClosedByServer()).isTrue();
+            assertThatThrownBy(() -> new RawClient(address)).isInstanceOf(ConnectException.class);
+            assertThat(drained).isNotDone();
+
+            release.complete(null);
+            Response last = busy.receive();
+            assertThat(last.status()).isEqualTo(200);
+            assertThat(last.headers()).containsEntry("Connection", "close");
+            drained.join();
+        }
+    }
+
+    private Response ask(String request) throws IOException {
+        try (RawClient client = new RawClient(address)) {
+            return client.send(request).receive();
+        }
+    }
+
+    private static String get(String path) {
+        return "GET " + path + " HTTP/1.1\r\n" + TOKEN + "\r\n";
+    }
+
+    private static String put(String body) {
+        return "PUT /echo HTTP/1.1\r\n" + TOKEN + "Content-Length: " + body.length() + "\r\n\r\n" + body;
+    }
+
+    private static String chunked(int bytes) {
+        return "PUT /echo HTTP/1.1\r\n" + TOKEN + "Transfer-Encoding: chunked\r\n\r\n" + "1\r\nx\r\n"
+                + Integer.toHexString(bytes - 1) + "\r\n" + "x".repeat(bytes - 1) + "\r\n0\r\n\r\n";
+    }
+}

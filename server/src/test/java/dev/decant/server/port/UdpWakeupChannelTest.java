@@ -1,0 +1,31 @@
+package dev.decant.server.port;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.time.Clock;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class UdpWakeupChannelTest {
+    @Test
+    @Timeout(60)
+    void ringsOnlyWithTheSecret() throws InterruptedException {
+        try (NettyLoop loop = new NettyLoop(Clock.systemUTC())) {
+            UdpWakeupChannel door = new UdpWakeupChannel(loop, InetAddress.getLoopbackAddress());
+            UdpWakeupChannel visitor = new UdpWakeupChannel(loop, InetAddress.getLoopbackAddress());
+            Semaphore rings = new Semaphore(0);
+            door.onRing(rings::release);
+
+            String guessed = "0".repeat(32) + door.address().substring(32);
+            loop.execute(
+                    () -> List.of("", guessed + "99", guessed, door.address()).forEach(visitor::ring));
+
+            rings.acquire();
+            loop.netty().submit(() -> {}).sync();
+            assertThat(rings.availablePermits()).isZero();
+        }
+    }
+}

@@ -1,0 +1,263 @@
+package dev.decant.sim.check;
+
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableView;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.row.Version;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.Member;
+import dev.decant.sim.World;
+import dev.decant.sim.machine.Machine;
+import dev.decant.sim.store.Call;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Watches a deployment. It does not wait for a client to meet a wrong answer: after every event that could matter, it
+ * asks what each server with a lease would return now, by its cached view and from the least informed quorum.
+ */
+public final class InvariantChecker {
+    public static final String GHOST_PROMOTION = "ghost-promotion";
+
+    static final String DELETED_TABLE_EXPORTED = "deleted-table-exported";
+    private static final String FACTS = Catalog.partitionOf("").name();
+
+    /** A view that has passed, while a site's floors and the storages' purges stood at these counts. */
+    private record Passed(TableView view, long rises, long purges) {}
+
+    private final class Table {
+        final History history;
+        final Orders orders;
+        final Passed[] passed = new Passed[world.sites().size()];
+        /** When each site first sent its confirmation of MIRRORING, for orders that are not consistent yet. */
+        final Map<OrderRank, Map<Integer, History.Start>> mirroringConfirmed = new HashMap<>();
+
+        final Set<OrderRank> consistent = new HashSet<>();
+        Optional<Storage> lastPrimary = Optional.empty();
+        long purges;
+
+        Table(String name) {
+            history = new History(name, world.sites());
+            orders = new Orders(name);
+        }
+    }
+
+    private final Deployment deployment;
+    private final World world;
+    private final Map<String, Table> tables = new HashMap<>();
+    private final Map<Storage, String> owners = new HashMap<>();
+    private final Map<String, Long> paths = new HashMap<>();
+    private final Set<Storage> purged = new HashSet<>();
+    private long moves;
+
+    public InvariantChecker(Deployment deployment) {
+        this.deployment = deployment;
+        world = deployment.world();
+        deployment.listen((machine, event, subject, detail) -> world.check(() -> record(event, subject, detail)));
+        deployment.afterEachServerTask(this::inspect);
+        RepairClaims.watch(this);
+        world.store().onWrite(call -> world.check(() -> sent(call)));
+        world.store().onPurge(storage -> {
+            purged.add(storage);
+            table(owners.get(storage)).purges++;
+            deployment.servers().forEach(server -> inspect(server.machine(), server.role()));
+        });
+    }
+
+    public static List<String> rarePaths() {
+        List<String> paths = new ArrayList<>(List.of(GHOST_PROMOTION, DELETED_TABLE_EXPORTED));
+        for (Event event : Event.values()) {
+            // Damage is left to the stories, as it stops a move until an operator acts.
+            if (event != Event.INVARIANT_BROKEN && event != Event.FACT_UNREADABLE && event != Event.CORRUPT_ROW) {
+                paths.add(Deployment.nameOf(event));
+            }
+        }
+        return paths;
+    }
+
+    /** The steps that a call writes, if it writes facts. */
+    public static List<Fact.Reached> stepsIn(Call call) {
+        return factsIn(call, Fact.Reached.class);
+    }
+
+    /** The news lies beside the facts, under a name that no table has. */
+    private static <T extends Fact> List<T> factsIn(Call call, Class<T> kind) {
+        if (call.verb() != Call.Verb.WRITE
+                || tableOf(call).isEmpty()
+                || tableOf(call).startsWith("!")) {
+            return List.of();
+        }
+        return call.payload().stream()
+                .map(line -> Fact.of((MetadataRow) line))
+                .filter(kind::isInstance)
+                .map(kind::cast)
+                .toList();
+    }
+
+    /** The table whose facts a call reads or writes, or empty. */
+    public static String tableOf(Call call) {
+        return call.target() instanceof String partition && partition.startsWith(FACTS)
+                ? partition.substring(FACTS.length())
+                : "";
+    }
+
+    public Deployment deployment() {
+        return deployment;
+    }
+
+    public History history(String table) {
+        return table(table).history;
+    }
+
+    public Orders orders(String table) {
+        return table(table).orders;
+    }
+
+    /** The tables that an order was ever sent for, or a request made of. */
+    public List<String> tables() {
+        return tables.keySet().stream().sorted().toList();
+    }
+
+    public long moves() {
+        return moves;
+    }
+
+    public Map<String, Long> paths() {
+        return paths;
+    }
+
+    public long timesTaken(String path) {
+        return paths.getOrDefault(path, 0L);
+    }
+
+    /** For when a site's floors have risen: a server that is paused may hold a lease all the same. */
+    public void inspectSite(int site) {
+        for (Member<ServerRole> server : deployment.serversOf(site)) {
+            inspect(server.machine(), server.role());
+        }
+    }
+
+    private void inspect(Machine machine, ServerRole role) {
+        if (!machine.isCrashed() && role.isReady()) {
+            world.check(() -> role.forEachCachedView((table, view) -> inspect(machine, table(table), view)));
+        }
+    }
+
+    private void inspect(Machine machine, Table table, TableView view) {
+        int site = machine.site();
+        Passed last = table.passed[site];
+        long rises = table.history.rises(site);
+        if (last != null && last.rises == rises && last.purges == table.purges && last.view.equals(view)) {
+            return;
+        }
+        table.history.expectAtLeastFloors(
+                site,
+                view.incarnation(),
+                key -> least(site, view, key),
+                () -> machine + ", which has a lease and reads " + view.live() + ",");
+        table.passed[site] = new Passed(view, rises, table.purges);
+        if (!view.primary().equals(table.lastPrimary)) {
+            table.lastPrimary = view.primary();
+            if (table.orders.isGhost(view.live().get(0))) {
+                paths.merge(GHOST_PROMOTION, 1L, Long::sum);
+            }
+        }
+    }
+
+    private Optional<Version> least(int site, TableView view, Key key) {
+        Row newest = null;
+        for (Storage storage : view.live()) {
+            Row row = world.store().assured(site, storage, key).orElse(null);
+            newest = newest == null || (row != null && row.isNewerThan(newest)) ? row : newest;
+        }
+        return Optional.ofNullable(newest).map(Row::version);
+    }
+
+    private void sent(Call call) {
+        for (Fact.Reached step : stepsIn(call)) {
+            Table table = table(tableOf(call));
+            table.orders.sent(step);
+            step.order().target().ifPresent(storage -> owners.put(storage, tableOf(call)));
+            if (step.order().isDeletion()) {
+                table.history.deletionSent(step.rank().incarnation());
+            }
+            if (step.step() == Step.CONSISTENT && table.consistent.add(step.rank())) {
+                expectConsistent(table, step.order());
+            }
+        }
+        for (Fact.Confirmed confirmed : factsIn(call, Fact.Confirmed.class)) {
+            Table table = table(tableOf(call));
+            if (confirmed.step() == Step.MIRRORING) {
+                table.mirroringConfirmed
+                        .computeIfAbsent(confirmed.rank(), rank -> new TreeMap<>())
+                        .computeIfAbsent(world.sites().indexOf(confirmed.site()), table.history::start);
+            }
+        }
+        if (call.verb() == Call.Verb.WRITE && call.target() instanceof Storage storage) {
+            for (Object sent : call.payload()) {
+                if (sent instanceof Row row && row.isDeletion()) {
+                    history(owners.get(storage)).markerSent(row.key(), row.version());
+                }
+            }
+        }
+    }
+
+    /** No site's target may lack a write that any site acknowledged before that site confirmed MIRRORING. */
+    private void expectConsistent(Table table, Order order) {
+        Storage target = order.target().orElseThrow();
+        for (int site = 0; site < world.sites().size() && !purged.contains(target); site++) {
+            int holder = site;
+            for (History.Start confirmed :
+                    table.mirroringConfirmed.get(order.rank()).values()) {
+                table.history.expectAcknowledged(
+                        confirmed,
+                        order.rank().incarnation(),
+                        key -> world.store().assured(holder, target, key).map(Row::version),
+                        "the consistent storage " + target + " in "
+                                + world.sites().get(site));
+            }
+        }
+    }
+
+    private void record(Event event, String subject, String detail) {
+        paths.merge(Deployment.nameOf(event), 1L, Long::sum);
+        switch (event) {
+            case INVARIANT_BROKEN -> throw new Violation("invariant", "%s %s", subject, detail);
+            case ORDERED -> ordersIn(subject).accepted(idIn(subject));
+            case ORDER_VOID -> ordersIn(subject).voided(idIn(subject));
+            case STEP_REACHED, STEP_CONFIRMED -> {
+                if (detail.equals("promoted") && ordersIn(subject).promoted(idIn(subject))) {
+                    moves++;
+                }
+            }
+            default -> {}
+        }
+    }
+
+    private Orders ordersIn(String subject) {
+        return orders(subject.substring(0, subject.indexOf(' ')));
+    }
+
+    private static String idIn(String subject) {
+        return subject.substring(subject.indexOf(' ') + 1);
+    }
+
+    private Table table(String name) {
+        return tables.computeIfAbsent(name, Table::new);
+    }
+}

@@ -1,0 +1,71 @@
+package dev.decant.sim.check;
+
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Checks that no storage is left unpurged. A write may arrive at any time, so nobody can promise that a purged storage
+ * stays empty for ever; but what a site's quorum holds well before the second purge is due must go.
+ */
+public final class PurgeChecker {
+    private record Grave(int site, String storage) {}
+
+    private final World world;
+    private final Map<Grave, List<Row>> owed = new HashMap<>();
+    private final Map<String, Storage> byName = new HashMap<>();
+    private boolean clocksAgree = true;
+
+    public PurgeChecker(Deployment deployment) {
+        world = deployment.world();
+        long grace = deployment.shape().limits().secondPurgeAfter().toNanos() / 2;
+        deployment.listen((machine, event, subject, storage) -> {
+            Grave grave = new Grave(machine.site(), storage);
+            if (event == Event.STORAGE_PURGED && owed.putIfAbsent(grave, new ArrayList<>()) == null) {
+                world.timeline().after(grace, () -> noteStragglers(grave));
+            }
+        });
+    }
+
+    /** A clock that runs ahead brings the second purge forward, so from now on only the first is owed. */
+    public void clocksDisagree() {
+        clocksAgree = false;
+    }
+
+    private void noteStragglers(Grave grave) {
+        world.store().storages().stream()
+                .skip(byName.size())
+                .forEach(storage -> byName.put(storage.toString(), storage));
+        if (clocksAgree) {
+            owed.get(grave).addAll(rows(grave.site, byName.get(grave.storage)));
+        }
+    }
+
+    /** What is left to purge, in words, or empty. */
+    public String leftBeside(Set<Storage> primaries) {
+        for (Storage storage : world.store().storages()) {
+            for (int site = 0; site < world.sites().size() && !primaries.contains(storage); site++) {
+                List<Row> left = rows(site, storage);
+                List<Row> due = left.isEmpty() ? left : owed.getOrDefault(new Grave(site, storage.toString()), left);
+                if (left.stream().anyMatch(due::contains)) {
+                    return "%s still has %s in retired storage %s"
+                            .formatted(world.sites().get(site), left, storage);
+                }
+            }
+        }
+        return "";
+    }
+
+    private List<Row> rows(int site, Storage storage) {
+        return world.store().visible(site, storage).stream()
+                .flatMap(row -> world.store().assured(site, storage, row.key()).stream())
+                .toList();
+    }
+}

@@ -1,0 +1,253 @@
+package dev.decant.sim.check;
+
+import dev.decant.mover.repair.RepairWatermark;
+import dev.decant.operations.batch.MoveBatch;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.operations.tables.MoveStatus;
+import dev.decant.operations.tables.TableStatus;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.Member;
+import dev.decant.sim.World;
+import dev.decant.sim.store.Store;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+
+/** Faults stop, and then everything must come right within minutes. */
+public final class RecoveryChecks {
+    private static final Duration PATIENCE = Duration.ofMinutes(4);
+    private static final Duration LOOK_EVERY = Duration.ofMillis(500);
+    private static final Duration CALLS_END = Duration.ofSeconds(3);
+
+    private final InvariantChecker auditor;
+    private final Client client;
+    private final PurgeChecker purgeChecker;
+    private final Deployment deployment;
+    private final World world;
+    private final Map<String, Optional<Storage>> primaries = new TreeMap<>();
+
+    public RecoveryChecks(InvariantChecker auditor, Client client, PurgeChecker purgeChecker) {
+        this.auditor = auditor;
+        this.client = client;
+        this.purgeChecker = purgeChecker;
+        deployment = auditor.deployment();
+        world = deployment.world();
+    }
+
+    public void heal() {
+        world.trace().note("", () -> "ALL FAULTS END");
+        world.store().setSaboteur(call -> Optional.empty());
+        world.store().setFaultRates(world.store().faultRates().calmed());
+        world.store().heal();
+        deployment.members().forEach(Member::recover);
+        world.store().releaseParked();
+        world.runFor(CALLS_END);
+        // A call that was on its way a moment ago has been parked since.
+        world.store().releaseParked();
+    }
+
+    private String unanswered() {
+        return deployment.servers().stream()
+                .filter(server -> server.unanswered() > 0 || !server.role().isReady())
+                .map(server -> server + " is not ready, or has not answered " + server.unanswered() + " requests")
+                .findFirst()
+                .orElse("");
+    }
+
+    /** Gives each table's last primary. */
+    public Map<String, Optional<Storage>> run() {
+        // First with what was lost still lost, and what is slow still on its way: Decant must not count on the store.
+        eventually("P4", () -> unanswered().isEmpty() ? unfinished() : unanswered());
+        if (world.random().chance(0.5)) {
+            repair();
+        } else {
+            long calm = deployment.movers().stream()
+                    .mapToLong(it -> it.machine().wallMicros())
+                    .min()
+                    .orElseThrow();
+            eventually("P1", () -> unrepaired() + notAgreedUpTo(calm));
+        }
+
+        world.trace().note("", () -> "EVERY LATE AND HALF-WRITTEN FACT SURFACES");
+        world.store().replication().hurry();
+        world.store().ring(Store.CATALOG).repair();
+        eventually("P4", this::unfinished);
+        Map<String, Optional<Storage>> converged = new TreeMap<>(primaries);
+        converged.forEach((table, primary) -> auditor.orders(table).expectOutcome(primary));
+        eventually("P3", this::disagreement);
+        repair();
+        converged.forEach((table, primary) -> primary.ifPresent(storage -> expectSitesEqual(table)));
+
+        Set<Storage> kept = new HashSet<>();
+        converged.values().forEach(primary -> primary.ifPresent(kept::add));
+        eventually("purge", () -> purgeChecker.leftBeside(kept));
+        if (!unfinished().isEmpty() || !primaries.equals(converged)) {
+            throw new Violation("P3", "with no new order, %s has become %s", converged, primaries);
+        }
+        return converged;
+    }
+
+    /** Waits until there is no complaint. */
+    public void eventually(String promise, Supplier<String> complaint) {
+        long deadline = world.timeline().now() + PATIENCE.toNanos();
+        for (String left = complaint.get(); !left.isEmpty(); left = complaint.get()) {
+            if (world.timeline().now() > deadline) {
+                throw new Violation(promise, "after %d calm minutes, %s", PATIENCE.toMinutes(), left);
+            }
+            world.runFor(LOOK_EVERY);
+        }
+    }
+
+    /** Asks every site about every table, and lets held and paused moves go on, as their operators would. */
+    private String unfinished() {
+        List<String> complaints =
+                new ArrayList<>(world.await(Async.map(onePerSite(), RecoveryChecks::unfinishedBatch)));
+        complaints.addAll(world.await(Async.map(auditor.tables(), this::unfinished)));
+        return complaints.stream().filter(it -> !it.isEmpty()).findFirst().orElse("");
+    }
+
+    private static CompletableFuture<String> unfinishedBatch(Member<ServerRole> server) {
+        return server.ask(role -> role.batches().list()).thenApply(batches -> {
+            List<MoveBatch> open =
+                    batches.stream().filter(batch -> !batch.hasEnded()).toList();
+            open.forEach(batch ->
+                    server.ask(role -> role.batches().resume(batch.header().name())));
+            return open.isEmpty() ? "" : server + " has " + open.get(0);
+        });
+    }
+
+    private CompletableFuture<String> unfinished(String table) {
+        List<Member<ServerRole>> asked = onePerSite();
+        return Async.map(asked, server -> describe(server, table)).thenApply(seen -> {
+            String complaint = "";
+            primaries.put(table, seen.get(0).flatMap(TableStatus::primary));
+            for (int site = 0; site < seen.size(); site++) {
+                Optional<TableStatus> status = seen.get(site);
+                Optional<MoveStatus> move = status.flatMap(TableStatus::move).filter(it -> it.step() != Step.PURGED);
+                if (move.isPresent()) {
+                    release(asked.get(site), move.get());
+                    complaint = "%s has move %s of %s at %s, waiting for %s"
+                            .formatted(
+                                    asked.get(site),
+                                    move.get().id(),
+                                    table,
+                                    move.get().state(),
+                                    move.get().waitingFor().orElse("nothing"));
+                } else if (status.isPresent()
+                        && (status.get().primary().isEmpty()
+                                || status.get().storages().size() > 1)) {
+                    complaint = asked.get(site) + " has " + status.get();
+                } else if (complaint.isEmpty()
+                        && !status.flatMap(TableStatus::primary).equals(primaries.get(table))) {
+                    complaint = "the sites disagree on the primary of " + table + ": "
+                            + seen.stream()
+                                    .map(it -> it.flatMap(TableStatus::primary))
+                                    .toList();
+                }
+            }
+            return complaint;
+        });
+    }
+
+    private static void release(Member<ServerRole> server, MoveStatus move) {
+        if (move.paused()) {
+            server.ask(role -> role.moves().resume(move.table(), move.id()));
+        } else if (move.step() == Step.CONSISTENT) {
+            server.ask(role -> role.moves().promote(move.table(), move.id()));
+        }
+    }
+
+    private static CompletableFuture<Optional<TableStatus>> describe(Member<ServerRole> server, String table) {
+        return server.ask(role -> role.tables().describe(table)).handle((status, failure) -> {
+            if (failure != null && !(failure instanceof RequestRefused)) {
+                throw new CompletionException(failure);
+            }
+            return Optional.ofNullable(status);
+        });
+    }
+
+    /** A server that still goes by a primary that the facts have left behind, in words, or empty. */
+    public String disagreement() {
+        List<String> stale = new ArrayList<>();
+        for (String table : auditor.tables()) {
+            Optional<Storage> primary =
+                    world.await(describe(deployment.servers().get(0), table)).flatMap(TableStatus::primary);
+            for (Member<ServerRole> server : deployment.servers()) {
+                server.role().forEachCachedView((name, view) -> {
+                    if (name.equals(table) && !view.primary().equals(primary)) {
+                        stale.add("%s reads %s of %s, whose primary is %s"
+                                .formatted(server, view.live(), table, primary));
+                    }
+                });
+            }
+        }
+        return stale.isEmpty() ? "" : stale.get(0);
+    }
+
+    private void repair() {
+        CompletableFuture<Void> repair = client.repair(world.random().pick(deployment.servers()));
+        if (!world.runUntil(repair::isDone, PATIENCE)) {
+            throw new Violation("P1", "after %d calm minutes, a repair is not done", PATIENCE.toMinutes());
+        }
+        repair.join();
+    }
+
+    /** With nobody asking for a repair, the continuous one must bring the sites together. */
+    private String unrepaired() {
+        return primaries.keySet().stream()
+                .filter(table -> primaries.get(table).isPresent() && !areSitesEqual(table))
+                .map(table -> "the sites still differ on " + table)
+                .findFirst()
+                .orElse("");
+    }
+
+    /** Not where a story has put the repair off. */
+    private String notAgreedUpTo(long wallMicros) {
+        if (deployment.shape().limits().repairRound().compareTo(PATIENCE) > 0) {
+            return "";
+        }
+        Map<String, RepairWatermark> agreement = world.await(
+                deployment.servers().get(0).ask(role -> role.repairs().agreement()));
+        return agreement.values().stream().allMatch(it -> it.micros() > wallMicros)
+                ? ""
+                : " the sites are not said to agree: " + agreement;
+    }
+
+    /** A write that failed may sit on one replica and show only now, so one more repair may be needed for it. */
+    private void expectSitesEqual(String table) {
+        if (!areSitesEqual(table)) {
+            repair();
+            if (!areSitesEqual(table)) {
+                throw new Violation("P1", "after a repair, the sites differ on %s", table);
+            }
+        }
+    }
+
+    /** A scan that is refused has met a deletion that came late, and then there is nothing to compare. */
+    private boolean areSitesEqual(String table) {
+        return world.await(Async.map(onePerSite(), server -> client.scanAll(server, table))
+                .handle((scans, failure) -> failure == null
+                        ? Set.copyOf(scans).size() == 1
+                        : Async.cause(failure) instanceof RequestRefused));
+    }
+
+    private List<Member<ServerRole>> onePerSite() {
+        List<Member<ServerRole>> servers = new ArrayList<>();
+        for (int site = 0; site < world.sites().size(); site++) {
+            servers.add(deployment.serversOf(site).get(0));
+        }
+        return servers;
+    }
+}

@@ -1,0 +1,94 @@
+package dev.decant.sim.run;
+
+import dev.decant.operations.batch.BatchCommands;
+import dev.decant.operations.batch.MoveBatch;
+import dev.decant.operations.plan.MovePlan;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.Member;
+import dev.decant.sim.machine.SeededRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Operators who move tables by the batch, and then pause, resume, cancel and apply it again from any site. */
+final class BatchOperators {
+    private final Operators operators;
+    private final Deployment deployment;
+    private final PlacementChanges placements;
+    private final SeededRandom random;
+    private final List<String> tables;
+    private final Map<String, Map<String, Integer>> acceptedMoves = new TreeMap<>();
+    private MovePlan latest;
+    private int plans;
+
+    BatchOperators(Operators operators, Deployment deployment, List<String> tables, PlacementChanges placements) {
+        this.operators = operators;
+        this.deployment = deployment;
+        this.placements = placements;
+        this.tables = tables;
+        random = deployment.world().random();
+    }
+
+    void act() {
+        if (latest == null || random.chance(0.5)) {
+            String name = "b" + plans++;
+            operators.withRivals(() -> {
+                latest = draft(name);
+                apply(latest);
+            });
+            return;
+        }
+        String name = latest.name();
+        switch (random.nextInt(5)) {
+            case 0 -> apply(latest);
+            case 1 -> order("pause " + name, batches -> batches.pause(name));
+            case 2 -> order("cancel " + name, batches -> batches.cancel(name));
+            default -> order("resume " + name, batches -> batches.resume(name));
+        }
+    }
+
+    /** Its shard counts are ones that single moves never ask for, or most plans would be refused for some line. */
+    private MovePlan draft(String name) {
+        StringBuilder text = new StringBuilder("batch " + name + "\n");
+        int first = random.nextInt(tables.size());
+        for (String table : tables.subList(first, Math.min(tables.size(), first + 1 + random.nextInt(3)))) {
+            text.append("%s placement=%s shards=%s retain=0s hold=%s\n"
+                    .formatted(table, placements.anyName(), random.oneOf(16, 32), random.chance(0.1)));
+        }
+        return MovePlan.parse(text.toString());
+    }
+
+    private void apply(MovePlan plan) {
+        order(
+                "apply " + plan.name(),
+                batches -> batches.apply(plan, Operators.BY)
+                        .thenRun(() -> acceptedMoves
+                                .computeIfAbsent(plan.name(), first -> new TreeMap<>())
+                                .put(plan.digest(), plan.moves().size())));
+    }
+
+    /** A batch that does not count every move of every plan that was accepted under its name, in words, or empty. */
+    String unaccounted() {
+        for (String name : acceptedMoves.keySet()) {
+            int accepted = acceptedMoves.get(name).values().stream()
+                    .mapToInt(moves -> moves)
+                    .sum();
+            for (Member<ServerRole> server : deployment.servers()) {
+                MoveBatch batch = deployment
+                        .world()
+                        .await(server.ask(role -> role.batches().status(name)));
+                if (!batch.hasEnded() || batch.progress().moves().total() < accepted) {
+                    return "%d moves were accepted, and %s has %s".formatted(accepted, server, batch);
+                }
+            }
+        }
+        return "";
+    }
+
+    private void order(String what, Function<BatchCommands, CompletableFuture<?>> call) {
+        operators.order(what, role -> call.apply(role.batches()));
+    }
+}

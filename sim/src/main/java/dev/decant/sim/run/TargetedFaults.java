@@ -1,0 +1,164 @@
+package dev.decant.sim.run;
+
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.row.Storage;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.World;
+import dev.decant.sim.check.InvariantChecker;
+import dev.decant.sim.machine.SeededRandom;
+import dev.decant.sim.store.Call;
+import dev.decant.sim.store.CallOutcome;
+import dev.decant.sim.store.FaultInjector;
+import dev.decant.sim.store.Store;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Aims trouble at the moments when a move is most exposed. Each run picks one step: its writes land on one replica,
+ * and cancels, faults and requests come thickly around it. Evenly spread faults would seldom meet in such a window.
+ */
+final class TargetedFaults implements FaultInjector {
+    private static final Duration SOONEST = Duration.ofNanos(200_000);
+    private static final Duration SLOWEST_CALL = Duration.ofSeconds(8);
+    private static final Duration LATEST_WRITE = Duration.ofSeconds(25);
+
+    private final World world;
+    private final SeededRandom random;
+    private final Operators operators;
+    private final Nemesis nemesis;
+    private final Traffic traffic;
+    private final Duration lease;
+    private final Step step;
+    private final Duration window;
+    private final double ghostSteps;
+    private final double ghostOrders;
+    private final double stepPauses;
+    private final double slowCalls;
+    private final double skimps;
+    private final double cancels;
+    private final double strikes;
+    private final double rowPauses;
+    private final double rowFailures;
+    private final double lateWrites;
+
+    TargetedFaults(Deployment deployment, Operators operators, Nemesis nemesis, Traffic traffic) {
+        this.operators = operators;
+        this.nemesis = nemesis;
+        this.traffic = traffic;
+        world = deployment.world();
+        random = world.random();
+        lease = deployment.shape().lease();
+        // The deepest races need a ghost, a cancel and a pause at once, so some runs have plenty of all three.
+        boolean haunted = random.chance(0.1);
+        step = haunted
+                ? Step.PROMOTED
+                : random.oneOf(
+                        Step.CREATED,
+                        Step.MIRRORING,
+                        Step.COPIED,
+                        Step.PROMOTED,
+                        Step.PROMOTED,
+                        Step.EXPIRED,
+                        Step.DROPPED);
+        window = Duration.ofMillis(haunted ? 300 : random.oneOf(10, 200, 3_000));
+        ghostSteps = haunted ? 0.7 : random.oneOf(0.0, 0.0, 0.2, 0.5);
+        ghostOrders = random.oneOf(0.0, 0.0, 0.1, 0.4);
+        stepPauses = haunted ? 0.3 : random.oneOf(0.0, 0.0, 0.02, 0.2);
+        slowCalls = random.oneOf(0.0, 0.0, 0.002, 0.01);
+        skimps = random.oneOf(0.0, 0.0, 0.0, 0.05, 0.3);
+        cancels = haunted ? 0.8 : random.oneOf(0.0, 0.1, 0.5);
+        strikes = random.oneOf(0.0, 0.0, 0.05);
+        rowPauses = random.oneOf(0.0, 0.0, 0.003, 0.02);
+        rowFailures = haunted ? 0.3 : random.oneOf(0.0, 0.0, 0.15);
+        lateWrites = random.oneOf(0.0, 0.0, 0.0, 0.03);
+        deployment.listen((machine, event, subject, detail) -> {
+            if (event == Event.STEP_REACHED && detail.equals(step.toString())) {
+                spring(subject.substring(0, subject.indexOf(' ')));
+            }
+        });
+    }
+
+    @Override
+    public Optional<CallOutcome> fateOf(Call call) {
+        boolean isAboutATable = call.target() instanceof Storage
+                || !InvariantChecker.tableOf(call).isEmpty();
+        if (isAboutATable && random.chance(slowCalls)) {
+            if (!world.store().hasParked()) {
+                world.timeline()
+                        .after(random.between(Duration.ofMillis(300), SLOWEST_CALL), world.store()::releaseParked);
+            }
+            return Optional.of(random.oneOf(CallOutcome.PARKED, CallOutcome.ANSWER_PARKED));
+        }
+        if (random.chance(skimps)) {
+            return Optional.of(CallOutcome.SKIMPED);
+        }
+        if (call.target() instanceof Storage) {
+            return fateOfRows(call);
+        }
+        List<Fact.Reached> steps =
+                ghostSteps + ghostOrders + stepPauses > 0 ? InvariantChecker.stepsIn(call) : List.of();
+        if (steps.isEmpty()) {
+            return Optional.empty();
+        }
+        Fact.Reached first = steps.get(0);
+        if (first.step() == step && random.chance(ghostSteps)) {
+            spring(InvariantChecker.tableOf(call));
+            return Optional.of(random.oneOf(CallOutcome.GHOST, CallOutcome.GHOST, CallOutcome.SCATTERED));
+        }
+        if (first.order().kind() != Order.Kind.MOVE && random.chance(stepPauses)) {
+            lieInWait(call);
+            return Optional.of(CallOutcome.HELD);
+        }
+        boolean isNewOrder = !first.step().isAtLeast(Step.MIRRORING);
+        return isNewOrder && random.chance(ghostOrders)
+                ? Optional.of(random.oneOf(CallOutcome.GHOST, CallOutcome.SCATTERED))
+                : Optional.empty();
+    }
+
+    /** A cancel or a replacement is held between its decision and its write, while ghosts surface and others act. */
+    private void lieInWait(Call call) {
+        String table = InvariantChecker.tableOf(call);
+        call.caller().pause(window.toNanos() * 2);
+        soon(
+                0.5,
+                () -> world.store().ring(Store.CATALOG).turnReads(call.caller().site()));
+        for (int visit = 0; visit < 4; visit++) {
+            soon(1, () -> traffic.visit(table));
+            soon(0.5, () -> operators.move(table));
+        }
+    }
+
+    private Optional<CallOutcome> fateOfRows(Call call) {
+        if (call.verb() == Call.Verb.WRITE && !world.store().hasParked() && random.chance(lateWrites)) {
+            // Long enough for its storage to be purged meanwhile.
+            world.timeline().after(random.between(SLOWEST_CALL, LATEST_WRITE), world.store()::releaseParked);
+            return Optional.of(CallOutcome.PARKED);
+        }
+        if (random.chance(rowPauses)) {
+            call.caller().pause(random.between(Duration.ofMillis(100), lease.multipliedBy(3)));
+            return Optional.of(random.oneOf(CallOutcome.HELD, CallOutcome.SMOOTH));
+        }
+        return call.verb() == Call.Verb.WRITE && random.chance(rowFailures)
+                ? Optional.of(random.oneOf(
+                        CallOutcome.REFUSED, CallOutcome.UNANSWERED, CallOutcome.GHOST, CallOutcome.SCATTERED))
+                : Optional.empty();
+    }
+
+    private void spring(String table) {
+        soon(1, () -> traffic.visit(table));
+        soon(1, () -> traffic.visit(table));
+        soon(cancels, () -> operators.cancel(table));
+        soon(cancels / 2, () -> operators.move(table));
+        soon(strikes, nemesis::strike);
+    }
+
+    private void soon(double chance, Runnable action) {
+        if (random.chance(chance)) {
+            world.timeline().after(random.between(SOONEST, window), action);
+        }
+    }
+}

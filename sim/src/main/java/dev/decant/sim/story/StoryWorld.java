@@ -1,0 +1,70 @@
+package dev.decant.sim.story;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.row.Storage;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.Member;
+import dev.decant.sim.World;
+import dev.decant.sim.check.Client;
+import dev.decant.sim.check.InvariantChecker;
+import dev.decant.sim.check.PurgeChecker;
+import dev.decant.sim.store.FaultRates;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Where a story plays: a calm world with one table, production's limits, and the same checks as a random run. */
+record StoryWorld(
+        World world, Deployment deployment, InvariantChecker auditor, Client client, PurgeChecker purgeChecker) {
+    static final String TABLE = "t";
+
+    private record StoryLimits(int logBacklog, Duration roundRest) implements Limits {
+        @Override
+        public Duration repairRound() {
+            return roundRest.multipliedBy(2);
+        }
+    }
+
+    static StoryWorld of(long seed, StoryCommand deploy) {
+        boolean bulk = deploy.has("bulk");
+        World world = new World(seed, List.of(deploy.word(1).split(",")), Map.of("hot", bulk, "cold", bulk));
+        world.store().setFaultRates(FaultRates.CALM.withPageBytes(deploy.number("page-bytes", Integer.MAX_VALUE)));
+        Limits limits = new StoryLimits(
+                deploy.number("log-backlog", Limits.STANDARD.logBacklog()),
+                deploy.duration("round-rest", Limits.STANDARD.roundRest()));
+        Deployment deployment = new Deployment(
+                world, new Deployment.Shape(deploy.number("servers", 2), 1, Duration.ofSeconds(10), limits));
+        InvariantChecker auditor = new InvariantChecker(deployment);
+        return new StoryWorld(world, deployment, auditor, new Client(auditor), new PurgeChecker(deployment));
+    }
+
+    /** Names with commas between, in which a star stands for anything. */
+    static <M> List<M> matching(String names, List<M> members) {
+        Pattern pattern = Pattern.compile(names.replace("*", ".*").replace(',', '|'));
+        List<M> found = members.stream()
+                .filter(member -> pattern.matcher(member.toString()).matches())
+                .toList();
+        if (found.isEmpty()) {
+            throw new IllegalArgumentException("nobody is called " + names);
+        }
+        return found;
+    }
+
+    /** A story gives each storage a shape of its own, and calls it by that. */
+    static String nameOf(Storage storage) {
+        return storage.placement() + "/" + storage.shards();
+    }
+
+    /** Those named after "at", or else the first. */
+    List<Member<ServerRole>> servers(StoryCommand words) {
+        return words.option("at")
+                .map(names -> matching(names, deployment.servers()))
+                .orElse(deployment.servers().subList(0, 1));
+    }
+
+    int site(String name) {
+        return world.sites().indexOf(matching(name, world.sites()).get(0));
+    }
+}
