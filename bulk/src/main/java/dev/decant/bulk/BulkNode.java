@@ -37,7 +37,7 @@ public interface BulkNode {
         }
     }
 
-    /** The first few rows of a span lie below the hash {@code end}, and the files hold so much of its first shard. */
+    /** The first few rows of a range lie below the hash {@code end}, and the files hold so much of its first shard. */
     record Sample(Tally tally, long end, long shardBytes) {}
 
     /** Equal for two replicas just when they hold the same versions of the same keys. */
@@ -45,10 +45,10 @@ public interface BulkNode {
 
     record Stamp(Key key, Version version) {}
 
-    /** A read got through this many whole spans, and through the next one up to the hash {@code end}. */
+    /** A read got through this many whole ranges, and through the next one up to the hash {@code end}. */
     record Bookmark(int ranges, long end) {}
 
-    /** Says to copy spans of a source, which lies as {@code sources} says, to replicas that all hold those spans. */
+    /** Says to copy ranges of a source, which lies as {@code sources} says, to replicas that all hold those ranges. */
     record Load(
             Shelf from,
             RangeOwnership sources,
@@ -79,7 +79,7 @@ public interface BulkNode {
     /** This site's nodes of the ring, this one included. */
     List<RpcAddress> neighbours();
 
-    /** Who in this site holds the start of the span, and as much of the rest as fits in one answer. */
+    /** Who in this site holds the start of the range, and as much of the rest as fits in one answer. */
     RangeOwnership locate(Shelf group, HashRange range);
 
     Sample sample(Shelf group, HashRange range);
@@ -90,7 +90,7 @@ public interface BulkNode {
     /** Like {@link #digest}, but row by row. */
     List<List<Stamp>> stamps(Shelf group, List<HashRange> buckets);
 
-    /** Puts a page of rows into the parcel, span by span in the order given. */
+    /** Puts a page of rows into the parcel, range by range in the order given. */
     Bookmark read(Shelf group, List<HashRange> ranges, ReusableBuffer into);
 
     /** Reads the rows from their source, writes them as an SSTable, and has the other replicas adopt that file. */
@@ -113,10 +113,10 @@ public interface BulkNode {
 
     Disk disk(String keyspace);
 
-    /** For each span, of the whole shards that it touches. */
+    /** For each range, of the whole shards that it touches. */
     List<Footprint> measure(Shelf group, List<HashRange> ranges);
 
-    /** Why a replica of the span, in any site, cannot take so many more bytes of a move; empty if none is known. */
+    /** Why a replica of the range, in any site, cannot take so many more bytes of a move; empty if none is known. */
     String lackOfRoom(Shelf group, HashRange range, long bytes);
 
     /** Writes out what is in memory, and returns once no compaction is running or due. */

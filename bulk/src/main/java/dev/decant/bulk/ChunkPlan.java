@@ -6,7 +6,7 @@ import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 
-/** The start of a span that one call takes on: who holds it at both ends, and about how much is in it. */
+/** The start of a range that one call takes on: who holds it at both ends, and about how much is in it. */
 record ChunkPlan(ReplicaReader source, ReplicaReader target, HashRange range, long rows, long bytes) {
     /** Hashes are uniform, so a few rows tell how far a number of bytes will go. Only the cost rests on the estimate. */
     private record Density(double rowsPerHash, double bytesPerHash) {

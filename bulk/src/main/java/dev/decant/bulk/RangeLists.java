@@ -5,11 +5,11 @@ import dev.decant.protocol.row.Storage;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Two ways to regroup a list of spans. Both keep its order. */
+/** Two ways to regroup a list of ranges. Both keep its order. */
 public final class RangeLists {
     private RangeLists() {}
 
-    /** Each span that begins where the one before it ends becomes part of that one. */
+    /** Each range that begins where the one before it ends becomes part of that one. */
     public static List<HashRange> joined(List<HashRange> ranges) {
         List<HashRange> joined = new ArrayList<>();
         for (HashRange range : ranges) {

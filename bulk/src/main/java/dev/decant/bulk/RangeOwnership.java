@@ -4,7 +4,7 @@ import dev.decant.protocol.row.HashRange;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Where a span of a storage lies in this site, as adjoining runs of shards. On a ring of three that is one run. */
+/** Where a range of a storage lies in this site, as adjoining runs of shards. On a ring of three that is one run. */
 public record RangeOwnership(List<Run> runs) {
     public record Run(HashRange range, ShardOwners holders) {}
 
@@ -26,7 +26,7 @@ public record RangeOwnership(List<Run> runs) {
         return runs.get(low);
     }
 
-    /** The spans, in the same order, cut wherever their holders change. */
+    /** The ranges, in the same order, cut wherever their holders change. */
     public List<HashRange> cut(List<HashRange> ranges) {
         List<HashRange> pieces = new ArrayList<>();
         for (HashRange range : ranges) {

@@ -16,7 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToIntFunction;
 
-/** This site's replicas of a span of one storage. */
+/** This site's replicas of a range of one storage. */
 record ReplicaReader(Shelf group, RangeOwnership layout, NodeConnections nodes, Executor executor) {
     /** A call that gives one answer for each bucket. */
     @FunctionalInterface

@@ -13,8 +13,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The ports over Cassandra, for one process. Once open, it is confined to the process's {@link ProtocolLoop}. It connects to the
- * rings of its configuration and to no others, so nothing that is stored or sent can draw their credentials elsewhere.
+ * The ports over Cassandra, for one process. Once open, it is confined to the process's {@link ProtocolLoop}. It
+ * connects to the rings of its configuration and to no others, so nothing that is stored or sent can draw their
+ * credentials elsewhere.
  */
 public final class CassandraStore {
     private final Map<String, RingSession> rings = new LinkedHashMap<>();

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The catalog's tables name their format in their comment. It covers what the version in each record cannot: the
- * sheets' names, the keys and the stamps. Nothing reads or writes a catalog of another format.
+ * partitions' names, the keys and the stamps. Nothing reads or writes a catalog of another format.
  */
 final class CatalogFormat {
     static final String COMMENT = "Decant catalog, format " + RecordCodec.VERSION;

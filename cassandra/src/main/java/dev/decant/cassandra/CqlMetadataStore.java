@@ -44,28 +44,28 @@ final class CqlMetadataStore implements MetadataStore {
     }
 
     @Override
-    public CompletableFuture<Void> write(MetadataPartition partition, List<MetadataRow> lines) {
+    public CompletableFuture<Void> write(MetadataPartition partition, List<MetadataRow> rows) {
         Table table = tableOf(partition);
         return table.keyspace()
                 .prepare(WRITE)
                 .thenCompose(write -> table.writes()
-                        .send(lines.stream()
-                                .map(line -> update(write, partition, line))
+                        .send(rows.stream()
+                                .map(row -> update(write, partition, row))
                                 .toList()));
     }
 
-    private static WriteCoalescer.Write update(PreparedStatement write, MetadataPartition partition, MetadataRow line) {
+    private static WriteCoalescer.Write update(PreparedStatement write, MetadataPartition partition, MetadataRow row) {
         int seconds = Math.toIntExact(partition.keep().plusNanos(999_999_999).toSeconds());
         return new WriteCoalescer.Write(
                 partition.group(),
                 write.bind(
-                        line.stamp(),
+                        row.stamp(),
                         seconds,
-                        ByteBuffer.wrap(line.value()),
+                        ByteBuffer.wrap(row.value()),
                         partition.group(),
                         partition.name(),
-                        line.key()),
-                line.key().length() + line.value().length);
+                        row.key()),
+                row.key().length() + row.value().length);
     }
 
     @Override

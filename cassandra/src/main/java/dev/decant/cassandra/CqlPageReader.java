@@ -120,7 +120,7 @@ final class CqlPageReader {
                     .thenCompose(bound ->
                             keyspace.execute(bound, level.isDcLocal() ? StatementProfile.HEAVY : StatementProfile.FAR))
                     .thenApply(answer -> complete(CqlRowStore.rowsOf(answer), range, perShard))
-                    // Only keys that share the span's first hash can fill a shard's limit and get nowhere.
+                    // Only keys that share the range's first hash can fill a shard's limit and get nowhere.
                     .thenCompose(page -> page.end() > range.from()
                             ? CompletableFuture.completedFuture(page)
                             : fetch(range.endingAt(range.from() + 1), Integer.MAX_VALUE - 1));

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Reads sheets at one consistency level. Those of one shelf that are read from their start in one turn of the loop share
+ * Reads partitions at one consistency level. Those of one shelf that are read from their start in one turn of the loop share
  * a statement. A read joins only a statement that has not been sent, so it sees all that was written before its call.
  */
 final class MetadataReadCoalescer {
@@ -25,7 +25,7 @@ final class MetadataReadCoalescer {
     private static final int MAX_PARTITIONS = 32;
     private static final int MAX_LINES = 4096;
 
-    /** A shared read of this many sheets may take a while before another node is asked too. */
+    /** A shared read of this many partitions may take a while before another node is asked too. */
     private static final int HEAVY_PARTITIONS = 8;
 
     private record Read(MetadataPartition partition, int limit, CompletableFuture<List<MetadataRow>> result) {}
@@ -71,13 +71,13 @@ final class MetadataReadCoalescer {
         for (Read read : reads) {
             found.thenCompose(partitions ->
                             partitions.values().stream().mapToInt(List::size).sum() == MAX_LINES
-                                    // The limit cut some sheet short, or left it out.
+                                    // The limit cut some partition short, or left it out.
                                     ? alone(read.partition(), "", read.limit())
                                     : CompletableFuture.completedFuture(
                                             linesOf(read.partition(), partitions, read.limit())))
-                    .whenComplete((lines, failure) -> {
+                    .whenComplete((rows, failure) -> {
                         if (failure == null) {
-                            read.result().complete(lines);
+                            read.result().complete(rows);
                         } else {
                             read.result().completeExceptionally(failure);
                         }
@@ -111,7 +111,7 @@ final class MetadataReadCoalescer {
 
     private static List<MetadataRow> linesOf(
             MetadataPartition partition, Map<String, List<MetadataRow>> partitions, int limit) {
-        List<MetadataRow> lines = partitions.getOrDefault(partition.name(), List.of());
-        return lines.subList(0, Math.min(limit, lines.size()));
+        List<MetadataRow> rows = partitions.getOrDefault(partition.name(), List.of());
+        return rows.subList(0, Math.min(limit, rows.size()));
     }
 }

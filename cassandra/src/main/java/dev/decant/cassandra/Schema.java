@@ -49,7 +49,10 @@ public final class Schema {
 
     private static final String LINES =
             "(shelf text, sheet text, key ascii, value blob, PRIMARY KEY (shelf, sheet, key))";
-    /** Small and always changing: flush often and merge eagerly, so that reads do not wade through erased lines. But not each flush into the whole catalog. */
+    /**
+     * Small and always changing: flush often and merge eagerly, so that reads do not wade through erased lines. But not
+     * each flush into the whole catalog.
+     */
     private static final String METADATA = "gc_grace_seconds = 900 AND memtable_flush_period_in_ms = 60000"
             + " AND compression = {'class': 'LZ4Compressor', 'chunk_length_in_kb': 4}"
             + " AND compaction = {'class': 'UnifiedCompactionStrategy', 'scaling_parameters': 'T4, L10',"

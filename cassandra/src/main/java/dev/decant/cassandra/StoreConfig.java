@@ -7,7 +7,7 @@ import java.util.Map;
  * Where one site keeps things.
  *
  * @param site also the name of this site's datacenter in every ring
- * @param catalogRing the ring that holds the ledger
+ * @param catalogRing the ring that holds the metadata store
  */
 public record StoreConfig(
         String site, Map<String, RingConfig> rings, String catalogRing, Map<String, PlacementConfig> placements) {

@@ -258,7 +258,10 @@ public final class LocalCluster implements AutoCloseable {
         switches.cut(file.siteNumber(from), file.siteNumber(to));
     }
 
-    /** All that this ring sends between sites arrives so much later. Other rings are not held up. Zero lets through at once what is held. */
+    /**
+     * All that this ring sends between sites arrives so much later. Other rings are not held up. Zero lets through at
+     * once what is held.
+     */
     public void lag(String ring, Duration oneWay) {
         List<String> rings = processes(Role.STORAGE).stream()
                 .map(ClusterProcess::ring)

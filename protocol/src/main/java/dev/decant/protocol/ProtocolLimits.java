@@ -9,7 +9,7 @@ public interface ProtocolLimits {
         return Duration.ofMillis(500);
     }
 
-    /** A server that could not read the bulletin for this long distrusts its whole cache. */
+    /** A server that could not read the invalidation log for this long distrusts its whole cache. */
     default Duration longLapse() {
         return Duration.ofSeconds(60);
     }

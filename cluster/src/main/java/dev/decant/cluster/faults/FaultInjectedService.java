@@ -12,8 +12,9 @@ import java.time.ZoneOffset;
 import java.util.Locale;
 
 /**
- * The real API server or mover, with a wall clock and a way to storage that obey the switchboard: {@code FaultInjectedService
- * server|mover --config FILE}. {@link ConnectionInterceptor} silences its CQL connections; bulk calls do not go through Netty.
+ * The real API server or mover, with a wall clock and a way to storage that obey the switchboard: {@code
+ * FaultInjectedService server|mover --config FILE}. {@link ConnectionInterceptor} silences its CQL connections; bulk
+ * calls do not go through Netty.
  */
 public final class FaultInjectedService {
     private FaultInjectedService() {}

@@ -28,8 +28,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * API servers without clients, many in this one process, since 600 JVMs do not fit on a machine. Each is core's whole
- * server, with its own lease and doorbell on the real catalog. They share a site's connections, so they show what leases
- * cost storage and movers, and not what a process costs.
+ * server, with its own lease and wakeup channel on the real catalog. They share a site's connections, so they show what
+ * leases cost storage and movers, and not what a process costs.
  */
 final class LeaseHolders implements AutoCloseable {
     private final LocalCluster cluster;

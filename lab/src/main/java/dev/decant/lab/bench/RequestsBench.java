@@ -24,8 +24,8 @@ import picocli.CommandLine.Option;
 
 /**
  * What a request costs through Decant, beside the bare driver. The two take turns on one ring, under the same traffic.
- * CPU is that of storage and clients, and for Decant of servers and movers too, less what they spend when idle. The stand-in for the network
- * between sites is left out, as it would only dilute the ratio.
+ * CPU is that of storage and clients, and for Decant of servers and movers too, less what they spend when idle. The
+ * stand-in for the network between sites is left out, as it would only dilute the ratio.
  */
 @Command(name = "requests", description = "Compare requests through Decant with the bare driver on the same ring.")
 final class RequestsBench implements Callable<Integer> {

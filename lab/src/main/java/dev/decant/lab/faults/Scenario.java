@@ -60,7 +60,10 @@ public enum Scenario {
         this.script = script;
     }
 
-    /** The soaks, the long lag and the wide ones are only larger runs of other scenarios, so the short form leaves them out. So it does new credentials, which restart a cluster of their own three times. */
+    /**
+     * The soaks, the long lag and the wide ones are only larger runs of other scenarios, so the short form leaves them
+     * out. So it does new credentials, which restart a cluster of their own three times.
+     */
     public static List<Scenario> all(ScenarioLength form) {
         return List.of(values()).stream()
                 .filter(each -> form == ScenarioLength.LONG

@@ -42,7 +42,7 @@ abstract class LedgerContract {
         List<MetadataPartition> partitions = IntStream.range(0, 40)
                 .mapToObj(i -> MetadataPartition.inGroup("contract", partition.name() + "-" + i))
                 .toList();
-        // The first sheet alone has more lines than one statement takes.
+        // The first partition alone has more lines than one statement takes.
         IntFunction<List<MetadataRow>> linesOf = i -> IntStream.range(0, i == 0 ? 5000 : i % 7)
                 .mapToObj(n -> line("%04d".formatted(n), 1, "of " + i))
                 .toList();

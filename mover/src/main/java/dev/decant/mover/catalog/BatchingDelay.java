@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * How many tables a process is working on. A statement costs about twenty times what a line in it does, so in a crowd it
+ * How many tables a process is working on. A statement costs about twenty times what a row in it does, so in a crowd it
  * pays to wait for company. A table that is alone has nobody to wait for.
  */
 public final class BatchingDelay {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** A ledger that, in a {@link BatchingDelay}, holds calls back and lets them go together, so that they can share statements. */
+/** A metadata store that, in a {@link BatchingDelay}, holds calls back and lets them go together, so that they can share statements. */
 public final class BatchingMetadataStore implements MetadataStore {
     private final ProtocolLoop loop;
     private final MetadataStore metadata;
@@ -32,8 +32,8 @@ public final class BatchingMetadataStore implements MetadataStore {
     }
 
     @Override
-    public CompletableFuture<Void> write(MetadataPartition partition, List<MetadataRow> lines) {
-        return send(() -> metadata.write(partition, lines));
+    public CompletableFuture<Void> write(MetadataPartition partition, List<MetadataRow> rows) {
+        return send(() -> metadata.write(partition, rows));
     }
 
     @Override

@@ -13,9 +13,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The sheets by which facts are found. They are written before the order, so they may name one that never landed. */
+/** The partitions by which facts are found. They are written before the order, so they may name one that never landed. */
 public final class CatalogIndexes {
-    /** Every table's name. The stamp is its life, so that erasing a deleted table cannot hide the next one. */
+    /** Every table's name. The stamp is its incarnation, so that erasing a deleted table cannot hide the next one. */
     public static final MetadataPartition DIRECTORY = MetadataPartition.everywhere("directory");
 
     /** The orders that movers have not finished with. */
@@ -50,7 +50,7 @@ public final class CatalogIndexes {
         };
     }
 
-    /** Takes a finished order off the agenda, with the orders of its life that it outranks. */
+    /** Takes a finished order off the agenda, with the orders of its incarnation that it outranks. */
     public CompletableFuture<Void> leave(String table, Order order) {
         OrderRank rank = order.rank();
         CompletableFuture<Void> unlisted =
@@ -62,16 +62,16 @@ public final class CatalogIndexes {
                 Fact.STAMP));
     }
 
-    public static String tableOnAgenda(MetadataRow line) {
-        return line.key().substring(0, Math.max(0, line.key().indexOf(' ')));
+    public static String tableOnAgenda(MetadataRow row) {
+        return row.key().substring(0, Math.max(0, row.key().indexOf(' ')));
     }
 
-    public static String tableOfMove(MetadataRow line) {
-        return RecordCodec.read(line.value(), RecordCodec.In::text);
+    public static String tableOfMove(MetadataRow row) {
+        return RecordCodec.read(row.value(), RecordCodec.In::text);
     }
 
-    public static String idOfMove(MetadataRow line) {
-        return mirrored(line.key());
+    public static String idOfMove(MetadataRow row) {
+        return mirrored(row.key());
     }
 
     private static String agendaKey(String table, String rankKey) {

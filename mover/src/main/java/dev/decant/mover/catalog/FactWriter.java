@@ -56,7 +56,7 @@ public final class FactWriter implements FactRecorder {
                 .thenApply(filed -> null);
     }
 
-    /** A site that takes writes to a table must list it too, or a backup would miss it. Its line may have been lost. */
+    /** A site that takes writes to a table must list it too, or a backup would miss it. Its row may have been lost. */
     @Override
     public CompletableFuture<Void> confirm(String table, Order order, Fact.Confirmed fact) {
         boolean opens = order.kind() == Order.Kind.CREATION && fact.step() == Step.MIRRORING;
@@ -75,7 +75,7 @@ public final class FactWriter implements FactRecorder {
         return recorded;
     }
 
-    /** Files and forgets the orders below a finished one, and earlier lives too unless one is still being deleted. */
+    /** Files and forgets the orders below a finished one, and earlier incarnations too unless one is still being deleted. */
     public CompletableFuture<Void> prune(TableFacts facts, Order finished, List<String> sites) {
         OrderRank rank = finished.rank();
         // Only a purge answers for what lies below it. A creation ends without one.

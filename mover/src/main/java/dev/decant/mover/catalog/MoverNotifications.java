@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * "Look at this table now", for the movers of every site. Each process keeps one line with the tables that it lately
+ * "Look at this table now", for the movers of every site. Each process keeps one row with the tables that it lately
  * wrote facts about. It travels through the store like the facts, so it needs no connection between sites, and it may
  * be lost: movers also look by themselves, only later.
  */
@@ -68,13 +68,13 @@ public final class MoverNotifications {
 
     /** Passes on what other processes have told since the last call. False if some of that was missed. */
     public CompletableFuture<Boolean> listen(Consumer<String> listener) {
-        return ports.metadata().read(PARTITION, "", WRITERS).thenApply(lines -> {
+        return ports.metadata().read(PARTITION, "", WRITERS).thenApply(rows -> {
             boolean complete = true;
-            for (MetadataRow line : lines) {
-                long unheard = line.stamp() - heard.getOrDefault(line.key(), 0L);
-                if (unheard > 0 && !line.key().equals(run)) {
-                    heard.put(line.key(), line.stamp());
-                    List<String> tables = RecordCodec.read(line.value(), in -> in.list(RecordCodec.In::text));
+            for (MetadataRow row : rows) {
+                long unheard = row.stamp() - heard.getOrDefault(row.key(), 0L);
+                if (unheard > 0 && !row.key().equals(run)) {
+                    heard.put(row.key(), row.stamp());
+                    List<String> tables = RecordCodec.read(row.value(), in -> in.list(RecordCodec.In::text));
                     complete &= unheard <= tables.size();
                     tables.subList((int) Math.max(0, tables.size() - unheard), tables.size())
                             .forEach(listener);

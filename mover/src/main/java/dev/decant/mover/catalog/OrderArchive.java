@@ -29,9 +29,9 @@ public final class OrderArchive {
         return Async.map(orders, orderState -> {
             byte[] value = encode(orderState.facts());
             // Should a few pruned facts come back and be filed again, the fuller record stays.
-            List<MetadataRow> line =
+            List<MetadataRow> row =
                     List.of(new MetadataRow(FILED, orderState.facts().size(), value));
-            return Async.map(partitionsOf(table, orderState), partition -> metadata.write(partition, line));
+            return Async.map(partitionsOf(table, orderState), partition -> metadata.write(partition, row));
         });
     }
 
@@ -56,9 +56,9 @@ public final class OrderArchive {
     }
 
     private static Optional<OrderState> read(MetadataRow filed) {
-        List<MetadataRow> lines = RecordCodec.read(
+        List<MetadataRow> rows = RecordCodec.read(
                 filed.value(), in -> in.list(it -> new MetadataRow(it.text(), Fact.STAMP, it.bytes())));
-        return OrderState.of(lines.stream().map(Fact::of).toList());
+        return OrderState.of(rows.stream().map(Fact::of).toList());
     }
 
     private static List<MetadataPartition> partitionsOf(String table, OrderState orderState) {
@@ -69,7 +69,7 @@ public final class OrderArchive {
                 .toList();
     }
 
-    /** A sheet for each name, since only sheets that are read from their start can share a statement. */
+    /** A partition for each name, since only partitions that are read from their start can share a statement. */
     private static MetadataPartition partitionOf(String table, String idOrKey) {
         return MetadataPartition.inGroup("history", table + " " + idOrKey).keptFor(KEEP);
     }
@@ -78,7 +78,7 @@ public final class OrderArchive {
         return RecordCodec.out()
                 .list(
                         facts.stream().map(Fact::toRow).toList(),
-                        (out, line) -> out.text(line.key()).bytes(line.value()))
+                        (out, row) -> out.text(row.key()).bytes(row.value()))
                 .seal();
     }
 }

@@ -78,7 +78,7 @@ public interface Limits extends ProtocolLimits {
 
     // Movers
 
-    /** Pages or stretches that one mover has in flight. */
+    /** Pages or chunks that one mover has in flight. */
     default int lanes() {
         return 8;
     }

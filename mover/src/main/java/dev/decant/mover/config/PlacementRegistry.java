@@ -118,10 +118,10 @@ public final class PlacementRegistry {
 
     /** Only after {@link #settle}, so that the stamp is above that of every change that was acknowledged anywhere. */
     private CompletableFuture<Void> write(List<Placement> changed) {
-        List<MetadataRow> lines = changed.stream()
+        List<MetadataRow> rows = changed.stream()
                 .map(it -> new MetadataRow(it.name(), stampOf(it.name()) + 1, it.toBytes()))
                 .toList();
-        return ports.metadata().write(PARTITION, lines).thenCompose(written -> settle());
+        return ports.metadata().write(PARTITION, rows).thenCompose(written -> settle());
     }
 
     private long stampOf(String name) {
@@ -142,9 +142,9 @@ public final class PlacementRegistry {
                 .thenAccept(this::learn);
     }
 
-    /** Reads may end out of order, so this keeps the line that the store would. */
-    private void learn(List<MetadataRow> lines) {
-        lines.forEach(line -> stored.merge(line.key(), line, BinaryOperator.maxBy(MetadataRow.PRECEDENCE)));
+    /** Reads may end out of order, so this keeps the row that the store would. */
+    private void learn(List<MetadataRow> rows) {
+        rows.forEach(row -> stored.merge(row.key(), row, BinaryOperator.maxBy(MetadataRow.PRECEDENCE)));
         known = merge();
         loaded = true;
     }
@@ -152,7 +152,7 @@ public final class PlacementRegistry {
     /** Of open ones with one short name, a configured one has it, or else the first by name. The rest count as closed. */
     private Map<String, Placement> merge() {
         Map<String, Placement> all = new LinkedHashMap<>(configured);
-        stored.forEach((name, line) -> all.put(name, Placement.of(name, line.value())));
+        stored.forEach((name, row) -> all.put(name, Placement.of(name, row.value())));
         Set<String> taken = new HashSet<>();
         all.replaceAll((name, it) -> it.closed() || taken.add(it.shortName()) ? it : it.close());
         return new TreeMap<>(all);

@@ -58,13 +58,13 @@ public final class Checkpoints {
     }
 
     CompletableFuture<Void> save(RangePass pass, Checkpoint at) {
-        MetadataRow line = new MetadataRow(keyOf(pass, at.slices(), at.index()), 1 + (at.next() >> 14), encode(at));
-        return ports.metadata().write(partitionOf(pass.job()), List.of(line));
+        MetadataRow row = new MetadataRow(keyOf(pass, at.slices(), at.index()), 1 + (at.next() >> 14), encode(at));
+        return ports.metadata().write(partitionOf(pass.job()), List.of(row));
     }
 
     CompletableFuture<Checkpoint> of(RangePass pass, int slices, int index) {
         return MetadataReads.line(ports, partitionOf(pass.job()), keyOf(pass, slices, index))
-                .thenApply(line -> line.map(Checkpoints::read).orElse(start(pass, slices, index)));
+                .thenApply(row -> row.map(Checkpoints::read).orElse(start(pass, slices, index)));
     }
 
     /** Into how many slices the pass has been cut, if it has begun. */
@@ -72,9 +72,9 @@ public final class Checkpoints {
         String prefix = prefixOf(pass);
         return ports.metadata()
                 .read(partitionOf(pass.job()), prefix, 1)
-                .thenApply(lines -> lines.stream()
-                        .filter(line -> line.key().startsWith(prefix))
-                        .map(line -> read(line).slices())
+                .thenApply(rows -> rows.stream()
+                        .filter(row -> row.key().startsWith(prefix))
+                        .map(row -> read(row).slices())
                         .findFirst());
     }
 
@@ -84,9 +84,9 @@ public final class Checkpoints {
         MetadataReads.Pages pages = (from, limit) -> ports.metadata().read(partitionOf(job), from, limit);
         return MetadataReads.walk(pages, label + "/", settings.limits().partitionPageLines(), page -> {
                     List<MetadataRow> ours = page.stream()
-                            .filter(line -> line.key().startsWith(label + "/"))
+                            .filter(row -> row.key().startsWith(label + "/"))
                             .toList();
-                    ours.forEach(line -> found.add(read(line)));
+                    ours.forEach(row -> found.add(read(row)));
                     return CompletableFuture.completedFuture(ours.size() == page.size());
                 })
                 .thenApply(ended -> found);
@@ -107,9 +107,9 @@ public final class Checkpoints {
         return prefixOf(pass) + slices + "/" + index;
     }
 
-    private static Checkpoint read(MetadataRow line) {
+    private static Checkpoint read(MetadataRow row) {
         return RecordCodec.read(
-                line.value(),
+                row.value(),
                 in -> new Checkpoint(
                         in.text(),
                         Double.longBitsToDouble(in.number()),

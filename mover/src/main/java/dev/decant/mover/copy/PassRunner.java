@@ -29,7 +29,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Runs passes. The first stretch tells a table's size, as hashes are uniform. A small table ends there, having written
+ * Runs passes. The first chunk tells a table's size, as hashes are uniform. A small table ends there, having written
  * nothing but its rows. A larger one is cut into slices with checkpoints, and a huge one is offered to the crew.
  */
 public final class PassRunner implements Copier {
@@ -121,7 +121,7 @@ public final class PassRunner implements Copier {
                         : resumeOrCut(pass, at[0], wanted));
     }
 
-    /** Asked only now, as most tables are small. A pass that is resumed has done its first stretch in vain. */
+    /** Asked only now, as most tables are small. A pass that is resumed has done its first chunk in vain. */
     private CompletableFuture<CopyTotals> resumeOrCut(RangePass pass, Checkpoint sample, BooleanSupplier wanted) {
         return checkpoints.slicesOf(pass).thenCompose(begun -> {
             begun.ifPresent(slices -> ports.events().record(Event.PASS_RESUMED, pass.subject(), pass.label()));
@@ -232,7 +232,7 @@ public final class PassRunner implements Copier {
         return ofOne.covered() == 0 ? slices * limits.sliceBytes() : (long) (ofOne.bytes() / ofOne.covered());
     }
 
-    /** A cancel must not wait for a throttled stretch to get its turn. */
+    /** A cancel must not wait for a throttled chunk to get its turn. */
     private void watch(CompletableFuture<Chunk> chunk, BooleanSupplier wanted) {
         ports.loop().after(limits.heartbeat(), () -> {
             if (!chunk.isDone() && !endIfUnwanted(chunk, wanted)) {

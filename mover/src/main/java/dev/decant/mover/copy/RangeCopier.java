@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Does the next stretch of a pass: through the bulk port where it can, and page by page where it cannot. */
+/** Does the next chunk of a pass: through the bulk port where it can, and page by page where it cannot. */
 final class RangeCopier {
     /** After the bulk port has failed, this many pages go without it. */
     private static final int PAGES_WITHOUT_BULK = 16;
@@ -42,7 +42,7 @@ final class RangeCopier {
         this.keys = new KeyCopier(ports, limits);
     }
 
-    /** About the most that the next stretch will cover. */
+    /** About the most that the next chunk will cover. */
     long reach(boolean first) {
         if (!usesBulk()) {
             return limits.pageBytes();

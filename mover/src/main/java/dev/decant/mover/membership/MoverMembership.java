@@ -100,7 +100,7 @@ public final class MoverMembership {
                 .thenCompose(seen -> {
                     meet(seen.stream()
                             .filter(it -> it.still().compareTo(limits.moverSilence()) < 0
-                                    && !it.line().key().equals(run))
+                                    && !it.row().key().equals(run))
                             .toList());
                     return runs.eraseDead(seen);
                 });
@@ -108,12 +108,12 @@ public final class MoverMembership {
 
     private void meet(List<HeartbeatTable.Seen> others) {
         List<Word> words = others.stream()
-                .map(it -> RecordCodec.read(it.line().value(), in -> new Word(in.flag(), in.list(RangePass::read))))
+                .map(it -> RecordCodec.read(it.row().value(), in -> new Word(in.flag(), in.list(RangePass::read))))
                 .toList();
         wanted = words.stream().flatMap(word -> word.offered().stream()).toList();
         othersCopying = words.stream().filter(Word::copying).count();
         List<String> now = Stream.concat(
-                        Stream.of(run), others.stream().map(it -> it.line().key()))
+                        Stream.of(run), others.stream().map(it -> it.row().key()))
                 .map(HeartbeatTable::nameOf)
                 .distinct()
                 .sorted()

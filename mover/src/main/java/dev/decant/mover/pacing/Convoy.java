@@ -69,8 +69,8 @@ final class Convoy {
     private OptionalLong slowestOf(List<HeartbeatTable.Seen> seen) {
         Duration silence = period().multipliedBy(3).dividedBy(2);
         return seen.stream()
-                .filter(it -> !it.line().key().equals(run) && it.still().compareTo(silence) < 0)
-                .mapToLong(it -> RecordCodec.read(it.line().value(), RecordCodec.In::number))
+                .filter(it -> !it.row().key().equals(run) && it.still().compareTo(silence) < 0)
+                .mapToLong(it -> RecordCodec.read(it.row().value(), RecordCodec.In::number))
                 .min();
     }
 

@@ -39,9 +39,9 @@ public final class OperatorRateCap {
     }
 
     public CompletableFuture<Optional<Long>> read() {
-        return MetadataReads.line(ports, PARTITION, KEY).thenApply(line -> {
-            stamp = line.map(MetadataRow::stamp).orElse(0L);
-            lastRead = line.flatMap(it -> RecordCodec.read(it.value(), in -> in.optional(RecordCodec.In::number)));
+        return MetadataReads.line(ports, PARTITION, KEY).thenApply(row -> {
+            stamp = row.map(MetadataRow::stamp).orElse(0L);
+            lastRead = row.flatMap(it -> RecordCodec.read(it.value(), in -> in.optional(RecordCodec.In::number)));
             return lastRead;
         });
     }

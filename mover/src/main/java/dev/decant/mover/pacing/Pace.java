@@ -12,24 +12,24 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Bounds the stretches in flight and their bytes a second. A stretch pays before it begins, so that they start evenly
- * and never in a burst. Small stretches wait only for each other: a huge table holds up no small one.
+ * Bounds the chunks in flight and their bytes a second. A chunk pays before it begins, so that they start evenly
+ * and never in a burst. Small chunks wait only for each other: a huge table holds up no small one.
  */
 public final class Pace {
     public static final long UNLIMITED = Long.MAX_VALUE;
 
-    /** A small stretch spends most of its time waiting for a disk, so it takes more of them to fill the same room. */
+    /** A small chunk spends most of its time waiting for a disk, so it takes more of them to fill the same room. */
     private static final int SMALL_LANES_A_LANE = 4;
 
-    /** The rate may rise, or a stretch turn out cheaper than it paid, while another waits. */
+    /** The rate may rise, or a chunk turn out cheaper than it paid, while another waits. */
     private static final Duration LONGEST_REST = Duration.ofMillis(50);
 
     private static final int MOST_SECONDS_AT_ONCE = 4;
 
-    /** What stretches that paid too much may pass on to later ones. */
+    /** What chunks that paid too much may pass on to later ones. */
     private static final double MOST_CREDIT = 8 << 20;
 
-    /** What a stretch that paid too little may leave for all later ones to wait for. */
+    /** What a chunk that paid too little may leave for all later ones to wait for. */
     private static final long MOST_DEBT = 4 << 20;
 
     /** So that no run of smaller tables holds up a larger one for ever. */
@@ -48,7 +48,7 @@ public final class Pace {
     private long started;
     private long rests;
 
-    /** At a rate of zero no stretch begins. */
+    /** At a rate of zero no chunk begins. */
     public Pace(ProtocolLoop loop, int lanes, LongSupplier bytesPerSecond) {
         this.loop = loop;
         this.lanes = lanes;
@@ -71,7 +71,7 @@ public final class Pace {
         return lanes;
     }
 
-    /** A stretch larger than this would be a burst followed by a long wait. */
+    /** A chunk larger than this would be a burst followed by a long wait. */
     public long mostBytesAtOnce() {
         long rate = bytesPerSecond.getAsLong();
         return rate == 0 ? UNLIMITED : (long) ((double) rate * MOST_SECONDS_AT_ONCE);
@@ -81,7 +81,7 @@ public final class Pace {
         return large.resting || small.resting;
     }
 
-    /** The first stretch of a table, which is mostly the whole of it. It pays what such stretches have lately held. */
+    /** The first chunk of a table, which is mostly the whole of it. It pays what such chunks have lately held. */
     public CompletableFuture<Chunk> runSmall(long mostBytes, Supplier<CompletableFuture<Chunk>> chunk) {
         return small.run(0, () -> Math.min(mostBytes, usualSmallBytes), chunk).thenApply(done -> {
             // Quick to rise and slower to fall, since paying too little lets a burst through.
@@ -91,7 +91,7 @@ public final class Pace {
     }
 
     /**
-     * A later stretch. The table with the least work before it goes first: taking turns would have every table wait
+     * A later chunk. The table with the least work before it goes first: taking turns would have every table wait
      * for the end of all, and clients pay for two storages meanwhile.
      */
     public CompletableFuture<Chunk> runLarge(
@@ -99,7 +99,7 @@ public final class Pace {
         return large.run(tableBytes, () -> expectedBytes, chunk);
     }
 
-    /** Pays for work that is not a stretch, behind the small ones that are waiting. */
+    /** Pays for work that is not a chunk, behind the small ones that are waiting. */
     public CompletableFuture<?> pay(LongSupplier bytes) {
         CompletableFuture<Void> paid = new CompletableFuture<>();
         small.enter(0, () -> {
@@ -110,7 +110,7 @@ public final class Pace {
     }
 
     /**
-     * A stretch's size is a guess, and a table's last rows may be a thousand times its first. Such a stretch pays the rest
+     * A chunk's size is a guess, and a table's last rows may be a thousand times its first. Such a chunk pays the rest
      * in parts before it ends, so that smaller tables go between them.
      */
     private CompletableFuture<Void> payOff(long rank, long bytes) {
@@ -127,7 +127,7 @@ public final class Pace {
         });
     }
 
-    /** The large stretches get what the small ones leave, and while they wait that is at least half. */
+    /** The large chunks get what the small ones leave, and while they wait that is at least half. */
     private void charge(Queue queue, long bytes) {
         large.owe(bytes);
         if (queue == small) {
@@ -175,7 +175,7 @@ public final class Pace {
             startWhatMay();
         }
 
-        /** Not within itself: a stretch that ends at once comes back here. */
+        /** Not within itself: a chunk that ends at once comes back here. */
         private void startWhatMay() {
             if (starting) {
                 return;

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>A read passes over a file only if all of it is older than the tombstone. One newer row, of any table, makes it
  * wade through every hidden row in that file, and nothing stops it. So the tombstones of a large storage go above its
- * files, and one that is not known to be small is read back in spans that widen only while the answers are quick.
+ * files, and one that is not known to be small is read back in ranges that widen only while the answers are quick.
  */
 final class StorageEraser {
     private static final long MARGIN_MICROS = 1_000_000;

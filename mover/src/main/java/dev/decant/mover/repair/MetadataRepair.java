@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Settles the sheets that nothing else does, after each cut and now and then. The catalog's hints last only a quarter
+ * Settles the partitions that nothing else does, after each cut and now and then. The catalog's hints last only a quarter
  * of an hour, so a token that was revoked early in a long cut would otherwise stay good in the other sites.
  */
 final class MetadataRepair implements RepairScheduler.Task {

@@ -12,8 +12,9 @@ import java.util.TreeMap;
  */
 final class PendingKeys {
     /**
-     * Three writes, as three replicas log each, or many more, as one excerpt drops repeats. Such a key is often on its way to another site when it is read,
-     * and then every row of its statement crosses between the sites, not just a digest. So hot keys go apart, a few at a time.
+     * Three writes, as three replicas log each, or many more, as one excerpt drops repeats. Such a key is often on its
+     * way to another site when it is read, and then every row of its statement crosses between the sites, not just a
+     * digest. So hot keys go apart, a few at a time.
      */
     private static final int HOT_ENTRIES = 9;
 

@@ -22,9 +22,9 @@ final class PeriodicRepair implements RepairScheduler.Task {
 
     /** The latest run, as stored. It has not ended while {@code endedMicros} is zero. */
     private record Run(long stamp, String id, boolean isUrgent, long beganMicros, long endedMicros) {
-        static Run of(MetadataRow line) {
+        static Run of(MetadataRow row) {
             return RecordCodec.read(
-                    line.value(), in -> new Run(line.stamp(), in.text(), in.flag(), in.number(), in.number()));
+                    row.value(), in -> new Run(row.stamp(), in.text(), in.flag(), in.number(), in.number()));
         }
 
         MetadataRow toRow(String placement) {
@@ -71,8 +71,8 @@ final class PeriodicRepair implements RepairScheduler.Task {
     }
 
     private CompletableFuture<Void> poll() {
-        return MetadataReads.line(ports, PARTITION, placement).thenCompose(line -> {
-            Run last = line.map(Run::of).orElse(new Run(0, "", false, 0, 1));
+        return MetadataReads.line(ports, PARTITION, placement).thenCompose(row -> {
+            Run last = row.map(Run::of).orElse(new Run(0, "", false, 0, 1));
             if (last.endedMicros() == 0 && !yields(last)) {
                 return repair(last);
             }

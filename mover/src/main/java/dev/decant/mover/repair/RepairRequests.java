@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Repairs as an operator meets them. A mover of the site where one was asked for carries it out. */
 public final class RepairRequests {
-    /** Its code is its line's stamp, so a repair that any mover has finished is done. */
+    /** Its code is its row's stamp, so a repair that any mover has finished is done. */
     public enum State implements Coded {
         RUNNING(1),
         FAILED(2),
@@ -68,9 +68,9 @@ public final class RepairRequests {
             return differ < 0 ? first : first.substring(0, differ);
         }
 
-        static Open of(MetadataRow line) {
+        static Open of(MetadataRow row) {
             return RecordCodec.read(
-                    line.value(), in -> new Open(line.key(), in.optional(it -> it.list(RecordCodec.In::text))));
+                    row.value(), in -> new Open(row.key(), in.optional(it -> it.list(RecordCodec.In::text))));
         }
     }
 
@@ -110,11 +110,11 @@ public final class RepairRequests {
         }
         return MetadataReads.line(ports, STATES, id)
                 .thenCompose(here ->
-                        here.filter(line -> stateOf(line) != State.RUNNING).isPresent()
+                        here.filter(row -> stateOf(row) != State.RUNNING).isPresent()
                                 ? CompletableFuture.completedFuture(here)
                                 : askWhereItRuns(id, here))
-                .thenApply(line -> stateOf(
-                        line.filter(it -> prefixOf(it).startsWith(prefix)).orElseThrow(() -> unknown(id))));
+                .thenApply(row -> stateOf(
+                        row.filter(it -> prefixOf(it).startsWith(prefix)).orElseThrow(() -> unknown(id))));
     }
 
     /** Other sites are asked only about a repair that is not open here: during a cut, asking them takes seconds. */
@@ -138,15 +138,15 @@ public final class RepairRequests {
                 RecordCodec.out().text(repair.commonPrefix()).seal());
     }
 
-    private static State stateOf(MetadataRow line) {
-        return RecordCodec.read(line.value(), in -> {
+    private static State stateOf(MetadataRow row) {
+        return RecordCodec.read(row.value(), in -> {
             in.text();
-            return Coded.of(State.class, line.stamp());
+            return Coded.of(State.class, row.stamp());
         });
     }
 
-    private static String prefixOf(MetadataRow line) {
-        return RecordCodec.read(line.value(), RecordCodec.In::text);
+    private static String prefixOf(MetadataRow row) {
+        return RecordCodec.read(row.value(), RecordCodec.In::text);
     }
 
     private static RequestRefused unknown(String id) {

@@ -68,7 +68,7 @@ public final class RepairScheduler {
         return context.counts();
     }
 
-    /** Names the sheets, beyond the protocol's own, that every site must come to have whole. */
+    /** Names the partitions, beyond the protocol's own, that every site must come to have whole. */
     public void keepSettled(Supplier<List<MetadataPartition>> further) {
         furtherPartitions = further;
     }
@@ -77,7 +77,7 @@ public final class RepairScheduler {
     private CompletableFuture<?> probe() {
         return ports.metadata()
                 .settle(RepairWatermark.PARTITION, "", context.limits().partitionPageLines())
-                .whenComplete((lines, failure) -> {
+                .whenComplete((rows, failure) -> {
                     if (isCut && failure == null) {
                         tasks.values().forEach(Task::afterCut);
                     }

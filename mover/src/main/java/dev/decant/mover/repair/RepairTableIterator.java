@@ -59,9 +59,9 @@ final class RepairTableIterator {
      */
     CompletableFuture<State> run(Optional<List<String>> tables) {
         return retry(() -> MetadataReads.line(ports, PROGRESS, id))
-                .thenCompose(line -> {
-                    stamp = line.map(MetadataRow::stamp).orElse(0L);
-                    String first = line.map(it -> RecordCodec.read(it.value(), RecordCodec.In::text))
+                .thenCompose(row -> {
+                    stamp = row.map(MetadataRow::stamp).orElse(0L);
+                    String first = row.map(it -> RecordCodec.read(it.value(), RecordCodec.In::text))
                             .orElse("");
                     return MetadataReads.walk(
                             (from, limit) -> retry(() -> page(tables, from, limit)),

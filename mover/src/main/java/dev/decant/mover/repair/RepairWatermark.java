@@ -43,9 +43,9 @@ public record RepairWatermark(long micros, Optional<String> waitingFor) {
     /** By placement, as far as this site has heard from the others. */
     static CompletableFuture<Map<String, RepairWatermark>> load(Ports ports, Settings settings) {
         return MetadataReads.all(ports, PARTITION, settings.limits().partitionPageLines())
-                .thenApply(lines -> {
+                .thenApply(rows -> {
                     Map<String, RepairWatermark> parts = new HashMap<>();
-                    lines.forEach(line -> parts.put(line.key(), of(line)));
+                    rows.forEach(row -> parts.put(row.key(), of(row)));
                     Map<String, RepairWatermark> all = new TreeMap<>();
                     for (String placement : settings.placements().names()) {
                         all.put(
@@ -63,7 +63,7 @@ public record RepairWatermark(long micros, Optional<String> waitingFor) {
         return MetadataReads.line(ports, PARTITION, key)
                 .thenApply(stored ->
                         new MetadataRow(key, stored.map(MetadataRow::stamp).orElse(0L) + 1, toBytes()))
-                .thenCompose(line -> ports.metadata().write(PARTITION, List.of(line)));
+                .thenCompose(row -> ports.metadata().write(PARTITION, List.of(row)));
     }
 
     byte[] toBytes() {
@@ -73,9 +73,8 @@ public record RepairWatermark(long micros, Optional<String> waitingFor) {
                 .seal();
     }
 
-    public static RepairWatermark of(MetadataRow line) {
-        return RecordCodec.read(
-                line.value(), in -> new RepairWatermark(in.number(), in.optional(RecordCodec.In::text)));
+    public static RepairWatermark of(MetadataRow row) {
+        return RecordCodec.read(row.value(), in -> new RepairWatermark(in.number(), in.optional(RecordCodec.In::text)));
     }
 
     public static String keyOf(String placement, String site) {

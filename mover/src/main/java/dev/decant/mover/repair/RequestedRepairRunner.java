@@ -35,11 +35,11 @@ final class RequestedRepairRunner {
 
     private CompletableFuture<Void> poll() {
         return MetadataReads.all(ports, RepairRequests.OPEN, context.limits().partitionPageLines())
-                .thenAccept(lines -> {
-                    for (MetadataRow line : lines) {
-                        if (isMine(line.key()) && running.size() < REPAIRS_AT_ONCE && running.add(line.key())) {
-                            Async.call(() -> run(Open.of(line)))
-                                    .whenComplete((ended, failure) -> running.remove(line.key()));
+                .thenAccept(rows -> {
+                    for (MetadataRow row : rows) {
+                        if (isMine(row.key()) && running.size() < REPAIRS_AT_ONCE && running.add(row.key())) {
+                            Async.call(() -> run(Open.of(row)))
+                                    .whenComplete((ended, failure) -> running.remove(row.key()));
                         }
                     }
                 });

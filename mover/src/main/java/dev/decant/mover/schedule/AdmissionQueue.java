@@ -18,8 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * One mover's queue of the moves ordered in its site. Behind the {@link MoveStartLimiter}, each destination ring has a lane for large
- * tables and one for the rest, each with so many under way, so that hours of copying never stand before a move of seconds.
+ * One mover's queue of the moves ordered in its site. Behind the {@link MoveStartLimiter}, each destination ring has a
+ * lane for large tables and one for the rest, each with so many under way, so that hours of copying never stand before
+ * a move of seconds.
  */
 final class AdmissionQueue {
     private record Ticket(String table, String placement, int priority, String moveId, long bytes) {}

@@ -25,7 +25,7 @@ import java.util.function.BooleanSupplier;
 
 /** The shell around the planner: load a table's facts, ask what comes next, and do it. */
 public final class MoveReconciler {
-    /** A turn ends with how long the table may rest before its next, or with this for "until somebody asks". */
+    /** A task ends with how long the table may rest before its next, or with this for "until somebody asks". */
     static final Optional<Duration> NO_MORE = Optional.empty();
 
     static final Optional<Duration> AT_ONCE = Optional.of(Duration.ZERO);
@@ -62,35 +62,35 @@ public final class MoveReconciler {
     CompletableFuture<Optional<Duration>> take(TableJob job, AdmissionQueue admission, BooleanSupplier owned) {
         return catalogAccess.catalog().load(job.table()).thenCompose(facts -> {
             countRoom(facts, admission);
-            List<MoveTask> turns = plan(job, facts);
-            return !turns.isEmpty() && turns.get(0).action() instanceof NextAction.Admit
-                    ? admit(job, turns, owned, admission)
-                    : act(job, facts, turns, owned);
+            List<MoveTask> tasks = plan(job, facts);
+            return !tasks.isEmpty() && tasks.get(0).action() instanceof NextAction.Admit
+                    ? admit(job, tasks, owned, admission)
+                    : act(job, facts, tasks, owned);
         });
     }
 
     private CompletableFuture<Optional<Duration>> act(
-            TableJob job, TableFacts facts, List<MoveTask> turns, BooleanSupplier owned) {
+            TableJob job, TableFacts facts, List<MoveTask> tasks, BooleanSupplier owned) {
         NextAction action =
-                turns.isEmpty() ? new NextAction.Finished() : turns.get(0).action();
+                tasks.isEmpty() ? new NextAction.Finished() : tasks.get(0).action();
         job.setBusy(urgency(action) <= 1);
         if (!(action instanceof NextAction.Confirm)) {
             announcer.notice(facts, action instanceof NextAction.Finished || action instanceof NextAction.Close);
         }
         if (addsFacts(action)) {
-            return workOnAll(job, turns, owned);
+            return workOnAll(job, tasks, owned);
         }
         return action instanceof NextAction.Close
-                ? close(job, turns)
-                : CompletableFuture.completedFuture(turns.stream().findFirst().map(turn -> await(job, turn)));
+                ? close(job, tasks)
+                : CompletableFuture.completedFuture(tasks.stream().findFirst().map(task -> await(job, task)));
     }
 
-    /** Side by side: a name that was deleted and used again many times during a cut has as many lives to purge. */
-    private CompletableFuture<Optional<Duration>> workOnAll(TableJob job, List<MoveTask> turns, BooleanSupplier owned) {
+    /** Side by side: a name that was deleted and used again many times during a cut has as many incarnations to purge. */
+    private CompletableFuture<Optional<Duration>> workOnAll(TableJob job, List<MoveTask> tasks, BooleanSupplier owned) {
         job.setMayClose(true);
         List<MoveTask> due =
-                turns.stream().filter(turn -> addsFacts(turn.action())).toList();
-        return Async.map(due, turn -> watchdog.watch(job, turn, owned, perform(turn)))
+                tasks.stream().filter(task -> addsFacts(task.action())).toList();
+        return Async.map(due, task -> watchdog.watch(job, task, owned, perform(task)))
                 .thenApply(well -> well.contains(true)
                         ? AT_ONCE
                         : Optional.of(job.backOff(due.get(0).point())));
@@ -101,52 +101,52 @@ public final class MoveReconciler {
                 && !(action instanceof NextAction.Admit || action instanceof NextAction.Close);
     }
 
-    private CompletableFuture<Void> perform(MoveTask turn) {
-        if (turn.action() instanceof NextAction.Reach reach) {
-            return steps.reach(turn, reach.step());
+    private CompletableFuture<Void> perform(MoveTask task) {
+        if (task.action() instanceof NextAction.Reach reach) {
+            return steps.reach(task, reach.step());
         }
-        if (turn.action() instanceof NextAction.EndRetention ended) {
-            return steps.endRetention(turn, ended.ranks());
+        if (task.action() instanceof NextAction.EndRetention ended) {
+            return steps.endRetention(task, ended.ranks());
         }
-        return turn.action() instanceof NextAction.ExpireSpared
-                ? steps.expireSpared(turn)
-                : steps.confirm(turn, turn.step());
+        return task.action() instanceof NextAction.ExpireSpared
+                ? steps.expireSpared(task)
+                : steps.confirm(task, task.step());
     }
 
-    /** While a move has no room, the name's deleted lives go on: their purge may be what makes room. */
+    /** While a move has no room, the name's deleted incarnations go on: their purge may be what makes room. */
     private CompletableFuture<Optional<Duration>> admit(
-            TableJob job, List<MoveTask> turns, BooleanSupplier owned, AdmissionQueue admission) {
-        MoveTask turn = turns.get(0);
-        List<MoveTask> others = turns.subList(1, turns.size());
+            TableJob job, List<MoveTask> tasks, BooleanSupplier owned, AdmissionQueue admission) {
+        MoveTask task = tasks.get(0);
+        List<MoveTask> others = tasks.subList(1, tasks.size());
         boolean othersPress = !others.isEmpty() && urgency(others.get(0).action()) <= 1;
         return admission
-                .ask(job.table(), turn.order())
+                .ask(job.table(), task.order())
                 .exceptionallyCompose(failure -> othersPress
                         ? CompletableFuture.completedFuture(false)
                         : CompletableFuture.failedFuture(failure))
                 .thenCompose(admitted -> {
                     job.setBusy(admitted);
                     if (admitted) {
-                        return work(job, turn, owned, steps.reach(turn, Step.CREATED));
+                        return work(job, task, owned, steps.reach(task, Step.CREATED));
                     }
                     if (othersPress) {
-                        return act(job, turn.facts(), others, owned);
+                        return act(job, task.facts(), others, owned);
                     }
-                    announcer.notice(turn.facts(), false);
-                    return CompletableFuture.completedFuture(Optional.of(await(job, turn)));
+                    announcer.notice(task.facts(), false);
+                    return CompletableFuture.completedFuture(Optional.of(await(job, task)));
                 })
-                .exceptionallyCompose(failure -> work(job, turn, owned, CompletableFuture.failedFuture(failure)));
+                .exceptionallyCompose(failure -> work(job, task, owned, CompletableFuture.failedFuture(failure)));
     }
 
-    /** What each life of the table needs, the most pressing first. */
+    /** What each incarnation of the table needs, the most pressing first. */
     private List<MoveTask> plan(TableJob job, TableFacts facts) {
         return facts.driven().stream()
                 .map(incarnation -> new MoveTask(facts, incarnation, next(job, incarnation)))
-                .filter(turn -> !(turn.action() instanceof NextAction.Finished))
-                .filter(turn -> !(turn.action() instanceof NextAction.Close)
+                .filter(task -> !(task.action() instanceof NextAction.Finished))
+                .filter(task -> !(task.action() instanceof NextAction.Close)
                         || job.mayClose()
-                        || turn.incarnation().orders().size() > 1)
-                .sorted(Comparator.comparingInt(turn -> urgency(turn.action())))
+                        || task.incarnation().orders().size() > 1)
+                .sorted(Comparator.comparingInt(task -> urgency(task.action())))
                 .toList();
     }
 
@@ -190,34 +190,34 @@ public final class MoveReconciler {
     }
 
     private CompletableFuture<Optional<Duration>> work(
-            TableJob job, MoveTask turn, BooleanSupplier owned, CompletableFuture<Void> work) {
+            TableJob job, MoveTask task, BooleanSupplier owned, CompletableFuture<Void> work) {
         job.setMayClose(true);
-        return watchdog.watch(job, turn, owned, work)
-                .thenApply(well -> well ? AT_ONCE : Optional.of(job.backOff(turn.point())));
+        return watchdog.watch(job, task, owned, work)
+                .thenApply(well -> well ? AT_ONCE : Optional.of(job.backOff(task.point())));
     }
 
-    private CompletableFuture<Optional<Duration>> close(TableJob job, List<MoveTask> turns) {
-        List<MoveTask> finished = turns.stream()
-                .filter(turn -> turn.action() instanceof NextAction.Close)
+    private CompletableFuture<Optional<Duration>> close(TableJob job, List<MoveTask> tasks) {
+        List<MoveTask> finished = tasks.stream()
+                .filter(task -> task.action() instanceof NextAction.Close)
                 .toList();
         return Async.forEach(finished, 1, this::close).thenApply(closed -> {
             job.setMayClose(false);
-            return finished.size() == turns.size() ? NO_MORE : Optional.of(limits.firstRetry());
+            return finished.size() == tasks.size() ? NO_MORE : Optional.of(limits.firstRetry());
         });
     }
 
     /** The last confirmations may not have reached every site, and nobody would send them once the agenda is clear. */
-    private CompletableFuture<Void> close(MoveTask turn) {
+    private CompletableFuture<Void> close(MoveTask task) {
         return catalogAccess
                 .catalog()
-                .settle(turn.table())
-                .thenCompose(facts -> catalogAccess.factWriter().prune(facts, turn.order(), sites))
-                .thenCompose(pruned -> catalogAccess.indexes().leave(turn.table(), turn.order()));
+                .settle(task.table())
+                .thenCompose(facts -> catalogAccess.factWriter().prune(facts, task.order(), sites))
+                .thenCompose(pruned -> catalogAccess.indexes().leave(task.table(), task.order()));
     }
 
-    private Duration await(TableJob job, MoveTask turn) {
-        Duration backOff = job.backOff(turn.point());
-        if (turn.action() instanceof NextAction.AwaitSites) {
+    private Duration await(TableJob job, MoveTask task) {
+        Duration backOff = job.backOff(task.point());
+        if (task.action() instanceof NextAction.AwaitSites) {
             // In a crowd the other sites are slow for a good reason, and to ask again would only add to their work.
 
             if (job.isTimeToSend(
@@ -225,23 +225,23 @@ public final class MoveReconciler {
                 // Ours may not have reached them, or theirs us. Only the write gets through a one-way cut.
                 Async.bestEffort(catalogAccess
                         .factWriter()
-                        .sendAgain(job.table(), turn.incarnation().top()));
+                        .sendAgain(job.table(), task.incarnation().top()));
                 Async.bestEffort(catalogAccess.catalog().settle(job.table()));
             }
             return backOff.plus(batchingDelay.step());
         }
-        if (turn.action() instanceof NextAction.AwaitAdmission && job.isTimeToSend(limits.slowPoll())) {
+        if (task.action() instanceof NextAction.AwaitAdmission && job.isTimeToSend(limits.slowPoll())) {
             // An order whose write failed may have landed anywhere but at its home.
             Async.bestEffort(catalogAccess.catalog().settle(job.table()));
         }
-        if (turn.action() instanceof NextAction.AwaitRetention retention) {
+        if (task.action() instanceof NextAction.AwaitRetention retention) {
             return Duration.ofMillis(Math.max(
                     1,
                     Math.min(
-                            leftOf(job, turn.incarnation(), retention),
+                            leftOf(job, task.incarnation(), retention),
                             limits.slowPoll().toMillis())));
         }
-        if (turn.action() instanceof NextAction.AwaitClocks) {
+        if (task.action() instanceof NextAction.AwaitClocks) {
             if (job.isTimeToSend(limits.sendAgainAfter())) {
                 Async.bestEffort(catalogAccess.catalog().settle(job.table()));
             }

@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Gives each table that this mover owns one turn after another. It keeps nothing that the facts do not say, so another
+ * Gives each table that this mover owns one task after another. It keeps nothing that the facts do not say, so another
  * mover can take over at any point.
  */
 public final class MoveScheduler {
@@ -27,12 +27,12 @@ public final class MoveScheduler {
     private final Limits limits;
     private final MoverMembership membership;
     private final BatchingDelay batchingDelay;
-    private final MoveReconciler turns;
+    private final MoveReconciler reconciler;
     private final AdmissionQueue admission;
     private final ConcurrencyLimiter gate;
     private final Map<String, TableJob> jobs = new HashMap<>();
 
-    /** The jobs between two turns, each with the token of its alarm. */
+    /** The jobs between two tasks, each with the token of its alarm. */
     private final Map<TableJob, Object> resting = new LinkedHashMap<>();
 
     private final Set<TableJob> awaitingSites = new LinkedHashSet<>();
@@ -44,12 +44,12 @@ public final class MoveScheduler {
             MoverMembership membership,
             BatchingDelay batchingDelay,
             Governor governor,
-            MoveReconciler turns) {
+            MoveReconciler reconciler) {
         this.batchingDelay = batchingDelay;
         this.ports = ports;
         this.limits = settings.limits();
         this.membership = membership;
-        this.turns = turns;
+        this.reconciler = reconciler;
         this.admission = new AdmissionQueue(
                 settings,
                 new StorageSizer(ports, limits, settings.placements()),
@@ -114,7 +114,7 @@ public final class MoveScheduler {
     private CompletableFuture<Optional<Duration>> take(TableJob job) {
         job.takeWakeUp();
         return owns(job.table())
-                ? turns.take(job, admission, () -> owns(job.table()))
+                ? reconciler.take(job, admission, () -> owns(job.table()))
                 : CompletableFuture.completedFuture(MoveReconciler.NO_MORE);
     }
 

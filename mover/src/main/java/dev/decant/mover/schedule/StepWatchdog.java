@@ -14,7 +14,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
-/** Watches a turn that takes long: a copy of hours must still notice a cancel or a pause, and say what it waits for. */
+/** Watches a task that takes long: a copy of hours must still notice a cancel or a pause, and say what it waits for. */
 public final class StepWatchdog {
     private static final Duration GLANCE = Duration.ofSeconds(1);
 
@@ -40,38 +40,38 @@ public final class StepWatchdog {
         this.notes = notes;
     }
 
-    /** Says whether the turn ended well or was given up, as opposed to failing. */
-    CompletableFuture<Boolean> watch(TableJob job, MoveTask turn, BooleanSupplier owned, CompletableFuture<Void> work) {
-        // Any turn takes a few waves, and is not worth watching for that.
-        new Watch(job, turn, owned, work).glanceAfter(GLANCE.plus(batchingDelay.step()));
+    /** Says whether the task ended well or was given up, as opposed to failing. */
+    CompletableFuture<Boolean> watch(TableJob job, MoveTask task, BooleanSupplier owned, CompletableFuture<Void> work) {
+        // Any task takes a few waves, and is not worth watching for that.
+        new Watch(job, task, owned, work).glanceAfter(GLANCE.plus(batchingDelay.step()));
         return work.handle((done, failure) -> {
-            boolean failed = failure != null && turn.isWanted();
+            boolean failed = failure != null && task.isWanted();
             if (failed) {
-                report(turn, Async.cause(failure));
+                report(task, Async.cause(failure));
             }
             return !failed;
         });
     }
 
-    private void report(MoveTask turn, Throwable failure) {
-        PeriodicTask.reportIfBug(ports, turn.subject(), failure);
+    private void report(MoveTask task, Throwable failure) {
+        PeriodicTask.reportIfBug(ports, task.subject(), failure);
         Event event = failure instanceof CorruptRow ? Event.CORRUPT_ROW : Event.STEP_FAILED;
-        ports.events().record(event, turn.subject(), turn.step() + ": " + failure.getMessage());
-        notes.post(turn, String.valueOf(failure.getMessage()));
-        announcer.notice(turn.facts(), false);
+        ports.events().record(event, task.subject(), task.step() + ": " + failure.getMessage());
+        notes.post(task, String.valueOf(failure.getMessage()));
+        announcer.notice(task.facts(), false);
     }
 
     private final class Watch {
         final TableJob job;
-        final MoveTask turn;
+        final MoveTask task;
         final BooleanSupplier owned;
         final CompletableFuture<Void> work;
         int glances;
         String noted = "";
 
-        Watch(TableJob job, MoveTask turn, BooleanSupplier owned, CompletableFuture<Void> work) {
+        Watch(TableJob job, MoveTask task, BooleanSupplier owned, CompletableFuture<Void> work) {
             this.job = job;
-            this.turn = turn;
+            this.task = task;
             this.owned = owned;
             this.work = work;
         }
@@ -86,27 +86,27 @@ public final class StepWatchdog {
         }
 
         void glance(boolean thorough) {
-            String obstacle = turn.obstacle().orElse("");
+            String obstacle = task.obstacle().orElse("");
             if (thorough || (!obstacle.isEmpty() && !obstacle.equals(noted))) {
                 noted = obstacle;
-                notes.post(turn, obstacle);
+                notes.post(task, obstacle);
             }
             if (!owned.getAsBoolean()) {
-                turn.abandon();
+                task.abandon();
             } else if (job.takeWakeUp() || thorough) {
-                catalog.load(turn.table()).thenAccept(this::reconsider);
+                catalog.load(task.table()).thenAccept(this::reconsider);
             }
         }
 
         void reconsider(TableFacts facts) {
             announcer.notice(facts, false);
-            boolean stands = facts.isDriven(turn.order().rank())
-                    && !facts.incarnationOf(turn.order().rank())
+            boolean stands = facts.isDriven(task.order().rank())
+                    && !facts.incarnationOf(task.order().rank())
                             .orElseThrow()
                             .top()
                             .isPaused();
             if (!stands) {
-                turn.abandon();
+                task.abandon();
             }
         }
     }

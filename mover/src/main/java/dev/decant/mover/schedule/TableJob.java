@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** What a mover remembers about a table between two turns. Forgetting it only costs time. */
+/** What a mover remembers about a table between two tasks. Forgetting it only costs time. */
 final class TableJob {
     private final ProtocolLoop loop;
     private final Limits limits;

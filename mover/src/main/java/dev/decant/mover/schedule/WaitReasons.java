@@ -32,11 +32,11 @@ public final class WaitReasons {
     }
 
     /** An empty text takes the note down. */
-    void post(MoveTask turn, String text) {
+    void post(MoveTask task, String text) {
         stamp = Math.max(stamp + 1, ports.loop().wallMicros());
-        byte[] value = encode(turn.step(), text);
+        byte[] value = encode(task.step(), text);
         Async.bestEffort(ports.metadata()
-                .write(partitionOf(turn.order().moveId()), List.of(new MetadataRow(settings.site(), stamp, value))));
+                .write(partitionOf(task.order().moveId()), List.of(new MetadataRow(settings.site(), stamp, value))));
     }
 
     /** The notes about steps that their sites have not got past. */
@@ -45,9 +45,9 @@ public final class WaitReasons {
                         ports,
                         partitionOf(orderState.order().moveId()),
                         settings.limits().partitionPageLines())
-                .thenApply(lines -> lines.stream()
-                        .map(line -> RecordCodec.read(
-                                line.value(), in -> new Note(line.key(), in.code(Step.class), in.text())))
+                .thenApply(rows -> rows.stream()
+                        .map(row -> RecordCodec.read(
+                                row.value(), in -> new Note(row.key(), in.code(Step.class), in.text())))
                         .filter(note -> !note.text().isEmpty()
                                 && note.step().isAtLeast(orderState.step())
                                 && orderState

@@ -68,27 +68,26 @@ public final class WorkDiscovery {
 
     private CompletableFuture<Void> readAgenda() {
         return MetadataReads.all(ports, CatalogIndexes.AGENDA, limits.partitionPageLines())
-                .thenCompose(lines -> {
+                .thenCompose(rows -> {
                     long now = ports.loop().nanos();
                     Map<String, Boolean> hadJob = new HashMap<>();
                     Map<String, Long> idle = new HashMap<>();
-                    for (MetadataRow line : lines) {
-                        String table = CatalogIndexes.tableOnAgenda(line);
-                        hadJob.putIfAbsent(table, mover.wakeFor(table, line.key()));
+                    for (MetadataRow row : rows) {
+                        String table = CatalogIndexes.tableOnAgenda(row);
+                        hadJob.putIfAbsent(table, mover.wakeFor(table, row.key()));
                         if (mover.owns(table) && !hadJob.get(table)) {
-                            idle.put(line.key(), idleSince.getOrDefault(line.key(), now));
+                            idle.put(row.key(), idleSince.getOrDefault(row.key(), now));
                         }
                     }
                     idleSince = idle;
-                    List<MetadataRow> orphans = lines.stream()
-                            .filter(line -> now - idle.getOrDefault(line.key(), now)
+                    List<MetadataRow> orphans = rows.stream()
+                            .filter(row -> now - idle.getOrDefault(row.key(), now)
                                     > limits.logKeep().toNanos())
                             .toList();
                     return Async.forEach(
                             orphans,
                             1,
-                            line -> ports.metadata()
-                                    .erase(CatalogIndexes.AGENDA, line.key(), line.key(), line.stamp()));
+                            row -> ports.metadata().erase(CatalogIndexes.AGENDA, row.key(), row.key(), row.stamp()));
                 });
     }
 

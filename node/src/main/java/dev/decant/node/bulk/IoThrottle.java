@@ -15,8 +15,8 @@ import org.apache.cassandra.db.transform.Transformation;
 import org.apache.cassandra.io.util.File;
 
 /**
- * Spreads one compaction or flush out. Left alone it writes hundreds of megabytes into the page cache and syncs them at its end,
- * with the commit log waiting behind: {@code trickle_fsync} skips compressed files.
+ * Spreads one compaction or flush out. Left alone it writes hundreds of megabytes into the page cache and syncs them at
+ * its end, with the commit log waiting behind: {@code trickle_fsync} skips compressed files.
  */
 final class IoThrottle {
     private static final int PIECE_BYTES = 512 << 10;

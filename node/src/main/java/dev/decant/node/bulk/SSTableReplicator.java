@@ -27,8 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gets a crate that this node wrote to every replica. One that is paused or down holds nobody up: the crate is kept for
- * it for a while, as a hint would be, and after that a repair makes up for it.
+ * Gets a staged file that this node wrote to every replica. One that is paused or down holds nobody up: the staged file
+ * is kept for it for a while, as a hint would be, and after that a repair makes up for it.
  */
 final class SSTableReplicator {
     private static final Logger LOG = LoggerFactory.getLogger(SSTableReplicator.class);
@@ -52,7 +52,7 @@ final class SSTableReplicator {
                 .scheduleWithFixedDelay(this::tryAgain, 0, BETWEEN_ROUNDS.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    /** Takes the crate over, and returns once a quorum has it, this node included. */
+    /** Takes the staged file over, and returns once a quorum has it, this node included. */
     void deliver(StagedSSTable staged, Set<String> storageIds, ShardOwners holders) throws IOException {
         Set<RpcAddress> lacking = ConcurrentHashMap.newKeySet();
         lacking.addAll(holders.replicas());
@@ -83,7 +83,7 @@ final class SSTableReplicator {
         }
     }
 
-    /** A crate that is kept takes space, so it goes once all of its storages are purged. */
+    /** A staged file that is kept takes space, so it goes once all of its storages are purged. */
     void forget(String storageId) {
         for (Delivery delivery : kept) {
             if (delivery.storageIds().remove(storageId) && delivery.storageIds().isEmpty()) {

@@ -63,7 +63,7 @@ final class StagedSSTable implements AutoCloseable {
      */
     private static final int PIECE_BYTES = 256 << 10;
 
-    /** Nothing in a crate needs a transaction log. */
+    /** Nothing in a staged file needs a transaction log. */
     private static final LifecycleNewTracker UNTRACKED = new LifecycleNewTracker() {
         @Override
         public void trackNew(SSTable table) {}

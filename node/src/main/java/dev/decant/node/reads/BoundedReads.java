@@ -27,7 +27,7 @@ import org.apache.cassandra.utils.memory.BufferPools;
  * Coordinates reads of documents within a budget. Every refusal is the failure that Cassandra gives for a read over
  * {@code local_read_size_fail_threshold}, so a client treats these nodes and stock ones alike.
  *
- * <p>The catalog is left out. Cassandra counts tombstones toward that threshold, so a read of a sheet with many erased
+ * <p>The catalog is left out. Cassandra counts tombstones toward that threshold, so a read of a partition with many erased
  * lines would be refused for good.
  */
 final class BoundedReads {

@@ -40,7 +40,7 @@ final class BatchDriver {
     private final Header header;
     private final BatchProgress reckoning;
 
-    /** By table, as stored: it changes only after the ledger has. */
+    /** By table, as stored: it changes only after the metadata store has. */
     private final Map<String, BatchItem> items = new LinkedHashMap<>();
 
     private final Map<String, MoveStatus> lastSeen = new HashMap<>();

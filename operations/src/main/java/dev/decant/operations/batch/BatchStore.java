@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * Batches in the ledger. All sites see one wish for each name, and a header and a report for each plan; the home site
+ * Batches in the metadata store. All sites see one wish for each name, and a header and a report for each plan; the home site
  * has the items and a to-do list. A plan's lines are keyed by its digest too, so one that races for its name replaces none.
  */
 final class BatchStore {

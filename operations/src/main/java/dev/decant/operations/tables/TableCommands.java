@@ -78,7 +78,7 @@ public final class TableCommands {
         });
     }
 
-    /** Final for this life of the name. Its storages are kept for {@code retain}, and can be read until then. */
+    /** Final for this incarnation of the name. Its storages are kept for {@code retain}, and can be read until then. */
     public CompletableFuture<Void> delete(TableRef table, Duration retain, String by) {
         return commandQueue.change(table.name(), facts -> {
             TableIncarnation incarnation = table.in(facts).orElseThrow(table::notFound);

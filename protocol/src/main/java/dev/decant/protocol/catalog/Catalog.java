@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
-/** Each table's facts, as one sheet of the ledger. */
+/** Each table's facts, as one partition of the metadata store. */
 public final class Catalog {
     private final Ports ports;
     private final ProtocolLimits limits;
@@ -60,31 +60,31 @@ public final class Catalog {
     }
 
     public CompletableFuture<Void> record(String table, List<? extends Fact> facts) {
-        List<MetadataRow> lines = facts.stream().map(Fact::toRow).toList();
-        return calls.pass(() -> ports.metadata().write(partitionOf(table), lines));
+        List<MetadataRow> rows = facts.stream().map(Fact::toRow).toList();
+        return calls.pass(() -> ports.metadata().write(partitionOf(table), rows));
     }
 
-    /** Forgets the orders from the start of a life up to this rank, exclusive. Should any come back, it outranks them. */
+    /** Forgets the orders from the start of an incarnation up to this rank, exclusive. Should any come back, it outranks them. */
     public CompletableFuture<Void> prune(String table, int fromIncarnation, OrderRank below) {
         return calls.pass(() -> ports.metadata()
                 .erase(partitionOf(table), OrderRank.incarnationKey(fromIncarnation), below.key(), Fact.STAMP));
     }
 
     private CompletableFuture<TableFacts> read(String table, MetadataReads.Pages pages) {
-        return MetadataReads.all(pages, limits.partitionPageLines()).thenApply(lines -> {
-            List<Fact> facts = new ArrayList<>(lines.size());
-            for (int i = 0; i < lines.size(); i++) {
-                MetadataRow line = lines.get(i);
-                if (i + 1 < lines.size() && Fact.implies(lines.get(i + 1), line)) {
+        return MetadataReads.all(pages, limits.partitionPageLines()).thenApply(rows -> {
+            List<Fact> facts = new ArrayList<>(rows.size());
+            for (int i = 0; i < rows.size(); i++) {
+                MetadataRow row = rows.get(i);
+                if (i + 1 < rows.size() && Fact.implies(rows.get(i + 1), row)) {
                     continue;
                 }
                 try {
-                    facts.add(Fact.of(line));
+                    facts.add(Fact.of(row));
                 } catch (Unavailable unreadable) {
                     onUnreadable.accept(table);
-                    ports.events().record(Event.FACT_UNREADABLE, table, line.key() + ": " + unreadable.getMessage());
+                    ports.events().record(Event.FACT_UNREADABLE, table, row.key() + ": " + unreadable.getMessage());
                     throw new Unavailable(
-                            "table " + table + " is not served, because of its fact " + line.key() + ": "
+                            "table " + table + " is not served, because of its fact " + row.key() + ": "
                                     + unreadable.getMessage(),
                             unreadable);
                 }

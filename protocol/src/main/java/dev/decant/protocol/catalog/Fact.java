@@ -9,7 +9,7 @@ import java.util.HexFormat;
  * Something true of one order, for good. A site may hold any subset of a table's facts, so a step carries its whole
  * order. The other facts can only let a step be written, and count for nothing until their order is known.
  *
- * <p>A fact's line has the key {@code rank | kind | detail}, so that a table's facts sort by rank.
+ * <p>A fact's row has the key {@code rank | kind | detail}, so that a table's facts sort by rank.
  */
 public sealed interface Fact {
     /** Facts never change, so all have one stamp. */
@@ -84,12 +84,12 @@ public sealed interface Fact {
         return new MetadataRow(rank.key() + detail, STAMP, value.seal());
     }
 
-    /** Fails on a line that is damaged, or no fact of any kind known here: it might be a promotion. */
-    static Fact of(MetadataRow line) {
-        return RecordCodec.read(line.value(), in -> {
-            OrderRank rank = new OrderRank(line.key().substring(0, OrderRank.KEY_LENGTH));
-            char kind = line.key().charAt(OrderRank.KEY_LENGTH);
-            String detail = line.key().substring(OrderRank.KEY_LENGTH + 1);
+    /** Fails on a row that is damaged, or no fact of any kind known here: it might be a promotion. */
+    static Fact of(MetadataRow row) {
+        return RecordCodec.read(row.value(), in -> {
+            OrderRank rank = new OrderRank(row.key().substring(0, OrderRank.KEY_LENGTH));
+            char kind = row.key().charAt(OrderRank.KEY_LENGTH);
+            String detail = row.key().substring(OrderRank.KEY_LENGTH + 1);
             return switch (kind) {
                 case 's' -> new Reached(Order.read(rank, in), stepOf(detail));
                 case 'c' ->

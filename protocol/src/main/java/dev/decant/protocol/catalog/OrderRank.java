@@ -8,12 +8,12 @@ import java.util.HexFormat;
  * An order's place among the orders of its table, fixed for good: a retried promotion is the same fact, never a newer
  * one. The key is hex digits of fixed width, so that ranks sort as strings do.
  *
- * <pre>life (8) | number (8) | time-ordered id (24) | attempt (4) | the mover's tie-break (8)</pre>
+ * <pre>incarnation (8) | number (8) | time-ordered id (24) | attempt (4) | the mover's tie-break (8)</pre>
  */
 public record OrderRank(String key) implements Comparable<OrderRank> {
     public static final int KEY_LENGTH = 52;
 
-    /** A deletion's number, which no other order of its life can reach. */
+    /** A deletion's number, which no other order of its incarnation can reach. */
     public static final int FINAL = Integer.MAX_VALUE;
 
     private static final HexFormat HEX = HexFormat.of();
@@ -45,7 +45,7 @@ public record OrderRank(String key) implements Comparable<OrderRank> {
                 && text.chars().allMatch(HexFormat::isHexDigit);
     }
 
-    /** Sorts below every rank of that life, and above those of earlier lives. */
+    /** Sorts below every rank of that incarnation, and above those of earlier incarnations. */
     public static String incarnationKey(int incarnation) {
         return HEX.toHexDigits(incarnation);
     }
@@ -88,7 +88,7 @@ public record OrderRank(String key) implements Comparable<OrderRank> {
         return key.startsWith(storage.id(), NUMBER_AT) && key.endsWith(FIRST_ATTEMPT);
     }
 
-    /** For a storage of the same life. */
+    /** For a storage of the same incarnation. */
     public boolean isAboveMakerOf(Storage storage) {
         return key.substring(NUMBER_AT).compareTo(storage.id() + FIRST_ATTEMPT) > 0;
     }

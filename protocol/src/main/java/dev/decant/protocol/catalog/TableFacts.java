@@ -39,7 +39,7 @@ public record TableFacts(String table, List<TableIncarnation> incarnations) {
                         .toList());
     }
 
-    /** The table that has this name now. A later life ends the earlier ones, even before their deletion is known. */
+    /** The table that has this name now. A later incarnation ends the earlier ones, even before their deletion is known. */
     public Optional<TableIncarnation> current() {
         return incarnations.stream().findFirst().filter(incarnation -> !incarnation.isDeleted());
     }
@@ -65,7 +65,7 @@ public record TableFacts(String table, List<TableIncarnation> incarnations) {
         return incarnations.stream().flatMap(incarnation -> incarnation.orders().stream());
     }
 
-    /** The lives whose top order movers drive: the latest, and those that are being deleted. */
+    /** The incarnations whose top order movers drive: the latest, and those that are being deleted. */
     public List<TableIncarnation> driven() {
         return incarnations.stream()
                 .filter(incarnation -> incarnation.isDeleted()

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The merge: what the facts of one life of a table's name mean, from its creation to its deletion.
+ * The merge: what the facts of one incarnation of a table's name mean, from its creation to its deletion.
  *
  * <pre>
  * primary  = target of the highest-ranked order that reached PROMOTED
@@ -73,7 +73,7 @@ public record TableIncarnation(List<OrderState> orders) {
                 .toList();
     }
 
-    /** What this life was before the order. Empty if nothing is known of that. */
+    /** What this incarnation was before the order. Empty if nothing is known of that. */
     public Optional<TableIncarnation> below(OrderRank rank) {
         List<OrderState> lower =
                 orders.stream().filter(it -> rank.isAbove(it.rank())).toList();

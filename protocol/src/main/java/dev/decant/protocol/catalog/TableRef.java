@@ -6,10 +6,10 @@ import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
- * Which table a request means: whichever has the name when it arrives, or one life of that name and no other.
+ * Which table a request means: whichever has the name when it arrives, or one incarnation of that name and no other.
  *
- * <p>Clients know a life as the table's id. That has the life's number, which no move, prune or racing creation
- * changes, after a hash of the name, so that an id given with the wrong name is refused.
+ * <p>Clients know an incarnation as the table's id. That has the incarnation's number, which no move, prune or racing
+ * creation changes, after a hash of the name, so that an id given with the wrong name is refused.
  */
 public record TableRef(String name, OptionalInt incarnation) {
     private static final HexFormat HEX = HexFormat.of();
@@ -33,7 +33,7 @@ public record TableRef(String name, OptionalInt incarnation) {
         return of(name, HexFormat.fromHexDigits(id.get(), 8, 16));
     }
 
-    /** Only for one that means a life. */
+    /** Only for one that means an incarnation. */
     public String id() {
         return hashOf(name) + HEX.toHexDigits(incarnation.orElseThrow());
     }

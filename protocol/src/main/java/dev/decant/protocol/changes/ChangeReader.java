@@ -37,7 +37,7 @@ public final class ChangeReader {
     /**
      * What could not be listed key by key.
      *
-     * @param changed spans in which anything may have changed
+     * @param changed ranges in which anything may have changed
      * @param unmarked shards with a replica that lacks the later mark, so that the next listing cannot tell either
      */
     public record Unlisted(List<HashRange> changed, List<HashRange> unmarked) {}

@@ -33,7 +33,7 @@ public final class RepairCursors {
     public record Gap(String id, long foundMicros, Mark followed) {}
 
     /**
-     * One node's line. It is true by itself, so it does not matter which of two movers wrote last.
+     * One node's row. It is true by itself, so it does not matter which of two movers wrote last.
      *
      * @param agreedMicros when the log ended at or before the cursor. Zero if that is not known
      * @param waitingFor what held the cursor back in the last round
@@ -41,9 +41,9 @@ public final class RepairCursors {
     public record Progress(Mark cursor, long agreedMicros, Optional<Gap> gap, Optional<String> waitingFor) {
         public static final Progress NONE = new Progress(Mark.BEGINNING, 0, Optional.empty(), Optional.empty());
 
-        public static Progress of(MetadataRow line) {
+        public static Progress of(MetadataRow row) {
             return RecordCodec.read(
-                    line.value(),
+                    row.value(),
                     in -> new Progress(
                             mark(in),
                             in.number(),
@@ -83,21 +83,21 @@ public final class RepairCursors {
     /** By node. One that is missing has not been followed yet, and stands at {@link Mark#BEGINNING}. */
     public CompletableFuture<Map<String, Mark>> load(String placement) {
         return lines(placement)
-                .thenApply(lines -> byNode(lines, line -> Progress.of(line).cursor()));
+                .thenApply(rows -> byNode(rows, row -> Progress.of(row).cursor()));
     }
 
     public CompletableFuture<Map<String, Progress>> progress(String placement) {
-        return lines(placement).thenApply(lines -> byNode(lines, Progress::of));
+        return lines(placement).thenApply(rows -> byNode(rows, Progress::of));
     }
 
-    /** Stamps each line just above the stored one, so that no clock decides between two movers. */
+    /** Stamps each row just above the stored one, so that no clock decides between two movers. */
     public CompletableFuture<Void> store(String placement, Map<String, Progress> nodes) {
         return lines(placement).thenCompose(stored -> {
             Map<String, Long> stamps = byNode(stored, MetadataRow::stamp);
-            List<MetadataRow> lines = new ArrayList<>();
+            List<MetadataRow> rows = new ArrayList<>();
             nodes.forEach(
-                    (node, it) -> lines.add(new MetadataRow(node, stamps.getOrDefault(node, 0L) + 1, it.toBytes())));
-            return ports.metadata().write(partitionOf(placement), lines);
+                    (node, it) -> rows.add(new MetadataRow(node, stamps.getOrDefault(node, 0L) + 1, it.toBytes())));
+            return ports.metadata().write(partitionOf(placement), rows);
         });
     }
 
@@ -105,9 +105,9 @@ public final class RepairCursors {
         return MetadataReads.all(ports, partitionOf(placement), limits.partitionPageLines());
     }
 
-    private static <T> Map<String, T> byNode(List<MetadataRow> lines, Function<MetadataRow, T> value) {
+    private static <T> Map<String, T> byNode(List<MetadataRow> rows, Function<MetadataRow, T> value) {
         Map<String, T> values = new TreeMap<>();
-        lines.forEach(line -> values.put(line.key(), value.apply(line)));
+        rows.forEach(row -> values.put(row.key(), value.apply(row)));
         return values;
     }
 }

@@ -33,7 +33,7 @@ public final class Documents {
     /** A page, and the table that it came from, which is the only one that the scan may go on in. */
     public record Scanned(TableRef table, RowPage page) {}
 
-    /** A write that has its version, in one life of the table. */
+    /** A write that has its version, in one incarnation of the table. */
     private record Write(int incarnation, Row row) {}
 
     private final Ports ports;
@@ -77,7 +77,7 @@ public final class Documents {
         return write(table, key, next -> Row.document(key, version, document));
     }
 
-    /** The first documents of a span. The scan goes on at the page's end, on any server and in any later storage. */
+    /** The first documents of a range. The scan goes on at the page's end, on any server and in any later storage. */
     public CompletableFuture<Scanned> scan(TableRef table, HashRange range, int limit) {
         return guard.run(table, view -> scan(table.name(), view, range, limit));
     }

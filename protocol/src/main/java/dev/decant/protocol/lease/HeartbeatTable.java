@@ -16,12 +16,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A sheet with one line for each run of a process. The run is the line's only writer, and its counter is the stamp, so
- * there is no clock in it and no TTL. A reader tells by its own clock how long a line has stood still.
+ * A partition with one row for each run of a process. The run is the row's only writer, and its counter is the stamp, so
+ * there is no clock in it and no TTL. A reader tells by its own clock how long a row has stood still.
  */
 public final class HeartbeatTable {
-    /** A line, and a time for which it has certainly not been written. */
-    public record Seen(MetadataRow line, Duration still) {}
+    /** A row, and a time for which it has certainly not been written. */
+    public record Seen(MetadataRow row, Duration still) {}
 
     private record Since(long counter, long nanos) {}
 
@@ -52,20 +52,20 @@ public final class HeartbeatTable {
     /** Stillness runs from the end of one read to the start of another, so that a pause here never adds to it. */
     public CompletableFuture<List<Seen>> read() {
         long began = ports.loop().nanos();
-        return MetadataReads.all(ports, partition, limits.partitionPageLines()).thenApply(lines -> {
+        return MetadataReads.all(ports, partition, limits.partitionPageLines()).thenApply(rows -> {
             long ended = ports.loop().nanos();
             Map<String, Since> next = new HashMap<>();
-            for (MetadataRow line : lines) {
-                Since before = since.get(line.key());
-                boolean same = before != null && before.counter() == line.stamp();
-                next.put(line.key(), same ? before : new Since(line.stamp(), ended));
+            for (MetadataRow row : rows) {
+                Since before = since.get(row.key());
+                boolean same = before != null && before.counter() == row.stamp();
+                next.put(row.key(), same ? before : new Since(row.stamp(), ended));
             }
             since = next;
-            return lines.stream()
-                    .map(line -> new Seen(
-                            line,
+            return rows.stream()
+                    .map(row -> new Seen(
+                            row,
                             Duration.ofNanos(
-                                    Math.max(0, began - next.get(line.key()).nanos()))))
+                                    Math.max(0, began - next.get(row.key()).nanos()))))
                     .toList();
         });
     }
@@ -76,18 +76,18 @@ public final class HeartbeatTable {
                 .erase(partition, run, run, Safeguard.ERASE_AT_LAST_COUNTER.holds() ? counter : 1L << 60);
     }
 
-    /** Erases the lines that have stood still for as long as logs are kept, and gives them. */
+    /** Erases the rows that have stood still for as long as logs are kept, and gives them. */
     public CompletableFuture<List<MetadataRow>> eraseDead(List<Seen> seen) {
         List<MetadataRow> dead = seen.stream()
                 .filter(it -> it.still().compareTo(limits.logKeep()) > 0)
-                .map(Seen::line)
+                .map(Seen::row)
                 .toList();
         return Async.forEach(
                         dead,
                         1,
-                        line -> erase(line.key(), line.stamp())
+                        row -> erase(row.key(), row.stamp())
                                 .thenRun(() ->
-                                        ports.events().record(Event.DEAD_RUN_ERASED, line.key(), partition.name())))
+                                        ports.events().record(Event.DEAD_RUN_ERASED, row.key(), partition.name())))
                 .thenApply(erased -> dead);
     }
 }

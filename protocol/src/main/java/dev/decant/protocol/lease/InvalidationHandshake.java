@@ -88,7 +88,7 @@ public final class InvalidationHandshake {
             unsent.remove();
             announced = next.entry().number();
             stored.add(new Stored(announced, ports.loop().nanos(), next.waiters()));
-            servers.forEach(server -> ports.wakeup().ring(server.heartbeat().wakeup()));
+            servers.forEach(server -> ports.wakeup().wake(server.heartbeat().wakeup()));
             ports.loop().after(FIRST_LOOK, watching::hurry);
             if (!asked.isEmpty()) {
                 announcing.hurry();
@@ -112,7 +112,7 @@ public final class InvalidationHandshake {
         return new Unsent(new InvalidationLog.Entry(run, announced + 1, tables), waiters);
     }
 
-    /** A roster read counts only for what was stored before it began: a server may have joined in between. */
+    /** A server registry read counts only for what was stored before it began: a server may have joined in between. */
     private CompletableFuture<Void> watch() {
         long upTo = announced;
         long began = ports.loop().nanos();
@@ -141,7 +141,7 @@ public final class InvalidationHandshake {
         return awaited.isEmpty();
     }
 
-    /** Looks often at first, when servers answer the doorbell, and seldom once it waits for a lease to end. */
+    /** Looks often at first, when servers answer the wakeup channel, and seldom once it waits for a lease to end. */
     private Duration untilNextLook() {
         if (stored.isEmpty()) {
             return limits.heartbeat().multipliedBy(4);

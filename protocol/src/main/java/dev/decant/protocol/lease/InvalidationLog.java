@@ -38,9 +38,9 @@ final class InvalidationLog {
     /** After a failure the number must be used again with the same tables, as the first try may still land. */
     CompletableFuture<Void> announce(Entry entry) {
         byte[] value = encode(entry.tables());
-        MetadataRow line = new MetadataRow(keyOf(entry.number()), entry.number(), value);
+        MetadataRow row = new MetadataRow(keyOf(entry.number()), entry.number(), value);
         return CompletableFuture.allOf(
-                ports.metadata().write(partitionOf(entry.log()), List.of(line)),
+                ports.metadata().write(partitionOf(entry.log()), List.of(row)),
                 heads.write(entry.log(), entry.number(), value));
     }
 
@@ -57,12 +57,12 @@ final class InvalidationLog {
         CompletableFuture<List<MetadataRow>> missed = between == 0
                 ? CompletableFuture.completedFuture(List.of())
                 : ports.metadata().read(partitionOf(head.key()), keyOf(applied + 1), (int) between);
-        return missed.thenApply(lines -> {
-            if (lines.stream().filter(line -> line.stamp() < head.stamp()).count() != between) {
+        return missed.thenApply(rows -> {
+            if (rows.stream().filter(row -> row.stamp() < head.stamp()).count() != between) {
                 return Optional.empty();
             }
             List<String> tables = new ArrayList<>(tablesIn(head));
-            lines.forEach(line -> tables.addAll(tablesIn(line)));
+            rows.forEach(row -> tables.addAll(tablesIn(row)));
             return Optional.of(tables);
         });
     }
@@ -80,8 +80,8 @@ final class InvalidationLog {
                 .thenCompose(dead -> Async.forEach(dead, 1, head -> trim(head.key(), head.stamp())));
     }
 
-    private static List<String> tablesIn(MetadataRow line) {
-        return RecordCodec.read(line.value(), in -> in.list(RecordCodec.In::text));
+    private static List<String> tablesIn(MetadataRow row) {
+        return RecordCodec.read(row.value(), in -> in.list(RecordCodec.In::text));
     }
 
     private static MetadataPartition partitionOf(String log) {

@@ -45,7 +45,7 @@ public final class ServerLease {
     private Optional<Moment> renewed = Optional.empty();
     private CompletableFuture<Void> nextRenewal = new CompletableFuture<>();
     private long counter;
-    private boolean rung;
+    private boolean woken;
 
     /** @param report gives what else goes out with each heartbeat */
     public ServerLease(Ports ports, ProtocolSettings settings, String run, ViewCache cache, Supplier<byte[]> report) {
@@ -60,14 +60,14 @@ public final class ServerLease {
     }
 
     public void start() {
-        ports.wakeup().onRing(() -> {
-            rung = true;
+        ports.wakeup().onWakeup(() -> {
+            woken = true;
             heartbeats.hurry();
         });
         heartbeats.start();
     }
 
-    /** The lease ends here before the roster says so, or a mover would go on while this server still answers. */
+    /** The lease ends here before the server registry says so, or a mover would go on while this server still answers. */
     public CompletableFuture<Void> giveUp() {
         heartbeats.stop();
         renewed = Optional.empty();
@@ -89,14 +89,14 @@ public final class ServerLease {
         return renewal;
     }
 
-    /** After a ring, reading first lets this very heartbeat tell the mover what it waits for. */
+    /** After a wakeup, reading first lets this very heartbeat tell the mover what it waits for. */
     private CompletableFuture<Void> round() {
-        CompletableFuture<Boolean> early = rung ? applyInvalidations() : CompletableFuture.completedFuture(false);
-        rung = false;
+        CompletableFuture<Boolean> early = woken ? applyInvalidations() : CompletableFuture.completedFuture(false);
+        woken = false;
         return early.thenCompose(ignored -> heartbeats.isStarted() ? renew() : Async.done());
     }
 
-    /** The time is noted first: the lease must not outlast what the bulletin said, however long the calls take. */
+    /** The time is noted first: the lease must not outlast what the invalidation log said, however long the calls take. */
     private CompletableFuture<Void> renew() {
         Moment noted = Moment.now(ports.loop());
         ServerRegistry.Heartbeat heartbeat =

@@ -16,7 +16,7 @@ public final class ServerRegistry {
      * What a server says of itself.
      *
      * @param lease how long its leases are, so that no mover has to be configured to match
-     * @param applied how far it has applied each log of the bulletin
+     * @param applied how far it has applied each log of the invalidation log
      * @param report whatever else it has to tell the movers
      */
     public record Heartbeat(Duration lease, String wakeup, Map<String, Long> applied, byte[] report) {}
@@ -71,7 +71,7 @@ public final class ServerRegistry {
 
     private static Server server(HeartbeatTable.Seen seen) {
         return new Server(
-                seen.line().key(), RecordCodec.read(seen.line().value(), ServerRegistry::heartbeat), seen.still());
+                seen.row().key(), RecordCodec.read(seen.row().value(), ServerRegistry::heartbeat), seen.still());
     }
 
     private static Heartbeat heartbeat(RecordCodec.In in) {

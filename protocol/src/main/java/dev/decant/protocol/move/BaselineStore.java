@@ -63,14 +63,14 @@ final class BaselineStore {
     /** The oldest order's first. */
     CompletableFuture<List<Baseline>> of(String table) {
         return MetadataReads.all(ports, partitionOf(table), limits.partitionPageLines())
-                .thenApply(lines -> lines.stream().map(BaselineStore::read).toList());
+                .thenApply(rows -> rows.stream().map(BaselineStore::read).toList());
     }
 
     CompletableFuture<Void> save(String table, Baseline baseline) {
         return ports.metadata().write(partitionOf(table), List.of(baseline.toRow()));
     }
 
-    /** Forgets those of a finished order, and of the orders of its life below it. */
+    /** Forgets those of a finished order, and of the orders of its incarnation below it. */
     CompletableFuture<Void> forget(String table, OrderRank finished) {
         return ports.metadata()
                 .erase(

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 /** Moves rows for the protocol, at whatever pace it likes. */
 public interface Copier {
 
-    /** Done when the whole span is, whoever did it. Fails once it is no longer wanted. */
+    /** Done when the whole range is, whoever did it. Fails once it is no longer wanted. */
     CompletableFuture<CopyTotals> run(RangePass pass, BooleanSupplier wanted);
 
     /** What a {@link RangePass.Kind#SWEEP} does, for the keys with these hashes. */

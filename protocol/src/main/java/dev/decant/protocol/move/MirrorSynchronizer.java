@@ -48,22 +48,22 @@ final class MirrorSynchronizer {
     private final ProtocolLimits limits;
     private final Copier copier;
     private final BaselineStore baselines;
-    private final MoveTask turn;
+    private final MoveTask task;
     private final Storage to;
 
-    MirrorSynchronizer(Ports ports, ProtocolSettings settings, Copier copier, MoveTask turn) {
+    MirrorSynchronizer(Ports ports, ProtocolSettings settings, Copier copier, MoveTask task) {
         this.ports = ports;
         this.settings = settings;
         this.limits = settings.limits();
         this.copier = copier;
         this.baselines = new BaselineStore(ports, limits);
-        this.turn = turn;
-        this.to = turn.order().target().orElseThrow();
+        this.task = task;
+        this.to = task.order().target().orElseThrow();
     }
 
     /** Loads the target, verifies it, and catches up with what clients wrote meanwhile. */
     CompletableFuture<CopyTotals> prefill(Storage from) {
-        return baselines.of(turn.table()).thenCompose(known -> {
+        return baselines.of(task.table()).thenCompose(known -> {
             Optional<Baseline> verified = own(known, from, true);
             if (verified.isPresent()) {
                 return CompletableFuture.completedFuture(verified.get().tally());
@@ -83,12 +83,12 @@ final class MirrorSynchronizer {
     /** There is nothing to fill from. Saying so keeps a mover that thinks otherwise from storing a baseline too late. */
     CompletableFuture<CopyTotals> skipPrefill() {
         return saveFirst(
-                new Baseline(turn.order().rank(), to, to, CopyTotals.NONE, LogMarks.NONE, LogMarks.NONE, true));
+                new Baseline(task.order().rank(), to, to, CopyTotals.NONE, LogMarks.NONE, LogMarks.NONE, true));
     }
 
     /** Afterwards this site's quorum of the target has all that its quorum of the source had at the call. */
     CompletableFuture<Void> sweep(Storage from) {
-        return baselines.of(turn.table()).thenCompose(known -> {
+        return baselines.of(task.table()).thenCompose(known -> {
             LogMarks since = own(known, from, true).map(Baseline::fromMarks).orElse(LogMarks.NONE);
             return lastRound(readerOf(from, known), since, Step.MIRRORING).thenCompose(round -> sweep(round, from));
         });
@@ -102,7 +102,7 @@ final class MirrorSynchronizer {
      */
     CompletableFuture<Void> compareSites(Optional<Storage> sweptFrom) {
         Storage from = sweptFrom.orElse(to);
-        return baselines.of(turn.table()).thenCompose(known -> {
+        return baselines.of(task.table()).thenCompose(known -> {
             ChangeReader reader = readerOf(from, known);
             Optional<Baseline> baseline = sweptFrom.flatMap(source -> own(known, source, true));
             // After an early cancel the target has been the primary all along, and the repair has been following it.
@@ -117,7 +117,7 @@ final class MirrorSynchronizer {
 
     /** The marks come after the load, or all that it loaded would count as changed. */
     private CompletableFuture<Baseline> loadAndMark(Storage from, Optional<Baseline> wayHere) {
-        CompletableFuture<CopyTotals> loaded = turn.order().rank().made(to)
+        CompletableFuture<CopyTotals> loaded = task.order().rank().made(to)
                 ? load(from)
                 : CompletableFuture.completedFuture(wayHere.map(Baseline::tally).orElse(CopyTotals.NONE));
         return loaded.thenCompose(tally -> {
@@ -126,9 +126,9 @@ final class MirrorSynchronizer {
                     .thenCompose(fromMarks -> wayHere.map(it -> CompletableFuture.completedFuture(it.fromMarks()))
                             .orElseGet(() -> markTarget(source, fromMarks))
                             .thenApply(toMarks ->
-                                    new Baseline(turn.order().rank(), from, to, tally, fromMarks, toMarks, false)))
+                                    new Baseline(task.order().rank(), from, to, tally, fromMarks, toMarks, false)))
                     .thenCompose(
-                            baseline -> baselines.save(turn.table(), baseline).thenApply(saved -> baseline));
+                            baseline -> baselines.save(task.table(), baseline).thenApply(saved -> baseline));
         });
     }
 
@@ -188,11 +188,11 @@ final class MirrorSynchronizer {
      */
     private CompletableFuture<CopyTotals> saveFirst(Baseline baseline) {
         return baselines
-                .of(turn.table())
+                .of(task.table())
                 .thenCompose(known ->
                         known.stream().anyMatch(it -> it.verified() && it.rank().equals(baseline.rank()))
                                 ? Async.done()
-                                : baselines.save(turn.table(), baseline))
+                                : baselines.save(task.table(), baseline))
                 .thenApply(saved -> baseline.tally());
     }
 
@@ -218,14 +218,14 @@ final class MirrorSynchronizer {
             return Async.done();
         }
         String what = "placement " + storage.placement() + " to carry this site's recent writes to every other";
-        turn.mayWaitFor(() -> copier.obstacle().or(() -> Optional.of(what)));
+        task.mayWaitFor(() -> copier.obstacle().or(() -> Optional.of(what)));
         return visit(
                         round,
                         source -> source == Source.LOCAL_WRITE,
                         hashes -> copier.settle(storage, hashes),
                         range -> run(round.labelOf(range), RangePass.Kind.SETTLE, storage, range))
                 .handle((settled, failure) -> {
-                    turn.mayWaitFor(copier::obstacle);
+                    task.mayWaitFor(copier::obstacle);
                     if (failure == null) {
                         return null;
                     }
@@ -243,7 +243,7 @@ final class MirrorSynchronizer {
             Function<HashRange, CompletableFuture<?>> fullPass) {
         return round.reader
                 .list(round.since, round.until, wanted, hashes -> {
-                    if (!turn.isWanted()) {
+                    if (!task.isWanted()) {
                         throw new Unavailable("the work is no longer wanted");
                     }
                     return keys.apply(hashes);
@@ -259,12 +259,12 @@ final class MirrorSynchronizer {
 
     private CompletableFuture<CopyTotals> run(String label, RangePass.Kind kind, Storage from, HashRange range) {
         return copier.run(
-                new RangePass(turn.table(), turn.order().moveId(), label, kind, from, to, range), turn::isWanted);
+                new RangePass(task.table(), task.order().moveId(), label, kind, from, to, range), task::isWanted);
     }
 
     private Optional<Baseline> own(List<Baseline> known, Storage from, boolean verified) {
         return latest(
-                known, it -> it.rank().equals(turn.order().rank()) && it.leads(from, to) && it.verified() == verified);
+                known, it -> it.rank().equals(task.order().rank()) && it.leads(from, to) && it.verified() == verified);
     }
 
     private static Optional<Baseline> latest(List<Baseline> known, Predicate<Baseline> wanted) {

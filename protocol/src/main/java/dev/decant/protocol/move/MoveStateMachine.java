@@ -12,7 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * The state machine of a move: from the facts and the time, what this site does next about a life's top order. Movers
+ * The state machine of a move: from the facts and the time, what this site does next about an incarnation's top order. Movers
  * act on it, and a move's status tells it to operators.
  */
 public record MoveStateMachine(String site, List<String> sites) {

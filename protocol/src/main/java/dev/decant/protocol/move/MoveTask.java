@@ -42,7 +42,7 @@ public final class MoveTask {
         return action;
     }
 
-    /** The step that this turn works on. */
+    /** The step that this task works on. */
     public Step step() {
         if (action instanceof NextAction.Admit) {
             return Step.CREATED;
@@ -55,7 +55,7 @@ public final class MoveTask {
                 : incarnation.top().step();
     }
 
-    /** Equal for two turns between which the table has not come any further. */
+    /** Equal for two tasks between which the table has not come any further. */
     public Object point() {
         return List.of(order().rank(), step(), action.getClass());
     }
@@ -64,7 +64,7 @@ public final class MoveTask {
         return table() + " " + order().moveId();
     }
 
-    /** From now on, this says what the turn waits for, should it take long enough for anybody to ask. */
+    /** From now on, this says what the task waits for, should it take long enough for anybody to ask. */
     void mayWaitFor(Supplier<Optional<String>> what) {
         obstacle = what;
     }
@@ -73,7 +73,7 @@ public final class MoveTask {
         return obstacle.get();
     }
 
-    /** Only saves effort: a turn that goes on regardless does no harm. */
+    /** Only saves effort: a task that goes on regardless does no harm. */
     public void abandon() {
         wanted = false;
     }

@@ -6,7 +6,7 @@ import dev.decant.protocol.support.Coded;
 import dev.decant.protocol.support.RecordCodec;
 
 /**
- * One site's way through a span of a table. Any part of it may be done twice, by any mover, at any time after its
+ * One site's way through a range of a table. Any part of it may be done twice, by any mover, at any time after its
  * owner first ran it.
  *
  * @param job the move or repair that it is for

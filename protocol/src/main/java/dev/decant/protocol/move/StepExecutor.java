@@ -54,98 +54,98 @@ public final class StepExecutor {
         this.destinations = new DestinationProbe(ports, settings.limits());
     }
 
-    public CompletableFuture<Void> confirm(MoveTask turn, Step step) {
-        Fact.Reached reached = new Fact.Reached(turn.order(), step);
-        TableFacts known = turn.facts().with(reached);
-        return mayReach(turn, step)
-                .thenCompose(allowed -> reach(turn, step))
-                .thenCompose(written -> shakeHands(turn, step, known))
+    public CompletableFuture<Void> confirm(MoveTask task, Step step) {
+        Fact.Reached reached = new Fact.Reached(task.order(), step);
+        TableFacts known = task.facts().with(reached);
+        return mayReach(task, step)
+                .thenCompose(allowed -> reach(task, step))
+                .thenCompose(written -> shakeHands(task, step, known))
                 // After the write, never before: a cancel and an expiry each write and then read, so one sees the
                 // other. And after the handshake, so that the sweep starts from a primary as new as any server's.
-                .thenCompose(flushed -> lookAgain(turn, step, known))
-                .thenCompose(facts -> finish(turn, step, facts));
+                .thenCompose(flushed -> lookAgain(task, step, known))
+                .thenCompose(facts -> finish(task, step, facts));
     }
 
-    public CompletableFuture<Void> reach(MoveTask turn, Step step) {
-        Fact.Reached reached = new Fact.Reached(turn.order(), step);
-        if (turn.incarnation().top().reached(step)) {
-            return catalog.record(turn.table(), List.of(reached));
+    public CompletableFuture<Void> reach(MoveTask task, Step step) {
+        Fact.Reached reached = new Fact.Reached(task.order(), step);
+        if (task.incarnation().top().reached(step)) {
+            return catalog.record(task.table(), List.of(reached));
         }
         // Only a move's start is news. The other sites come to any later step by the same confirmations as this one.
         CompletableFuture<Void> written = step == Step.CREATED
-                ? recorder.record(turn.table(), reached)
-                : catalog.record(turn.table(), List.of(reached));
-        return written.thenRun(() -> ports.events().record(Event.STEP_REACHED, turn.subject(), step.toString()));
+                ? recorder.record(task.table(), reached)
+                : catalog.record(task.table(), List.of(reached));
+        return written.thenRun(() -> ports.events().record(Event.STEP_REACHED, task.subject(), step.toString()));
     }
 
     /** From MIRRORING on, clients need the target. It must not join while its ring is down in any site. */
-    private CompletableFuture<Void> mayReach(MoveTask turn, Step step) {
-        Optional<Storage> joining = turn.order()
+    private CompletableFuture<Void> mayReach(MoveTask task, Step step) {
+        Optional<Storage> joining = task.order()
                 .target()
-                .filter(target -> source(turn.incarnation()).isPresent());
-        if (step != Step.MIRRORING || turn.incarnation().top().reached(step) || joining.isEmpty()) {
+                .filter(target -> source(task.incarnation()).isPresent());
+        if (step != Step.MIRRORING || task.incarnation().top().reached(step) || joining.isEmpty()) {
             return Async.done();
         }
         return destinations.answeredLately(joining.get());
     }
 
-    private CompletableFuture<Void> shakeHands(MoveTask turn, Step step, TableFacts known) {
+    private CompletableFuture<Void> shakeHands(MoveTask task, Step step, TableFacts known) {
         // Only these change the live set, which is all that servers go by. The others are a matter between movers.
         if (step != Step.MIRRORING && step != Step.PROMOTED) {
             return Async.done();
         }
-        turn.mayWaitFor(announcer::obstacle);
+        task.mayWaitFor(announcer::obstacle);
         CompletableFuture<Void> flushed = announcer.flush(known);
         return Safeguard.HANDSHAKE.holds() ? flushed : Async.done();
     }
 
-    private CompletableFuture<TableFacts> lookAgain(MoveTask turn, Step step, TableFacts known) {
+    private CompletableFuture<TableFacts> lookAgain(MoveTask task, Step step, TableFacts known) {
         // The comparison needs to know what each site swept from, and the step may have got here before that.
-        if (step == Step.COPIED && sweptFrom(turn.incarnation()).isEmpty()) {
+        if (step == Step.COPIED && sweptFrom(task.incarnation()).isEmpty()) {
             return catalog.settle(known.table());
         }
         // A site may hold copied rows of a superseded order that it never heard of, and miss the tombstones too. So
         // whoever may be the first to purge gives every site the facts that any has.
         if (step == Step.PURGED
                 && Safeguard.SETTLE_BEFORE_PURGE.holds()
-                && turn.incarnation().top().confirmations().stream().noneMatch(it -> it.step() == Step.PURGED)) {
+                && task.incarnation().top().confirmations().stream().noneMatch(it -> it.step() == Step.PURGED)) {
             return catalog.settle(known.table());
         }
         return Safeguard.LOOK_AGAIN.holds() ? catalog.load(known.table()) : CompletableFuture.completedFuture(known);
     }
 
-    private CompletableFuture<Void> finish(MoveTask turn, Step step, TableFacts facts) {
-        Order order = turn.order();
+    private CompletableFuture<Void> finish(MoveTask task, Step step, TableFacts facts) {
+        Order order = task.order();
         if (!facts.isDriven(order.rank())) {
-            ports.events().record(Event.HIGHER_ORDER_SEEN, turn.subject(), step.toString());
+            ports.events().record(Event.HIGHER_ORDER_SEEN, task.subject(), step.toString());
             return Async.done();
         }
         TableIncarnation incarnation = facts.incarnationOf(order.rank()).orElseThrow();
         if (step == Step.CREATED && incarnation.isVoid(order) && Safeguard.VOID_CHECK.holds()) {
-            return replace(turn, incarnation);
+            return replace(task, incarnation);
         }
         // Every site has confirmed the step, this one too.
         if (incarnation.top().step() != step && incarnation.top().reached(step)) {
             return Async.done();
         }
-        turn.mayWaitFor(copier::obstacle);
-        return work(turn, step, incarnation).thenCompose(tally -> {
+        task.mayWaitFor(copier::obstacle);
+        return work(task, step, incarnation).thenCompose(tally -> {
             Fact.Confirmed confirmed = new Fact.Confirmed(
                     order.rank(), step, settings.site(), ports.loop().wallMicros(), idOf(incarnation.primary()), tally);
-            return recorder.confirm(turn.table(), order, confirmed)
-                    .thenRun(() -> ports.events().record(Event.STEP_CONFIRMED, turn.subject(), step.toString()));
+            return recorder.confirm(task.table(), order, confirmed)
+                    .thenRun(() -> ports.events().record(Event.STEP_CONFIRMED, task.subject(), step.toString()));
         });
     }
 
-    private CompletableFuture<CopyTotals> work(MoveTask turn, Step step, TableIncarnation incarnation) {
+    private CompletableFuture<CopyTotals> work(MoveTask task, Step step, TableIncarnation incarnation) {
         return switch (step) {
             case CREATED ->
                 source(incarnation)
-                        .map(from -> prefill(turn, from))
-                        .orElseGet(() -> mirror(turn).skipPrefill());
-            case MIRRORING -> source(incarnation).map(from -> sweep(turn, from)).orElse(NO_WORK);
-            case COPIED -> compareSites(turn, incarnation);
-            case PURGED -> purge(turn, incarnation).thenApply(purged -> CopyTotals.NONE);
+                        .map(from -> prefill(task, from))
+                        .orElseGet(() -> mirror(task).skipPrefill());
+            case MIRRORING -> source(incarnation).map(from -> sweep(task, from)).orElse(NO_WORK);
+            case COPIED -> compareSites(task, incarnation);
+            case PURGED -> purge(task, incarnation).thenApply(purged -> CopyTotals.NONE);
             default -> NO_WORK;
         };
     }
@@ -157,26 +157,26 @@ public final class StepExecutor {
                 .filter(primary -> !incarnation.top().order().targets(primary));
     }
 
-    private CompletableFuture<CopyTotals> prefill(MoveTask turn, Storage from) {
+    private CompletableFuture<CopyTotals> prefill(MoveTask task, Storage from) {
         // Asked now, the answer is there by the time a short copy ends.
-        Async.bestEffort(destinations.answeredLately(turn.order().target().orElseThrow()));
-        return mirror(turn).prefill(from);
+        Async.bestEffort(destinations.answeredLately(task.order().target().orElseThrow()));
+        return mirror(task).prefill(from);
     }
 
-    private CompletableFuture<CopyTotals> sweep(MoveTask turn, Storage from) {
+    private CompletableFuture<CopyTotals> sweep(MoveTask task, Storage from) {
         boolean sweeps = Safeguard.SWEEP_EVERY_SITE.holds() || settings.sites().indexOf(settings.site()) == 0;
-        return sweeps ? mirror(turn).sweep(from).thenApply(swept -> CopyTotals.NONE) : NO_WORK;
+        return sweeps ? mirror(task).sweep(from).thenApply(swept -> CopyTotals.NONE) : NO_WORK;
     }
 
-    private CompletableFuture<CopyTotals> compareSites(MoveTask turn, TableIncarnation incarnation) {
+    private CompletableFuture<CopyTotals> compareSites(MoveTask task, TableIncarnation incarnation) {
         if (!Safeguard.COMPARE_SITES.holds()) {
             return NO_WORK;
         }
         Optional<Storage> sweptFrom = sweptFrom(incarnation);
         if (sweptFrom.isEmpty()) {
-            ports.events().record(Event.SITES_SWEPT_APART, turn.subject(), "so every row is compared");
+            ports.events().record(Event.SITES_SWEPT_APART, task.subject(), "so every row is compared");
         }
-        return mirror(turn).compareSites(sweptFrom).thenApply(compared -> CopyTotals.NONE);
+        return mirror(task).compareSites(sweptFrom).thenApply(compared -> CopyTotals.NONE);
     }
 
     /** The primary, if every site swept from it. They differ when only some have met an earlier order's promotion. */
@@ -195,39 +195,39 @@ public final class StepExecutor {
         return storage.map(Storage::id).orElse("");
     }
 
-    private MirrorSynchronizer mirror(MoveTask turn) {
-        return new MirrorSynchronizer(ports, settings, copier, turn);
+    private MirrorSynchronizer mirror(MoveTask task) {
+        return new MirrorSynchronizer(ports, settings, copier, task);
     }
 
-    private CompletableFuture<Void> purge(MoveTask turn, TableIncarnation incarnation) {
+    private CompletableFuture<Void> purge(MoveTask task, TableIncarnation incarnation) {
         boolean first = new MoveStateMachine(settings.site(), settings.sites()).isHome(incarnation.top());
         List<Storage> retired = incarnation.storages(settings.sites()).stream()
-                .filter(turn.order()::retires)
+                .filter(task.order()::retires)
                 .toList();
         // A spared copy may still be rolled back to.
-        if (turn.order().spared().isEmpty()) {
+        if (task.order().spared().isEmpty()) {
             Async.bestEffort(new BaselineStore(ports, settings.limits())
-                    .forget(turn.table(), turn.order().rank()));
+                    .forget(task.table(), task.order().rank()));
         }
-        return Async.forEach(retired, 1, storage -> purger.purge(turn.subject(), storage, first));
+        return Async.forEach(retired, 1, storage -> purger.purge(task.subject(), storage, first));
     }
 
     /**
      * The void order's target may be gone, but the order outranks the expiry and would stop all work on the table. Its
      * replacement says "stay where you are", and ranks just above it so as never to undo an operator's later order.
      */
-    private CompletableFuture<Void> replace(MoveTask turn, TableIncarnation incarnation) {
-        Order late = turn.order();
-        ports.events().record(Event.ORDER_VOID, turn.subject(), "its target has expired");
+    private CompletableFuture<Void> replace(MoveTask task, TableIncarnation incarnation) {
+        Order late = task.order();
+        ports.events().record(Event.ORDER_VOID, task.subject(), "its target has expired");
         OrderRank rank = Safeguard.REPLACEMENT_RANK.holds()
                 ? late.rank().justAbove(ports.loop().random().nextInt())
                 : late.rank().next(ports.loop());
         Order replacement = stay(rank, Order.Kind.REPLACEMENT, incarnation.primaryBelow(late.rank()), incarnation);
-        return recorder.place(turn.table(), new Fact.Reached(replacement, Step.CREATED));
+        return recorder.place(task.table(), new Fact.Reached(replacement, Step.CREATED));
     }
 
-    public CompletableFuture<Void> endRetention(MoveTask turn, List<OrderRank> ranks) {
-        return Async.map(ranks, rank -> recorder.record(turn.table(), new Fact.Elapsed(rank, settings.site())))
+    public CompletableFuture<Void> endRetention(MoveTask task, List<OrderRank> ranks) {
+        return Async.map(ranks, rank -> recorder.record(task.table(), new Fact.Elapsed(rank, settings.site())))
                 .thenAccept(recorded -> {});
     }
 
@@ -235,11 +235,11 @@ public final class StepExecutor {
      * The finished order's promotion is confirmed everywhere, and this one has the same target. So it starts at its
      * expiry, which races a rollback as any other does.
      */
-    public CompletableFuture<Void> expireSpared(MoveTask turn) {
-        OrderRank rank = turn.order().rank().justAbove(ports.loop().random().nextInt());
-        Order expiry = stay(rank, Order.Kind.EXPIRY, turn.order().target(), turn.incarnation());
-        ports.events().record(Event.KEPT_COPY_EXPIRED, turn.subject(), "its retention is over");
-        return recorder.place(turn.table(), new Fact.Reached(expiry, Step.EXPIRED));
+    public CompletableFuture<Void> expireSpared(MoveTask task) {
+        OrderRank rank = task.order().rank().justAbove(ports.loop().random().nextInt());
+        Order expiry = stay(rank, Order.Kind.EXPIRY, task.order().target(), task.incarnation());
+        ports.events().record(Event.KEPT_COPY_EXPIRED, task.subject(), "its retention is over");
+        return recorder.place(task.table(), new Fact.Reached(expiry, Step.EXPIRED));
     }
 
     private Order stay(OrderRank rank, Order.Kind kind, Optional<Storage> primary, TableIncarnation incarnation) {

@@ -11,20 +11,20 @@ import java.util.stream.Stream;
  * What this site's storage nodes can do among themselves, far cheaper than through {@link RowStore}, and with nothing sent
  * to another site. A ring may offer none of it.
  *
- * <p>{@link #load} and {@link #compare} cover the start of a span that is not empty, about {@code bytes} of it. They
+ * <p>{@link #load} and {@link #compare} cover the start of a range that is not empty, about {@code bytes} of it. They
  * always end beyond its start, and fail with {@link dev.decant.protocol.row.CorruptRow} at a bad checksum.
  */
 public interface BulkTransfer {
     /**
      * How far a call got, exclusive, and how much of the source it saw. Only a comparison has doubts: keys that the
-     * target seems to lack or to have older, and spans about which it cannot say that much.
+     * target seems to lack or to have older, and ranges about which it cannot say that much.
      */
     record Chunk(long end, long rows, long bytes, List<Key> lacking, List<HashRange> unproven) {
         public Chunk(long end, long rows, long bytes) {
             this(end, rows, bytes, List.of(), List.of());
         }
 
-        /** Both kinds, as spans. */
+        /** Both kinds, as ranges. */
         public List<HashRange> doubts() {
             return Stream.concat(
                             lacking.stream().map(key -> new HashRange(key.hash(), key.hash() + 1)), unproven.stream())
@@ -68,7 +68,7 @@ public interface BulkTransfer {
     CompletableFuture<Footprint> footprint(Storage storage);
 
     /**
-     * For rows that are about to be copied through {@link RowStore}. Fails if a replica of the span, in any site, is known
+     * For rows that are about to be copied through {@link RowStore}. Fails if a replica of the range, in any site, is known
      * to have no room for them, and never because a node is away.
      */
     CompletableFuture<Void> requireRoom(Storage storage, HashRange range, long bytes);

@@ -4,22 +4,23 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The catalog's store: sheets of sorted lines, at this site's quorum. Facts, roster and bulletin are all sheets.
+ * The catalog's store: partitions of sorted rows, at this site's quorum. Facts, server registry and invalidation log
+ * are all partitions.
  *
  * <p>A read returns all that was written or read at this site's quorum before it was called. It may return more, such
  * as a write that failed or came from another site, and then it has put that on a quorum before it answers.
  */
 public interface MetadataStore {
-    /** Done when a quorum of this site has the lines on disk. A failed write may land in part. */
-    CompletableFuture<Void> write(MetadataPartition partition, List<MetadataRow> lines);
+    /** Done when a quorum of this site has the rows on disk. A failed write may land in part. */
+    CompletableFuture<Void> write(MetadataPartition partition, List<MetadataRow> rows);
 
     /**
-     * Hides the lines from {@code first} to {@code last}, both included, whose stamp is at most {@code stamp}, also
-     * those written later. The store forgets an erasure after some minutes, so an erased line may come back.
+     * Hides the rows from {@code first} to {@code last}, both included, whose stamp is at most {@code stamp}, also
+     * those written later. The store forgets an erasure after some minutes, so an erased row may come back.
      */
     CompletableFuture<Void> erase(MetadataPartition partition, String first, String last, long stamp);
 
-    /** The first {@code limit} lines whose key is at least {@code from}. Fewer means that there are no more. */
+    /** The first {@code limit} rows whose key is at least {@code from}. Fewer means that there are no more. */
     CompletableFuture<List<MetadataRow>> read(MetadataPartition partition, String from, int limit);
 
     /** Like {@link #read}, at a quorum of every site: what one site's quorum had, all have when it returns. */

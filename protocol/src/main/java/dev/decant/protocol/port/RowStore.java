@@ -25,8 +25,8 @@ public interface RowStore {
     CompletableFuture<Void> write(Storage storage, List<Row> rows);
 
     /**
-     * The start of a span that is not empty, deletion markers included. The page is no snapshot. It always ends beyond
-     * the span's start, may be short or empty, and exceeds {@code limit} only to keep rows of one hash together. A page
+     * The start of a range that is not empty, deletion markers included. The page is no snapshot. It always ends beyond
+     * the range's start, may be short or empty, and exceeds {@code limit} only to keep rows of one hash together. A page
      * that is too large for the store fails, and the caller asks for less.
      */
     CompletableFuture<RowPage> scan(Storage storage, HashRange range, int limit);

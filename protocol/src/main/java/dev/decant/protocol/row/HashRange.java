@@ -10,11 +10,11 @@ public record HashRange(long from, long to) {
 
     public HashRange {
         if (from < 0 || from > to || to > 1L << Key.HASH_BITS) {
-            throw new IllegalArgumentException("not a span of hashes: " + from + ".." + to);
+            throw new IllegalArgumentException("not a range of hashes: " + from + ".." + to);
         }
     }
 
-    /** One of {@code count} nearly equal spans that together are {@link #ALL}. */
+    /** One of {@code count} nearly equal ranges that together are {@link #ALL}. */
     public static HashRange slice(int index, int count) {
         long width = ALL.to / count;
         return new HashRange(index * width, index == count - 1 ? ALL.to : (index + 1) * width);
@@ -28,13 +28,13 @@ public record HashRange(long from, long to) {
         return new HashRange(from, hash);
     }
 
-    /** The part that lies in the other span too. */
+    /** The part that lies in the other range too. */
     public HashRange within(HashRange other) {
         long start = Math.max(from, other.from);
         return new HashRange(start, Math.max(start, Math.min(to, other.to)));
     }
 
-    /** The same hashes in as few spans as can be, in order. */
+    /** The same hashes in as few ranges as can be, in order. */
     public static List<HashRange> union(List<HashRange> ranges) {
         List<HashRange> union = new ArrayList<>();
         for (HashRange range : ranges.stream()
@@ -58,7 +58,7 @@ public record HashRange(long from, long to) {
         return from == to;
     }
 
-    /** Hashes are uniform, so this is also the share of a table's rows that the span holds. */
+    /** Hashes are uniform, so this is also the share of a table's rows that the range holds. */
     public double fraction() {
         return (double) (to - from) / ALL.to;
     }

@@ -2,7 +2,7 @@ package dev.decant.protocol.row;
 
 import java.util.List;
 
-/** In key order, every row from the start of the span that was asked for up to the hash {@code end}, exclusive. */
+/** In key order, every row from the start of the range that was asked for up to the hash {@code end}, exclusive. */
 public record RowPage(List<Row> rows, long end) {
     /** The part of this page below that hash. */
     public RowPage before(long hash) {

@@ -10,9 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
-/** Reads of the ledger that are more, or less, than one page. */
+/** Reads of the metadata store that are more, or less, than one page. */
 public final class MetadataReads {
-    /** Reads a page of lines: from which key, and how many. */
+    /** Reads a page of rows: from which key, and how many. */
     public interface Pages extends BiFunction<String, Integer, CompletableFuture<List<MetadataRow>>> {}
 
     private MetadataReads() {}
@@ -28,8 +28,8 @@ public final class MetadataReads {
 
     public static CompletableFuture<Optional<MetadataRow>> line(Pages pages, String key) {
         return pages.apply(key, 1)
-                .thenApply(lines ->
-                        lines.stream().filter(line -> line.key().equals(key)).findFirst());
+                .thenApply(rows ->
+                        rows.stream().filter(row -> row.key().equals(key)).findFirst());
     }
 
     public static CompletableFuture<List<MetadataRow>> all(Ports ports, MetadataPartition partition, int pageLines) {
@@ -42,7 +42,7 @@ public final class MetadataReads {
                 .thenApply(ended -> all);
     }
 
-    /** Visits one page after another, until the sheet ends or the visitor says false. */
+    /** Visits one page after another, until the partition ends or the visitor says false. */
     public static CompletableFuture<Void> walk(
             Pages pages, String from, int pageLines, Function<List<MetadataRow>, CompletableFuture<Boolean>> visitor) {
         var walk = new Object() {

@@ -93,9 +93,9 @@ class MergeLawsTest {
 
     @Property
     void aDamagedFactIsNeverTakenForAnotherOrForNone(@ForAll("fact") Fact fact, @ForAll Random random) {
-        MetadataRow line = fact.toRow();
-        line.value()[random.nextInt(line.value().length)] ^= (byte) (1 + random.nextInt(255));
-        assertThatThrownBy(() -> Fact.of(line)).isInstanceOf(Unavailable.class);
+        MetadataRow row = fact.toRow();
+        row.value()[random.nextInt(row.value().length)] ^= (byte) (1 + random.nextInt(255));
+        assertThatThrownBy(() -> Fact.of(row)).isInstanceOf(Unavailable.class);
     }
 
     private static List<Object> meaning(TableFacts facts) {

@@ -17,8 +17,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * What operators did, in every site, for a year. One sheet holds a week of all tables, and one the whole year of a
- * single table. Keys count down with time, so that a sheet reads newest first.
+ * What operators did, in every site, for a year. One partition holds a week of all tables, and one the whole year of a
+ * single table. Keys count down with time, so that a partition reads newest first.
  */
 public final class AuditLog {
     private static final Duration KEPT = Duration.ofDays(366);
@@ -82,7 +82,7 @@ public final class AuditLog {
                 .thenApply(lines -> page(lines, limit));
     }
 
-    /** The sheets of this week and the last, which hold what a cut may have kept from another site. */
+    /** The partitions of this week and the last, which hold what a cut may have kept from another site. */
     public static List<MetadataPartition> latestPartitions(ProtocolLoop loop) {
         long week = loop.wallMicros() / 1000 / WEEK_MILLIS;
         return List.of(partitionOf(week), partitionOf(week - 1));

@@ -16,7 +16,7 @@ import dev.decant.server.http.Routes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Scans. A cursor is one table's span of hashes. It names no storage, so it is good on any server through any move. */
+/** Scans. A cursor is one table's range of hashes. It names no storage, so it is good on any server through any move. */
 public final class ScanRoutes implements RouteGroup {
     private final Documents documents;
 

@@ -57,7 +57,7 @@ public final class UdpWakeupChannel implements WakeupChannel {
 
     /** Takes only numeric hosts: looking up a name would block the loop. */
     @Override
-    public void ring(String other) {
+    public void wake(String other) {
         Matcher parts = ADDRESS.matcher(other);
         InetAddress host = parts.matches() ? NetUtil.createInetAddressFromIpAddressString(parts.group(2)) : null;
         if (host == null || Integer.parseInt(parts.group(3)) > 0xffff || !channel.isWritable()) {
@@ -68,7 +68,7 @@ public final class UdpWakeupChannel implements WakeupChannel {
     }
 
     @Override
-    public void onRing(Runnable listener) {
+    public void onWakeup(Runnable listener) {
         listeners.add(listener);
     }
 

@@ -17,11 +17,11 @@ class UdpWakeupChannelTest {
             UdpWakeupChannel door = new UdpWakeupChannel(loop, InetAddress.getLoopbackAddress());
             UdpWakeupChannel visitor = new UdpWakeupChannel(loop, InetAddress.getLoopbackAddress());
             Semaphore rings = new Semaphore(0);
-            door.onRing(rings::release);
+            door.onWakeup(rings::release);
 
             String guessed = "0".repeat(32) + door.address().substring(32);
             loop.execute(
-                    () -> List.of("", guessed + "99", guessed, door.address()).forEach(visitor::ring));
+                    () -> List.of("", guessed + "99", guessed, door.address()).forEach(visitor::wake));
 
             rings.acquire();
             loop.netty().submit(() -> {}).sync();

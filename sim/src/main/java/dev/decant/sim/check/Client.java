@@ -199,7 +199,7 @@ public final class Client {
             }
         }
 
-        /** An answer does not say which life of the name it is from, but the view that gave it is still in the cache. */
+        /** An answer does not say which incarnation of the name it is from, but the view that gave it is still in the cache. */
         Optional<Integer> incarnation() {
             if (!history.isDeletionSent()) {
                 return Optional.of(1);

@@ -20,7 +20,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * What clients of one table have been told, checked against P1, P2 and P4 as each answer comes. Each life of the table
+ * What clients of one table have been told, checked against P1, P2 and P4 as each answer comes. Each incarnation of the table
  * has floors of its own. A broken promise is thrown as a {@link Violation}.
  */
 public final class History {
@@ -166,7 +166,7 @@ public final class History {
     }
 
     private void spread(Function<Register, Floor> owed) {
-        int incarnation = deletedUpTo + 1; // a life that may have been deleted is owed nothing
+        int incarnation = deletedUpTo + 1; // an incarnation that may have been deleted is owed nothing
         for (Key key : keys(incarnation)) {
             for (int from = 0; from < sites.size(); from++) {
                 Version version = owed.apply(register(incarnation, key, from)).version();
@@ -226,7 +226,7 @@ public final class History {
         deletedUpTo = Math.max(deletedUpTo, incarnation);
     }
 
-    /** Whether a deletion has been sent for the life that the site was serving when the request began, or a later. */
+    /** Whether a deletion has been sent for the incarnation that the site was serving when the request began, or a later. */
     public boolean mayMeetDeletion(Start start) {
         return deletedUpTo >= Math.max(1, servedBefore(start));
     }

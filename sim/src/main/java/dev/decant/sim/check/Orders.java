@@ -94,7 +94,7 @@ public final class Orders {
         }
     }
 
-    /** The answers to two requests with one idempotency key. A key means nothing to a later life of the name. */
+    /** The answers to two requests with one idempotency key. A key means nothing to a later incarnation of the name. */
     public static void expectSameMove(Order first, Order again) {
         if (first.rank().incarnation() == again.rank().incarnation() && !first.equals(again)) {
             throw new Violation("idempotency", "one key gave move %s, and then %s", first.moveId(), again.moveId());

@@ -42,12 +42,12 @@ public final class SimulatedWakeups {
         }
 
         @Override
-        public void onRing(Runnable newListener) {
+        public void onWakeup(Runnable newListener) {
             listener = newListener;
         }
 
         @Override
-        public void ring(String address) {
+        public void wake(String address) {
             if (machine.link() != Machine.Link.MUTE && !random.chance(loss.getAsDouble())) {
                 timeline.after(random.nextLong(PROMPT_NANOS), () -> sound(address));
             }

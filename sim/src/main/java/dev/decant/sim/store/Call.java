@@ -7,7 +7,7 @@ import java.util.Locale;
 /**
  * A call to the store, as a saboteur or the trace sees it.
  *
- * @param target a sheet's name, or a storage
+ * @param target a partition's name, or a storage
  * @param payload the lines or rows of a write
  */
 public record Call(Machine caller, Verb verb, Object target, List<?> payload) {

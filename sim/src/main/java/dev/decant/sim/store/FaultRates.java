@@ -15,7 +15,7 @@ import java.time.Duration;
  * @param misses how often a replica misses a write that succeeds, or a bulk load misses a row
  * @param lostHints how often what a replica or a site missed is never sent again
  * @param wander how often a read asks the replica that reads usually leave alone
- * @param lostRings how often a doorbell does not ring
+ * @param lostRings how often a wakeup channel does not ring
  * @param pageBytes a page of several rows fails above this size
  */
 public record FaultRates(

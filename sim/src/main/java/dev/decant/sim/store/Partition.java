@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 
-/** A sheet or a storage on all its replicas: sorted keys, and for each what every replica holds. */
+/** A partition or a storage on all its replicas: sorted keys, and for each what every replica holds. */
 final class Partition<K extends Comparable<K>, V> {
     static final long NEVER = Long.MAX_VALUE;
 

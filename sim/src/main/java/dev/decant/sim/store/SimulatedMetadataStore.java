@@ -11,18 +11,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 
 record SimulatedMetadataStore(Session session) implements MetadataStore {
-    /** Sooner than the real store forgets, so that erased lines come back within a run. */
+    /** Sooner than the real store forgets, so that erased rows come back within a run. */
     private static final Duration ERASURES_LAST = Duration.ofMinutes(2);
 
     @Override
-    public CompletableFuture<Void> write(MetadataPartition partition, List<MetadataRow> lines) {
+    public CompletableFuture<Void> write(MetadataPartition partition, List<MetadataRow> rows) {
         Partition<String, MetadataRow> replicas = replicas(partition);
         long expiresAt = partition.keep().isZero() ? Partition.NEVER : in(partition.keep());
-        List<IntConsumer> parts = new ArrayList<>(lines.size());
-        for (MetadataRow line : lines) {
-            parts.add(replicas.writing(new Partition.Cell<>(line.key(), line, line.stamp(), expiresAt), session.site));
+        List<IntConsumer> parts = new ArrayList<>(rows.size());
+        for (MetadataRow row : rows) {
+            parts.add(replicas.writing(new Partition.Cell<>(row.key(), row, row.stamp(), expiresAt), session.site));
         }
-        Call call = new Call(session.machine, Verb.WRITE, partition.name(), lines);
+        Call call = new Call(session.machine, Verb.WRITE, partition.name(), rows);
         return session.write(call, session.store.catalog(), replicas.home(), parts);
     }
 
@@ -50,7 +50,7 @@ record SimulatedMetadataStore(Session session) implements MetadataStore {
                 session.store.catalog(),
                 replicas(partition),
                 new Session.Range<>(from, null, limit),
-                lines -> lines);
+                rows -> rows);
     }
 
     private Partition<String, MetadataRow> replicas(MetadataPartition partition) {

@@ -98,7 +98,7 @@ final class Requests {
         return request.thenApply(answer -> "ok");
     }
 
-    /** With "life N", only the Nth table to have had the name, as if by its id. */
+    /** With "incarnation N", only the Nth table to have had the name, as if by its id. */
     private static TableRef tableIn(StoryCommand words) {
         return words.has("life") ? TableRef.of(TABLE, words.number("life", 0)) : TableRef.named(TABLE);
     }

@@ -61,7 +61,7 @@ final class Traps implements FaultInjector {
         return Optional.empty();
     }
 
-    /** What is a storage, the start of a sheet's name, or the step that a fact records. */
+    /** What is a storage, the start of a partition's name, or the step that a fact records. */
     private static boolean matches(StoryCommand trap, Call call) {
         String what = trap.word(3);
         if (call.verb() != StoryCommand.constant(Call.Verb.class, trap.word(2))) {

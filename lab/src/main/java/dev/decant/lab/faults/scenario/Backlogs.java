@@ -117,7 +117,7 @@ public final class Backlogs {
         trial.resume();
     }
 
-    /** Stands for the news of thousands of waiting moves. It lies beside the facts, in a sheet that nobody reads. */
+    /** Stands for the news of thousands of waiting moves. It lies beside the facts, in a partition that nobody reads. */
     private static void writeNews(ScenarioRun trial, String site, int lines) {
         try (Cql cql = new Cql(trial.stage().nodes(site, "hot").get(0))) {
             cql.runMany(
