@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
-import dev.decant.operations.tables.MoveRequest;
-import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
 import dev.decant.sim.store.FaultRates;
@@ -31,25 +29,13 @@ class ExpiryTest {
             new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), new Limits() {}));
 
     @Test
-    void oneExpiryTakesEverySparedCopyWhoseTimeIsOver() {
-        create();
-        for (int copy = 1; copy <= COPIES; copy++) {
-            MoveRequest request = new MoveRequest(
-                    Optional.empty(), Optional.of(1 << copy), Order.Terms.retaining(RETAIN), Optional.empty());
-            ask(server -> server.moves().start(TABLE, request, "test"));
-        }
-
-        assertThat(afterTheRetentions(Event.KEPT_COPY_EXPIRED)).hasSize(1);
-    }
-
-    @Test
     void theDeletedTablesOfOneNameExpireSideBySide() {
         for (int copy = 0; copy < COPIES; copy++) {
             create();
             ask(server -> server.tables().delete(TABLE, RETAIN, "test"));
         }
 
-        List<String> steps = afterTheRetentions(Event.STEP_CONFIRMED);
+        List<String> steps = stepsAfterTheRetentions();
         assertThat(steps).filteredOn("purged"::equals).hasSize(2 * COPIES);
         assertThat(steps.lastIndexOf("expired")).isLessThan(steps.indexOf("purged"));
     }
@@ -63,13 +49,13 @@ class ExpiryTest {
         world.runFor(Duration.ofSeconds(15));
     }
 
-    /** The details of such events, once the movers have been away for the whole retention and the store is slow. */
-    private List<String> afterTheRetentions(Event wanted) {
+    /** The steps that are confirmed once the movers have been away for the whole retention and the store is slow. */
+    private List<String> stepsAfterTheRetentions() {
         deployment.movers().forEach(mover -> mover.machine().crash());
         world.runFor(RETAIN);
         List<String> details = new ArrayList<>();
         deployment.listen((machine, event, subject, detail) -> {
-            if (event == wanted) {
+            if (event == Event.STEP_CONFIRMED) {
                 details.add(detail);
             }
         });

@@ -7,6 +7,8 @@ import dev.decant.mover.config.Limits;
 import dev.decant.mover.repair.RepairCounts;
 import dev.decant.mover.repair.RepairWatermark;
 import dev.decant.operations.role.ServerRole;
+import dev.decant.operations.tables.MoveRequest;
+import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.MetadataPartition;
@@ -85,6 +87,23 @@ class SettlingTest {
             world.runFor(Duration.ofSeconds(1));
         }
         assertThat(isInEast(199, "key")).isTrue();
+    }
+
+    @Test
+    void aMoveThatWaitsToCarryWritesNamesTheSiteThatIsCutOff() {
+        create(1);
+        world.store().replication().cutOff(WEST, true, true);
+        ask(EAST, server -> server.documents().put(TableRef.named("t0"), Key.of("key"), DOCUMENT));
+        MoveRequest request = new MoveRequest(
+                Optional.of("cold"), Optional.empty(), Order.Terms.retaining(Duration.ZERO), Optional.empty());
+        String id = ask(EAST, server -> server.moves().start(TableRef.named("t0"), request, "test"))
+                .id();
+
+        world.runFor(Duration.ofMinutes(1));
+        assertThat(ask(EAST, server -> server.moves().status("t0", id)).waitingFor())
+                .get()
+                .asString()
+                .contains("west to finish the copy", "recent writes");
     }
 
     @Test

@@ -57,6 +57,13 @@ public final class WaitReasons {
                 .thenApply(WaitReasons::inWords);
     }
 
+    /** Whether the site is among those that said this, one of {@link #about}'s texts. */
+    public static boolean isFrom(String site, String text) {
+        return List.of(text.substring(text.lastIndexOf('[') + 1, text.length() - 1)
+                        .split(", "))
+                .contains(site);
+    }
+
     /** Sites mostly wait for the same thing, so each text is said once, with the sites that say it. */
     private static List<String> inWords(List<Note> notes) {
         Map<String, String> sitesByText = new TreeMap<>();

@@ -18,6 +18,7 @@ import dev.decant.protocol.move.NextAction;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.Storage;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -119,13 +120,16 @@ final class StatusReporter {
             return Optional.of("its turn among the moves to placement "
                     + top.order().target().orElseThrow().placement());
         }
-        if (!obstacles.isEmpty()) {
-            return Optional.of(String.join("; ", obstacles));
+        // A site that is cut off can leave no note, and is the one that most needs naming.
+        List<String> silent = top.awaited(sites).stream()
+                .filter(site -> top.step() != Step.CONSISTENT && top.step() != Step.QUEUED)
+                .filter(site -> obstacles.stream().noneMatch(note -> WaitReasons.isFrom(site, note)))
+                .toList();
+        List<String> waits = new ArrayList<>(obstacles);
+        if (!silent.isEmpty()) {
+            waits.add(0, String.join(", ", silent) + " to " + taskOf(top.step()));
         }
-        List<String> awaited = top.step() == Step.CONSISTENT ? List.of() : top.awaited(sites);
-        return awaited.isEmpty()
-                ? Optional.empty()
-                : Optional.of(String.join(", ", awaited) + " to " + taskOf(top.step()));
+        return waits.isEmpty() ? Optional.empty() : Optional.of(String.join("; ", waits));
     }
 
     private static String taskOf(Step step) {

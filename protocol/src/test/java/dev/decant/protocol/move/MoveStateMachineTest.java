@@ -85,6 +85,28 @@ class MoveStateMachineTest {
         assertThat(next("a", at(creation(1, 9), PROMOTED, "a", "b"))).isEqualTo(new NextAction.Confirm(EXPIRED));
     }
 
+    @Test
+    void retentionsThatAreOverEndTogether() {
+        Order.Terms brief = Order.Terms.retaining(Duration.ofMillis(1));
+        Order first = move(2, 1, brief);
+        Order second = move(3, 2, brief);
+        Order plain = move(4, 3);
+        Order sparing = new Order(
+                plain.rank(),
+                plain.kind(),
+                plain.from(),
+                plain.target(),
+                plain.terms(),
+                plain.origin(),
+                List.of(
+                        new Order.Spared(target(created), first.rank()),
+                        new Order.Spared(target(first), second.rank())));
+        TableFacts facts =
+                at(sparing, PURGED, "a", "b").with(reached(first, PROMOTED)).with(reached(second, PROMOTED));
+
+        assertThat(next("b", facts)).isEqualTo(new NextAction.EndRetention(List.of(first.rank(), second.rank())));
+    }
+
     private TableFacts at(Order order, Step step, String... confirmedBy) {
         TableFacts facts = facts(reached(created, PROMOTED), reached(order, step));
         for (String site : confirmedBy) {
