@@ -37,6 +37,17 @@ From the failed read to "Caught up" took 8 and 9 s in two cases with a few hundr
 
 **The commit log** needed a reader of our own. By Cassandra's source, its replay passes over any bad entry in the last segment, takes a size of zero for the end, and does not checksum where a sync marker points.
 
+## What was run
+
+Each of the eight `DamageCases` failed on the node as it was. In four of them a node answered that it had none of 100 rows: with a zeroed filter, a zeroed index, a changed commit log, and after the swap of 0211.
+The scenarios below ran once each, in their short form but with more faults, on a machine busy with other work. The long forms were not part of this.
+
+| scenario | faults | moves | violations | failed requests |
+| --- | --- | --- | --- | --- |
+| `bad-disks` | 24 | 209 | 0 | 0 of 78,928 |
+| `bad-disks-wide` | 40 | 169 | 0 | 0 of 71,491 |
+| `two-bad-disks-wide` | 16 | 116 | 0 | 6,268 of 66,007 |
+
 ## Wrong guesses
 
 - That Cassandra reports all damage to its error handler. A bad `system.local` came out as an exception from the start, at every start. The first run of the test showed it.
