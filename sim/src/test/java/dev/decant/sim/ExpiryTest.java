@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
+import dev.decant.operations.tables.MoveRequest;
+import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
 import dev.decant.sim.store.FaultRates;
@@ -40,6 +42,25 @@ class ExpiryTest {
         assertThat(steps.lastIndexOf("expired")).isLessThan(steps.indexOf("purged"));
     }
 
+    @Test
+    void oneExpiryTakesEverySparedCopyThoughTheClocksWereSetBack() {
+        create();
+        for (int copy = 1; copy <= COPIES; copy++) {
+            MoveRequest request = new MoveRequest(
+                    Optional.empty(), Optional.of(1 << copy), Order.Terms.retaining(RETAIN), Optional.empty());
+            ask(server -> server.moves().start(TABLE, request, "test"));
+        }
+        deployment
+                .movers()
+                .forEach(mover ->
+                        mover.machine().clocks().stepWall(-Duration.ofDays(1).toNanos()));
+        world.store().setFaultRates(SLOW);
+        List<String> expiries = detailsOf(Event.KEPT_COPY_EXPIRED);
+
+        world.runFor(RETAIN.multipliedBy(2));
+        assertThat(expiries).hasSize(1);
+    }
+
     private void create() {
         ask(server -> server.tables().create("t", "hot", 1, Optional.empty(), "test"));
     }
@@ -53,15 +74,21 @@ class ExpiryTest {
     private List<String> stepsAfterTheRetentions() {
         deployment.movers().forEach(mover -> mover.machine().crash());
         world.runFor(RETAIN);
-        List<String> details = new ArrayList<>();
-        deployment.listen((machine, event, subject, detail) -> {
-            if (event == Event.STEP_CONFIRMED) {
-                details.add(detail);
-            }
-        });
+        List<String> details = detailsOf(Event.STEP_CONFIRMED);
         world.store().setFaultRates(SLOW);
         deployment.movers().forEach(Member::restart);
         world.runFor(Duration.ofMinutes(4));
+        return details;
+    }
+
+    /** From now on. */
+    private List<String> detailsOf(Event wanted) {
+        List<String> details = new ArrayList<>();
+        deployment.listen((machine, event, subject, detail) -> {
+            if (event == wanted) {
+                details.add(detail);
+            }
+        });
         return details;
     }
 }

@@ -5,6 +5,7 @@ import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** The shell around the planner: load a table's facts, ask what comes next, and do it. */
 public final class MoveReconciler {
@@ -154,8 +156,18 @@ public final class MoveReconciler {
     private NextAction next(TableJob job, TableIncarnation incarnation) {
         NextAction action = planner.next(incarnation, loop.wallMicros());
         return action instanceof NextAction.AwaitRetention retention && leftOf(job, incarnation, retention) <= 0
-                ? new NextAction.EndRetention(List.of(retention.rank()))
+                ? new NextAction.EndRetention(seenOut(job, incarnation, retention))
                 : action;
+    }
+
+    /** That retention, and the spared copies' that this mover has seen out too, so that one expiry takes them all. */
+    private List<OrderRank> seenOut(TableJob job, TableIncarnation incarnation, NextAction.AwaitRetention retention) {
+        Duration seen = job.retainedFor(incarnation.top().rank());
+        Stream<OrderRank> spared = incarnation.stillRetained(sites).stream()
+                .flatMap(it -> incarnation.find(it.by()).stream())
+                .filter(it -> it.order().terms().retain().compareTo(seen) <= 0)
+                .map(OrderState::rank);
+        return Stream.concat(Stream.of(retention.rank()), spared).distinct().toList();
     }
 
     /** In milliseconds, by whichever clock says less. */
