@@ -28,3 +28,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="DecantSiteSilent", of="b"}', value: 1}
           - {labels: '{alertname="DecantDiskFilling", placement="cold"}', value: 1}
+
+  - name: one node of a ring is down, another ring has lost two, and an isolated mover sees no node
+    interval: 1m
+    input_series:
+      - {series: 'decant_ring_failures_to_outage{site="a", ring="hot", instance="m1"}', values: 1+0x20}
+      - {series: 'decant_node_up{site="a", ring="hot", node="n1", instance="m1"}', values: 0+0x20}
+      - {series: 'decant_node_catching_up{site="a", ring="hot", node="n1", instance="m1"}', values: 0+0x20}
+      - {series: 'decant_ring_failures_to_outage{site="a", ring="cold", instance="m1"}', values: 0+0x20}
+      - {series: 'decant_ring_failures_to_outage{site="b", ring="hot", instance="m2"}', values: 2+0x20}
+      - {series: 'decant_ring_failures_to_outage{site="b", ring="hot", instance="m3"}', values: 0+0x20}
+    promql_expr_test:
+      - expr: count by (alertname, site, ring) (ALERTS{alertstate="firing"})
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="DecantNodeDown", site="a", ring="hot"}', value: 1}
+          - {labels: '{alertname="DecantRingAtRisk", site="a", ring="hot"}', value: 1}
+          - {labels: '{alertname="DecantRingOutage", site="a", ring="cold"}', value: 1}

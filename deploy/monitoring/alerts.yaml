@@ -36,6 +36,28 @@ groups:
         annotations:
           summary: "Placement {{ $labels.placement }} in {{ $labels.site }} is over 75% full, and compaction needs room. Pause moves toward it."
 
+      - alert: DecantRingOutage
+        expr: max by (site, ring) (decant_ring_failures_to_outage) == 0
+        labels: {severity: page}
+        annotations:
+          summary: "Ring {{ $labels.ring }} has lost a quorum in {{ $labels.site }}, and requests fail. `decant node list` names the nodes."
+
+      # At once, so silence it for a planned restart. Each mover reports, and one that is isolated sees every node as down.
+      - alert: DecantNodeDown
+        expr: max by (site, ring, node) (decant_node_up + decant_node_catching_up) == 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Storage node {{ $labels.node }} is down. Start it again, and touch no other node of ring {{ $labels.ring }} in {{ $labels.site }}."
+
+      - alert: DecantRingAtRisk
+        expr: |
+          max by (site, ring) (decant_ring_failures_to_outage) == 1
+            and on (site, ring) max by (site, ring, node) (decant_node_up) == 0
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "Ring {{ $labels.ring }} in {{ $labels.site }} stays one failure from an outage: a node is down, or still catching up."
+
       - alert: DecantSiteSilent
         expr: max by (of) (decant_site_news_age_seconds) > 60
         for: 2m

@@ -621,6 +621,24 @@ paths:
                         server: {type: string}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/nodes:
+    get:
+      tags: [Watching]
+      summary: List the storage nodes of every site
+      description: Of the rings that run Decant's own nodes. A node that has been silent for 12 s is down, also if it is only cut off from this site.
+      x-role: reader
+      responses:
+        "200":
+          description: As this server's site hears of them. A figure that is not known is null.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes]
+                properties:
+                  nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/status:
     get:
       tags: [Watching]
@@ -758,6 +776,21 @@ components:
       description: Calls on single documents. Over several processes, a p99 is that of the worst.
       required: [requestsPerSecond, readP99Millis, writeP99Millis, moveMbPerSecond]
       properties: {requestsPerSecond: {type: number}, readP99Millis: {type: number}, writeP99Millis: {type: number}, moveMbPerSecond: {type: number}}
+    Node:
+      type: object
+      required: [name, site, ring, state, stale, usedBytes, freeBytes, requestsPerSecond, hintBytes, pendingCompactions, filesSetAside]
+      properties:
+        name: {type: string}
+        site: {type: string}
+        ring: {type: string}
+        state: {enum: [up, catching-up, down]}
+        stale: {type: boolean, description: "No node of its ring answers in this site, so this is the last that was heard."}
+        usedBytes: {type: [integer, "null"]}
+        freeBytes: {type: [integer, "null"]}
+        requestsPerSecond: {type: [integer, "null"], description: The reads and writes that it serves as a replica.}
+        hintBytes: {type: [integer, "null"], description: The writes that it keeps for other nodes.}
+        pendingCompactions: {type: [integer, "null"]}
+        filesSetAside: {type: [integer, "null"], description: The damaged files that wait for an operator.}
     Status:
       type: object
       required: [server, site, sites, placements, traffic]
@@ -772,7 +805,7 @@ components:
             required: [name, usedBytes, freeBytes, agreedUpTo, agreementWaitingFor]
             properties:
               name: {type: string}
-              usedBytes: {type: [integer, "null"], description: Over all sites.}
+              usedBytes: {type: [integer, "null"], description: "Over all sites, or null unless each has told of its own."}
               freeBytes: {type: [integer, "null"]}
               agreedUpTo: {type: [string, "null"], description: Every site has every write acknowledged before this time.}
               agreementWaitingFor: {type: [string, "null"], description: "What holds that time back, such as a node that does not answer."}
@@ -780,8 +813,19 @@ components:
           type: array
           items:
             type: object
-            required: [name, newsAgeSeconds, processes, disks]
+            required: [name, newsAgeSeconds, processes, disks, rings]
             properties:
+              rings:
+                type: array
+                items:
+                  type: object
+                  required: [name, nodes, down, catchingUp, failuresToOutage]
+                  properties:
+                    name: {type: string}
+                    nodes: {type: integer}
+                    down: {type: array, items: {type: string}}
+                    catchingUp: {type: array, items: {type: string}}
+                    failuresToOutage: {type: integer, description: "How many more nodes must fail, at the least, for some documents to lose their quorum."}
               name: {type: string}
               newsAgeSeconds: {type: [number, "null"], description: Null if it has never been heard from.}
               disks:

@@ -8,7 +8,7 @@ import { recordTraffic } from "./plots.js";
 import { batchList, batchPage } from "./views/batches.js";
 import { moveList } from "./views/moves.js";
 import { overview } from "./views/overview.js";
-import { oldNews } from "./views/sites.js";
+import { oldNews, ringsAtRisk } from "./views/sites.js";
 import { tablePage } from "./views/table.js";
 import { tableSearch } from "./views/tables.js";
 
@@ -56,7 +56,8 @@ async function refresh() {
   if (!failure) shown = { pathname: route.pathname, route, status: status.value, data: data.value, at: Date.now() };
   const stillUseful = shown.pathname === route.pathname && !(failure?.status < 500 && failure.status !== 429);
   const content = stillUseful && shown.route.view.render(shown.data, shown.status, shown.route);
-  const notices = [failure && trouble(failure, stillUseful), stillUseful && !failure && oldNews(shown.status)];
+  const warnings = stillUseful && !failure && [...oldNews(shown.status), ...ringsAtRisk(shown.status)];
+  const notices = [failure && trouble(failure, stillUseful), warnings];
   const main = h(`main.${failure ? "old" : ""}`, { id: route.pathname }, content);
   show(navigation(route, status.value), h("div.notices", { role: "status" }, notices), main);
 }

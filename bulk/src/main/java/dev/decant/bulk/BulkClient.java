@@ -173,8 +173,14 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
                     disks.forAll(
                             disks.given().stream().mapToLong(Disk::usedBytes).sum()),
                     disks.forAll(
-                            disks.given().stream().mapToLong(Disk::freeBytes).sum()));
+                            disks.given().stream().mapToLong(Disk::freeBytes).sum()),
+                    disks.given().get(0).copies());
         });
+    }
+
+    /** See {@link BulkNode#ringStatus}. A ring's name stands for a placement on it. */
+    public CompletableFuture<List<NodeStatus>> ringStatus(String ring) {
+        return call(() -> ring(ring).status());
     }
 
     /** Done when every node of the placement in this site has flushed, and has no compaction running or due. */

@@ -79,6 +79,9 @@ public interface BulkNode {
     /** This site's nodes of the ring, this one included. */
     List<RpcAddress> neighbours();
 
+    /** The ring's nodes in every site, each site's in the order of their tokens. */
+    List<NodeStatus> ringStatus();
+
     /** Who in this site holds the start of the range, and as much of the rest as fits in one answer. */
     RangeOwnership locate(Shelf group, HashRange range);
 

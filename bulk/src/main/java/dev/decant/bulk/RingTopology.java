@@ -42,6 +42,10 @@ final class RingTopology {
         return new ReplicaReader(group, layout, nodes, executor);
     }
 
+    List<NodeStatus> status() {
+        return nodes.askAny(known(), BulkNode::ringStatus);
+    }
+
     /** Up or down. */
     List<RpcAddress> members() {
         return nodes.askAny(known(), BulkNode::neighbours);

@@ -13,6 +13,7 @@ import dev.decant.cli.verb.DocVerbs;
 import dev.decant.cli.verb.DoctorVerb;
 import dev.decant.cli.verb.InitVerb;
 import dev.decant.cli.verb.MoveVerbs;
+import dev.decant.cli.verb.NodeVerbs;
 import dev.decant.cli.verb.PlacementVerbs;
 import dev.decant.cli.verb.PlanVerbs;
 import dev.decant.cli.verb.RepairVerbs;
@@ -53,6 +54,7 @@ import picocli.CommandLine.ScopeType;
             ApplyVerb.class,
             BatchVerbs.class,
             PlacementVerbs.class,
+            NodeVerbs.class,
             RepairVerbs.class,
             BackupVerb.class,
             RestoreVerb.class,

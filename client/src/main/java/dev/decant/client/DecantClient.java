@@ -78,6 +78,12 @@ public final class DecantClient {
         return transport.call(Request.get("status"), Status.class);
     }
 
+    /** The storage nodes of every site. */
+    public Call<List<StorageNode>> nodes() {
+        record All(List<StorageNode> nodes) {}
+        return transport.call(Request.get("nodes"), All.class).map(All::nodes);
+    }
+
     /** Needs at least {@link #servers} and {@link #token}. */
     public static final class Builder {
         private final HttpClient.Builder http =

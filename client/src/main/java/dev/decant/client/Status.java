@@ -5,7 +5,15 @@ import java.util.List;
 /** The whole cluster over the last few seconds, as one server sees it. A figure that it does not know is null. */
 public record Status(String server, String site, List<Site> sites, List<Placement> placements, Traffic traffic) {
     /** @param newsAgeSeconds how long ago the answering server last heard from this site */
-    public record Site(String name, Double newsAgeSeconds, List<Member> processes, List<Disk> disks) {}
+    public record Site(
+            String name, Double newsAgeSeconds, List<Member> processes, List<Disk> disks, List<Ring> rings) {}
+
+    /**
+     * A ring's storage nodes in one site.
+     *
+     * @param failuresToOutage how many more must fail, at the least, for some documents to lose their quorum
+     */
+    public record Ring(String name, int nodes, List<String> down, List<String> catchingUp, int failuresToOutage) {}
 
     /**
      * An API server or a mover.

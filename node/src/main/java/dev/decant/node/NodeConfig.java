@@ -1,5 +1,6 @@
 package dev.decant.node;
 
+import dev.decant.node.bulk.StatusGossip.RingMember;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.util.Properties;
  * @param runDir a small folder apart from the data, which outlives an emptied or replaced disk
  * @param neighbours the internode addresses of the ring's other nodes in this site
  * @param distant those of its nodes in all other sites
+ * @param members all nodes of the ring, as operators know them
  * @param bulkPort where the node takes bulk calls from its own site
  * @param secrets callers of the bulk port must show one of them, and this node shows the first
  * @param changeLogBytes the most that the change log may take
@@ -27,6 +29,7 @@ public record NodeConfig(
         Path runDir,
         List<String> neighbours,
         List<String> distant,
+        List<RingMember> members,
         int bulkPort,
         List<String> secrets,
         long changeLogBytes,
@@ -47,6 +50,10 @@ public record NodeConfig(
                 Files.createDirectories(Path.of(file.getProperty("run.dir"))),
                 list(file.getProperty("neighbours")),
                 list(file.getProperty("distant")),
+                list(file.getProperty("members")).stream()
+                        .map(member -> member.split(" ", -1))
+                        .map(words -> new RingMember(words[0], words[1], words[2]))
+                        .toList(),
                 Integer.parseInt(file.getProperty("bulk.port")),
                 list(file.getProperty("secret")),
                 changeLogBytes(file.getProperty("change.log.mib"), dataDir),

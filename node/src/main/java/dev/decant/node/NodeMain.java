@@ -1,6 +1,7 @@
 package dev.decant.node;
 
 import dev.decant.node.bulk.BulkService;
+import dev.decant.node.bulk.StatusGossip;
 import dev.decant.node.catchup.CatchUp;
 import dev.decant.node.catchup.DiskContinuityMarker;
 import dev.decant.node.catchup.DiskState;
@@ -54,8 +55,8 @@ public final class NodeMain {
         StartupProperties.prepare(config, disk);
         // A later run that thought it was founding would believe an empty disk.
         ProcessRestart restart = new ProcessRestart(FOUNDING);
-        DiskErrorHandler errors =
-                new DiskErrorHandler(pulse, new Quarantine(config.dataDir()), restart, config.hasPeers());
+        Quarantine quarantine = new Quarantine(config.dataDir());
+        DiskErrorHandler errors = new DiskErrorHandler(pulse, quarantine, restart, config.hasPeers());
         EmbeddedCassandra daemon;
         try {
             daemon = EmbeddedCassandra.joinRing(config, errors, openChangeLog(config, isFounding, disk));
@@ -68,6 +69,7 @@ public final class NodeMain {
             throw failure;
         }
 
+        StatusGossip status = new StatusGossip(config.members(), quarantine::size);
         List<InetAddressAndPort> neighbours = PeerRequests.resolve(config.neighbours());
         List<InetAddressAndPort> distant = PeerRequests.resolve(config.distant());
         new CatchUp(pulse, daemon.witnesses(), neighbours, distant).run(disk);
@@ -80,7 +82,8 @@ public final class NodeMain {
         if (config.founding()) {
             daemon.awaitAlive(distant, FOR_EVER);
         }
-        BulkService.start(config.bulkPort(), config.secrets(), daemon.changes());
+        BulkService.start(config.bulkPort(), config.secrets(), daemon.changes(), status);
+        status.sayUp();
         daemon.openToClients();
     }
 

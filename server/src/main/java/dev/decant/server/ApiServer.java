@@ -7,6 +7,7 @@ import dev.decant.server.api.BatchRoutes;
 import dev.decant.server.api.BodyParser;
 import dev.decant.server.api.DocumentRoutes;
 import dev.decant.server.api.MoveRoutes;
+import dev.decant.server.api.NodeRoutes;
 import dev.decant.server.api.OpsRoutes;
 import dev.decant.server.api.PageRoutes;
 import dev.decant.server.api.PlacementRoutes;
@@ -54,13 +55,15 @@ final class ApiServer implements ProcessRole {
                 new RepairRoutes(role.repairs()),
                 new TokenRoutes(parts.gate().tokens()),
                 new AuditRoutes(parts.gate().audit()),
-                new StatusRoutes(loop, parts.settings(), parts.reports(), role.repairs()),
+                new StatusRoutes(loop, parts.settings(), parts.reports(), parts.nodes(), role.repairs()),
+                new NodeRoutes(parts.settings().site(), parts.nodes()),
                 new PageRoutes());
     }
 
     @Override
     public void start() {
         role.start();
+        parts.nodes().routine().start();
     }
 
     @Override
@@ -70,6 +73,7 @@ final class ApiServer implements ProcessRole {
 
     @Override
     public CompletableFuture<?> stop() {
+        parts.nodes().routine().stop();
         return role.stop();
     }
 }

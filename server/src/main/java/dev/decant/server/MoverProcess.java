@@ -9,6 +9,7 @@ import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.server.access.AuditLog;
 import dev.decant.server.access.Tokens;
 import dev.decant.server.http.RouteGroup;
+import dev.decant.server.monitoring.NodeGauges;
 import dev.decant.server.monitoring.RepairMeters;
 import dev.decant.server.monitoring.SiteGauges;
 import dev.decant.server.monitoring.SiteReports;
@@ -23,6 +24,7 @@ final class MoverProcess implements ProcessRole {
     private final RepairRequests repairs;
     private final SiteGauges gauges;
     private final PeriodicTask reporting;
+    private final PeriodicTask watchingNodes;
     private boolean reachesCatalog;
 
     MoverProcess(SharedComponents parts) {
@@ -38,6 +40,10 @@ final class MoverProcess implements ProcessRole {
         gauges = new SiteGauges(ports.loop(), parts.settings().site(), parts.meters());
         reporting =
                 new PeriodicTask(ports, () -> reachesCatalog ? SiteReports.EVERY : limits.heartbeat(), this::report);
+        // Apart from the reports, which need the catalog: its own nodes may be the ones that are down.
+        NodeGauges nodeGauges = new NodeGauges(parts.settings().site(), parts.meters());
+        watchingNodes = new PeriodicTask(
+                ports, () -> SiteReports.EVERY, () -> parts.nodes().look().thenAccept(nodeGauges::show));
     }
 
     private CompletableFuture<Void> report() {
@@ -56,6 +62,7 @@ final class MoverProcess implements ProcessRole {
     public void start() {
         role.start();
         reporting.start();
+        watchingNodes.start();
     }
 
     @Override
@@ -71,6 +78,7 @@ final class MoverProcess implements ProcessRole {
     @Override
     public CompletableFuture<?> stop() {
         reporting.stop();
+        watchingNodes.stop();
         return role.stop();
     }
 }

@@ -18,6 +18,7 @@ import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import dev.decant.server.monitoring.JsonLogs;
 import dev.decant.server.monitoring.Meters;
+import dev.decant.server.monitoring.NodeMonitor;
 import dev.decant.server.monitoring.ProcessHealth;
 import dev.decant.server.monitoring.RequestMetrics;
 import dev.decant.server.monitoring.SiteReports;
@@ -136,7 +137,16 @@ public final class ServerProcess {
                 new Authorizer(loop, config.site(), config.name(), tokens, new AuditLog(loop, store.metadata()));
         SiteReports reports = new SiteReports(
                 ports, settings, () -> Set.copyOf(settings.placements().open()));
-        return new SharedComponents(config, settings, ports, store, keyspaces, gate, reports, meters);
+        return new SharedComponents(
+                config,
+                settings,
+                ports,
+                store,
+                keyspaces,
+                gate,
+                reports,
+                new NodeMonitor(ports, bulk, config.storage()),
+                meters);
     }
 
     private CompletableFuture<Void> start(NettyLoop loop, Optional<SslContext> tls) {

@@ -4,6 +4,7 @@ import dev.decant.cassandra.CassandraStore;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.port.Ports;
 import dev.decant.server.http.Authorizer;
+import dev.decant.server.monitoring.NodeMonitor;
 import dev.decant.server.monitoring.SiteReports;
 import dev.decant.server.port.PlacementKeyspaces;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -17,4 +18,5 @@ record SharedComponents(
         PlacementKeyspaces keyspaces,
         Authorizer gate,
         SiteReports reports,
+        NodeMonitor nodes,
         PrometheusMeterRegistry meters) {}

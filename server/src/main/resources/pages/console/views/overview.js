@@ -48,7 +48,7 @@ function placementCard(status) {
     Ring: ({ ring }) => ring,
     Tables: ({ tables }) => number(tables),
     Data: (placement) => bytes(placement.bytes),
-    Disk: disk,
+    "Disk, all sites": disk,
     "Repaired up to": ({ agreedUpTo, agreementWaitingFor }) =>
       ago(agreedUpTo) + (agreementWaitingFor ? `, waiting for ${agreementWaitingFor}` : ""),
   };

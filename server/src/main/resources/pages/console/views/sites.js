@@ -22,12 +22,34 @@ export function oldNews(status) {
   });
 }
 
+const away = (ring) => ring.down.length + ring.catchingUp.length;
+
+/** Shown on every page, since the next failure stops requests. */
+export function ringsAtRisk(status) {
+  return status.sites
+    .filter((site) => !isOld(site))
+    .flatMap((site) => site.rings.filter(away).map((ring) => ringNotice(ring, site)));
+}
+
+function ringNotice({ name, down, catchingUp, failuresToOutage }, site) {
+  const risk = failuresToOutage === 0 ? "has lost a quorum" : "is one failure from an outage";
+  const nodes = [...down.map((node) => ` ${node} is down.`), ...catchingUp.map((node) => ` ${node} is catching up.`)];
+  return h("p.notice.bad", h("strong", `Ring ${name} in ${site.name} ${risk}.`), nodes.join(""));
+}
+
+function ringRow(ring) {
+  const dot = h(`span.dot.${away(ring) ? "bad" : "good"}`);
+  const up = `${ring.nodes - away(ring)}/${ring.nodes} up`;
+  return h("li", dot, h("span.name", `ring ${ring.name}`), h("span", "nodes"), h("span", up));
+}
+
 function siteCard(site, status) {
   const lag = site.name === status.site ? "this site" : `lag ${duration(site.newsAgeSeconds)}`;
   const members = site.processes.toSorted((a, b) => b.role.localeCompare(a.role) || a.name.localeCompare(b.name));
   const list = h(
     "ul.members",
     members.map((it) => member(it, site)),
+    site.rings.map(ringRow),
   );
   return card(site.name, isOld(site) ? badge("old news", "warn") : lag, list);
 }

@@ -65,7 +65,8 @@ public final class PlacementVerbs {
     }
 
     private static Columns summary(List<Placement> placements) {
-        var columns = Columns.headed("PLACEMENT", "RING", "STATE", "TABLES", "DATA", "DISK USED", "DISK FREE");
+        var columns =
+                Columns.headed("PLACEMENT", "RING", "STATE", "TABLES", "DATA", "USED, THIS SITE", "FREE, THIS SITE");
         for (Placement p : placements) {
             columns.row(
                     p.name(),

@@ -7,10 +7,12 @@ import dev.decant.client.Batch;
 import dev.decant.client.DecantException.Refused;
 import dev.decant.client.Status;
 import dev.decant.client.Status.Member;
+import dev.decant.client.Status.Ring;
 import dev.decant.client.Status.Site;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -47,10 +49,10 @@ public final class StatusVerb implements Runnable {
     }
 
     private static String sites(Status status) {
-        var columns = Columns.headed("SITE", "NEWS", "SERVERS", "MOVERS", "TROUBLE");
+        var columns = Columns.headed("SITE", "NEWS", "SERVERS", "MOVERS", "NODES", "TROUBLE");
         for (Site site : status.sites()) {
             String news = site.newsAgeSeconds() == null ? "never" : Units.seconds(site.newsAgeSeconds()) + " old";
-            columns.row(site.name(), news, ready(site, "server"), ready(site, "mover"), trouble(site));
+            columns.row(site.name(), news, ready(site, "server"), ready(site, "mover"), nodes(site), trouble(site));
         }
         return columns.toString();
     }
@@ -69,19 +71,44 @@ public final class StatusVerb implements Runnable {
         return members.stream().filter(Member::ready).count() + "/" + members.size() + " ready";
     }
 
+    private static String nodes(Site site) {
+        int all = site.rings().stream().mapToInt(Ring::nodes).sum();
+        int away = site.rings().stream()
+                .mapToInt(ring -> ring.down().size() + ring.catchingUp().size())
+                .sum();
+        return all == 0 ? null : (all - away) + "/" + all + " up";
+    }
+
     private static String trouble(Site site) {
         if (isOld(site)) {
             return "no recent news: cut off, or down";
         }
-        String names = site.processes().stream()
+        List<String> unready = site.processes().stream()
                 .filter(member -> !member.ready())
                 .map(Member::name)
-                .collect(Collectors.joining(", "));
-        return names.isEmpty() ? null : "not ready: " + names;
+                .toList();
+        String all = Stream.concat(
+                        named("not ready", unready), site.rings().stream().flatMap(StatusVerb::trouble))
+                .collect(Collectors.joining("; "));
+        return all.isEmpty() ? null : all;
+    }
+
+    private static Stream<String> trouble(Ring ring) {
+        if (ring.down().isEmpty() && ring.catchingUp().isEmpty()) {
+            return Stream.empty();
+        }
+        String risk = ring.failuresToOutage() == 0 ? "has lost a quorum" : "is one failure from an outage";
+        return Stream.concat(
+                Stream.concat(named("down", ring.down()), named("catching up", ring.catchingUp())),
+                Stream.of("ring " + ring.name() + " " + risk));
+    }
+
+    private static Stream<String> named(String state, List<String> names) {
+        return names.isEmpty() ? Stream.empty() : Stream.of(state + ": " + String.join(", ", names));
     }
 
     private static String placements(Status status) {
-        var columns = Columns.headed("PLACEMENT", "DISK USED", "DISK FREE", "SITES AGREE UP TO");
+        var columns = Columns.headed("PLACEMENT", "USED, ALL SITES", "FREE, ALL SITES", "SITES AGREE UP TO");
         status.placements()
                 .forEach(p ->
                         columns.row(p.name(), Units.bytes(p.usedBytes()), Units.bytes(p.freeBytes()), agreement(p)));

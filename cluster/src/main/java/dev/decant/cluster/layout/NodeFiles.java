@@ -55,6 +55,11 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
                 .with("name", clusterName() + "-" + node.address())
                 .with("neighbours", addresses(inThisSite.get(true)))
                 .with("distant", addresses(inThisSite.get(false)))
+                .with(
+                        "members",
+                        ring.nodes().stream()
+                                .map(it -> String.join(" ", it.name(), it.site(), it.address()))
+                                .collect(Collectors.joining(",")))
                 .with("data", data)
                 .with("run", run)
                 .with("bulkPort", Ring.BULK_PORT)

@@ -220,6 +220,25 @@ abstract class OperationCases {
     }
 
     @Test
+    void theNodesOfEverySiteAreListed() {
+        JsonNode nodes = await(
+                () -> api.get("/v1/nodes").expect(200).get("nodes"),
+                all -> all.valueStream().allMatch(it -> it.get("state").asText().equals("up")));
+
+        assertThat(nodes)
+                .map(it -> List.of(
+                        it.get("name").asText(),
+                        it.get("site").asText(),
+                        it.get("ring").asText()))
+                .containsExactlyInAnyOrderElementsOf(cluster.processes(ClusterProcess.Role.STORAGE).stream()
+                        .map(it -> List.of(it.name(), it.site(), it.ring()))
+                        .toList());
+        assertThat(nodes)
+                .allMatch(it ->
+                        it.get("freeBytes").asLong() > 0 && it.get("usedBytes").asLong() > 0);
+    }
+
+    @Test
     void alertsAndTheDashboardUseOnlyMetricsThatExist() throws IOException {
         String metrics = await(
                 () -> String.join("\n", scrapes()),

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -92,7 +93,7 @@ abstract class DamageCases extends SiteCases {
     void aReplicaThatMissedALoadDoesNotAdoptADamagedFile() {
         writeEverywhere();
         Storage loaded = Samples.storage("hot", 1);
-        int setAside = filesSetAside(c);
+        long setAside = filesSetAside(c);
         kill(c);
         store.callUntilAnswered(0, ports -> ports.bulk().load(storage, loaded, HashRange.ALL, 1L << 30));
         String kept = ROWS + "tmp/.*Data.db";
@@ -245,19 +246,26 @@ abstract class DamageCases extends SiteCases {
     }
 
     private void flush(ClusterProcess node) {
+        ask(node, bulk -> {
+            bulk.quiesce("decant_hot");
+            return null;
+        });
+    }
+
+    private long filesSetAside(ClusterProcess node) {
+        return ask(node, BulkNode::ringStatus).stream()
+                .filter(status -> status.name().equals(node.name()))
+                .findFirst()
+                .orElseThrow()
+                .figures()
+                .filesSetAside();
+    }
+
+    private <T> T ask(ClusterProcess node, Function<BulkNode, T> call) {
         RingConfig.BulkPort port =
                 store.config(0).rings().values().iterator().next().bulk();
         try (RpcClient dialer = new RpcClient(new RpcCredentials(port.secret(), Optional.empty()), () -> {})) {
-            dialer.dial(BulkNode.class, new RpcAddress(node.address(), port.port()))
-                    .quiesce("decant_hot");
-        }
-    }
-
-    private int filesSetAside(ClusterProcess node) {
-        try (CqlSession session = store.connect()) {
-            return session.execute("SELECT files_set_aside FROM decant_views.nodes WHERE address = ?", node.address())
-                    .one()
-                    .getInt(0);
+            return call.apply(dialer.dial(BulkNode.class, new RpcAddress(node.address(), port.port())));
         }
     }
 

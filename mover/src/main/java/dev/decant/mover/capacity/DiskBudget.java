@@ -13,14 +13,12 @@ import java.util.Optional;
  * for nothing: it is retained. A ring that does not report its disks is taken to have room.
  */
 public final class DiskBudget {
-    /** Three replicas, and no hope of compression. */
-    private static final int DISK_BYTES_PER_BYTE = 3;
-
     /** Compaction needs room, and tables go on growing. */
     private static final double SPARE = 0.15;
 
     private final Map<String, Long> used = new HashMap<>();
     private final Map<String, Long> free = new HashMap<>();
+    private final Map<String, Integer> copies = new HashMap<>();
     private final Map<String, Long> promised = new HashMap<>();
 
     /** Placements on one ring each have their own used bytes, and the same free ones. */
@@ -30,6 +28,7 @@ public final class DiskBudget {
             Optional.ofNullable(disks.get(placement.name())).ifPresent(disk -> {
                 used.merge(placement.ring(), disk.usedBytes(), Long::sum);
                 free.put(placement.ring(), disk.freeBytes());
+                copies.put(placement.ring(), disk.copies());
             });
         }
     }
@@ -40,11 +39,11 @@ public final class DiskBudget {
         return Optional.ofNullable(free.get(ring)).map(bytes -> bytes + used.get(ring));
     }
 
-    /** In a table's logical bytes. */
+    /** In bytes of one copy, with no hope of compression. */
     public long room(String placement) {
         String ring = PlacementName.parse(placement).ring();
         return capacity(placement)
-                .map(all -> (free.get(ring) - (long) (SPARE * all)) / DISK_BYTES_PER_BYTE)
+                .map(all -> (free.get(ring) - (long) (SPARE * all)) / copies.get(ring))
                 .map(room -> Math.max(0, room - promised.getOrDefault(ring, 0L)))
                 .orElse(Long.MAX_VALUE);
     }

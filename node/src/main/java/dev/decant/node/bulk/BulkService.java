@@ -2,6 +2,7 @@ package dev.decant.node.bulk;
 
 import dev.decant.bulk.BulkNode;
 import dev.decant.bulk.NodeConnections;
+import dev.decant.bulk.NodeStatus;
 import dev.decant.bulk.RangeOwnership;
 import dev.decant.bulk.wire.ReusableBuffer;
 import dev.decant.bulk.wire.RpcAddress;
@@ -38,6 +39,7 @@ public final class BulkService implements BulkNode {
     private static final Duration POLL = Duration.ofMillis(50);
 
     private final LocalRingView site;
+    private final StatusGossip status;
     private final ChangeRecorder changes;
     private final RpcClient dialer;
     private final SSTableReplicator replicator;
@@ -52,7 +54,8 @@ public final class BulkService implements BulkNode {
     private final IdlePriorityExecutor takers =
             new IdlePriorityExecutor("bulk-take", 2 * FBUtilities.getAvailableProcessors());
 
-    private BulkService(int port, RpcCredentials access, ChangeRecorder changes) {
+    private BulkService(int port, RpcCredentials access, ChangeRecorder changes, StatusGossip status) {
+        this.status = status;
         this.changes = changes;
         site = new LocalRingView(port);
         dialer = new RpcClient(access, () -> {});
@@ -65,7 +68,8 @@ public final class BulkService implements BulkNode {
      * Listens where the node listens for CQL, and with the same TLS. Only once the node has caught up: until then it
      * may lack rows that it acknowledged, and a comparison would take that for proof that the source has none.
      */
-    public static void start(int port, List<String> secrets, ChangeRecorder changes) throws IOException {
+    public static void start(int port, List<String> secrets, ChangeRecorder changes, StatusGossip status)
+            throws IOException {
         EncryptionOptions encryption = DatabaseDescriptor.getNativeProtocolEncryptionOptions();
         Optional<SSLContext> tls =
                 encryption.getEnabled() ? Optional.of(SSLFactory.createSSLContext(encryption, true)) : Optional.empty();
@@ -74,12 +78,17 @@ public final class BulkService implements BulkNode {
         DeferredCompaction.useForAll();
         CommitLogSmoother.tend();
         new FreeSpaceGossip().start();
-        new RpcServer(address, access, BulkNode.class, new BulkService(port, access, changes));
+        new RpcServer(address, access, BulkNode.class, new BulkService(port, access, changes, status));
     }
 
     @Override
     public List<RpcAddress> neighbours() {
         return site.nodes();
+    }
+
+    @Override
+    public List<NodeStatus> ringStatus() {
+        return status.ring();
     }
 
     @Override

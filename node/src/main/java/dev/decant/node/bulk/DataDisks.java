@@ -15,6 +15,7 @@ import org.apache.cassandra.db.compaction.CompactionManager;
 import org.apache.cassandra.db.compaction.OperationType;
 import org.apache.cassandra.db.memtable.Memtable;
 import org.apache.cassandra.io.util.File;
+import org.apache.cassandra.locator.NetworkTopologyStrategy;
 
 /** The room on this node's disks, and how much of it each kind of work must leave. */
 final class DataDisks {
@@ -28,7 +29,7 @@ final class DataDisks {
             .map(folder -> Directories.getFileStore(new File(folder)))
             .distinct()
             .toList();
-    private static final DiskSpace SPACE = new DiskSpace(() -> sum(FileStore::getUsableSpace));
+    private static final DiskSpace SPACE = new DiskSpace(DataDisks::freeBytes);
 
     private DataDisks() {}
 
@@ -46,7 +47,14 @@ final class DataDisks {
     }
 
     static Disk of(ColumnFamilyStore store) {
-        return new Disk(store.metric.totalDiskSpaceUsed.getCount(), sum(FileStore::getUsableSpace));
+        int copies = ((NetworkTopologyStrategy) store.keyspace.getReplicationStrategy())
+                .getReplicationFactor(DatabaseDescriptor.getLocalDataCenter())
+                .allReplicas;
+        return new Disk(store.metric.totalDiskSpaceUsed.getCount(), freeBytes(), copies);
+    }
+
+    static long freeBytes() {
+        return sum(FileStore::getUsableSpace);
     }
 
     /** How much more moves may bring. */

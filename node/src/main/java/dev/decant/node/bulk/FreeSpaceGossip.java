@@ -1,14 +1,11 @@
 package dev.decant.node.bulk;
 
-import dev.decant.bulk.wire.RpcThreads;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.apache.cassandra.concurrent.ScheduledExecutors;
 import org.apache.cassandra.gms.ApplicationState;
 import org.apache.cassandra.gms.Gossiper;
-import org.apache.cassandra.gms.VersionGenerator;
-import org.apache.cassandra.gms.VersionedValue;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.utils.FBUtilities;
 
@@ -26,17 +23,14 @@ final class FreeSpaceGossip {
     private long told = -1;
 
     void start() {
-        Executors.newSingleThreadScheduledExecutor(RpcThreads.named("bulk-room"))
-                .scheduleWithFixedDelay(this::tell, 0, 1, TimeUnit.SECONDS);
+        ScheduledExecutors.optionalTasks.scheduleWithFixedDelay(this::tell, 0, 1, TimeUnit.SECONDS);
     }
 
     private void tell() {
         long room = Math.min(PLENTY_MIB, DataDisks.roomForMoves() >> 20);
         if (room != told) {
             told = room;
-            Gossiper.instance.addLocalApplicationState(
-                    STATE,
-                    VersionedValue.unsafeMakeVersionedValue(Long.toString(room), VersionGenerator.getNextVersion()));
+            StatusGossip.gossip(STATE, Long.toString(room));
         }
     }
 

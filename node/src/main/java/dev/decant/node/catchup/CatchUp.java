@@ -117,7 +117,6 @@ public final class CatchUp implements ReplicaPeers {
     public CompletableFuture<Status> status(String peer) {
         return completedFuture(RunStatus.of(addressOf(peer))
                 .join()
-                .map(RunStatus.Report::status)
                 .orElseThrow(() -> new Unavailable("waiting for " + peer + " to be up")));
     }
 

@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntSupplier;
 import org.apache.cassandra.gms.Gossiper;
 import org.apache.cassandra.locator.InetAddressAndPort;
 
@@ -13,43 +12,23 @@ import org.apache.cassandra.locator.InetAddressAndPort;
 public final class RunStatus {
     private static final EchoQuery ECHO = new EchoQuery("decant.status");
 
-    /** @param filesSetAside how many files wait for the operator in the node's quarantine */
-    record Report(Status status, int filesSetAside) {
-        private static final int BYTES = Long.BYTES + 1 + Integer.BYTES;
-
-        private byte[] toBytes() {
-            return ByteBuffer.allocate(BYTES)
-                    .putLong(status.run())
-                    .put((byte) (status.caughtUp() ? 1 : 0))
-                    .putInt(filesSetAside)
-                    .array();
-        }
-
-        private static Report of(byte[] bytes) {
-            ByteBuffer in = ByteBuffer.wrap(bytes);
-            return new Report(new Status(in.getLong(), in.get() == 1), in.getInt());
-        }
-    }
-
-    private final long run = new SecureRandom().nextLong();
-    private final ReadGate gate;
-    private final IntSupplier filesSetAside;
+    private RunStatus() {}
 
     /** Call it before the node listens. */
-    public RunStatus(ReadGate gate, IntSupplier filesSetAside) {
-        this.gate = gate;
-        this.filesSetAside = filesSetAside;
-        ECHO.answerWith((from, question) -> own().toBytes());
-    }
-
-    Report own() {
-        return new Report(new Status(run, gate.isOpen()), filesSetAside.getAsInt());
+    public static void publish(ReadGate gate) {
+        long run = new SecureRandom().nextLong();
+        ECHO.answerWith((from, question) -> ByteBuffer.allocate(Long.BYTES + 1)
+                .putLong(run)
+                .put((byte) (gate.isOpen() ? 1 : 0))
+                .array());
     }
 
     /** Empty if the peer is down, or does not answer in time. */
-    static CompletableFuture<Optional<Report>> of(InetAddressAndPort peer) {
+    static CompletableFuture<Optional<Status>> of(InetAddressAndPort peer) {
         return Gossiper.instance.isAlive(peer)
-                ? ECHO.ask(peer, new byte[1]).thenApply(answer -> answer.map(Report::of))
+                ? ECHO.ask(peer, new byte[1])
+                        .thenApply(answer ->
+                                answer.map(ByteBuffer::wrap).map(in -> new Status(in.getLong(), in.get() == 1)))
                 : CompletableFuture.completedFuture(Optional.empty());
     }
 }

@@ -84,7 +84,7 @@ class MoveAdvisorTest {
 
     private void placement(String name, long freeBytes) {
         placements.add(new Placement(name, name.equals("cold"), false));
-        disks.put(name, new Disk(0, freeBytes));
+        disks.put(name, new Disk(0, freeBytes, 3));
     }
 
     private void table(String name, String placement, int shards, long bytes, double rate, int idleDays) {

@@ -32,8 +32,8 @@ public interface BulkTransfer {
         }
     }
 
-    /** A placement's disks in this site, summed over its nodes. */
-    record Disk(long usedBytes, long freeBytes) {}
+    /** A placement's disks in this site, summed over its nodes, which hold so many copies of each row. */
+    record Disk(long usedBytes, long freeBytes, int copies) {}
 
     /**
      * What this site's nodes hold of a storage, hidden and overwritten rows included.

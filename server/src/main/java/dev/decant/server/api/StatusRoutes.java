@@ -10,6 +10,9 @@ import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
+import dev.decant.server.monitoring.NodeMonitor;
+import dev.decant.server.monitoring.NodeMonitor.RingView;
+import dev.decant.server.monitoring.RingHealth;
 import dev.decant.server.monitoring.SiteReports;
 import dev.decant.server.monitoring.SiteReports.Disk;
 import dev.decant.server.monitoring.SiteReports.Process;
@@ -20,13 +23,16 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The whole system at a glance, as this site has heard it. */
-public record StatusRoutes(ProtocolLoop loop, Settings settings, SiteReports reports, RepairRequests repairs)
+public record StatusRoutes(
+        ProtocolLoop loop, Settings settings, SiteReports reports, NodeMonitor nodes, RepairRequests repairs)
         implements RouteGroup {
     /** An older report still shows its site, but no longer counts as traffic. */
     private static final double RECENT_SECONDS = 15;
 
-    record Site(String name, Double newsAgeSeconds, List<Process> processes, List<Disk> disks) {}
+    record Site(
+            String name, Double newsAgeSeconds, List<Process> processes, List<Disk> disks, List<RingHealth> rings) {}
 
+    /** Its disks are summed over all sites, and null unless each has told of its own. */
     record Placement(String name, Long usedBytes, Long freeBytes, Instant agreedUpTo, String agreementWaitingFor) {}
 
     record Traffic(double requestsPerSecond, double readP99Millis, double writeP99Millis, double moveMbPerSecond) {}
@@ -38,7 +44,7 @@ public record StatusRoutes(ProtocolLoop loop, Settings settings, SiteReports rep
                     server,
                     site,
                     sites.stream()
-                            .map(it -> new Site(it.name(), it.newsAgeSeconds(), List.of(), List.of()))
+                            .map(it -> new Site(it.name(), it.newsAgeSeconds(), List.of(), List.of(), List.of()))
                             .toList(),
                     placements.stream()
                             .map(it -> new Placement(it.name(), null, null, null, null))
@@ -53,26 +59,31 @@ public record StatusRoutes(ProtocolLoop loop, Settings settings, SiteReports rep
     }
 
     private CompletableFuture<Reply> status(ApiCall call) {
-        return reports.read()
-                .thenCombine(
-                        reports.processes(),
-                        (heard, here) -> settings.sites().stream()
-                                .map(name -> site(name, heard.get(name), here))
-                                .toList())
+        return nodes.look()
+                .thenCompose(this::sites)
                 .thenCombine(repairs.agreement(), this::summarize)
                 .thenApply(status -> Reply.json(200, call.grant().coversAllTables() ? status : status.outline()));
     }
 
-    private Site site(String name, Report report, List<Process> here) {
+    private CompletableFuture<List<Site>> sites(List<RingView> rings) {
+        return reports.read()
+                .thenCombine(
+                        reports.processes(),
+                        (heard, here) -> settings.sites().stream()
+                                .map(name -> site(name, heard.get(name), here, NodeMonitor.health(rings, name)))
+                                .toList());
+    }
+
+    private Site site(String name, Report report, List<Process> here, List<RingHealth> rings) {
         List<Disk> disks = report == null ? List.of() : report.disks();
         if (name.equals(settings.site())) {
-            return new Site(name, 0.0, here, disks);
+            return new Site(name, 0.0, here, disks, rings);
         }
         if (report == null) {
-            return new Site(name, null, List.of(), disks);
+            return new Site(name, null, List.of(), disks, rings);
         }
         double age = Math.max(0, loop.wallMicros() / 1000 - report.atMillis()) / 1000.0;
-        return new Site(name, age, report.processes(), disks);
+        return new Site(name, age, report.processes(), disks, rings);
     }
 
     private Status summarize(List<Site> sites, Map<String, RepairWatermark> agreed) {
@@ -89,11 +100,11 @@ public record StatusRoutes(ProtocolLoop loop, Settings settings, SiteReports rep
                 .flatMap(site -> site.disks().stream())
                 .filter(disk -> name.equals(disk.placement()))
                 .toList();
-        long used = disks.stream().mapToLong(Disk::usedBytes).sum();
+        boolean known = disks.size() == sites.size();
         return new Placement(
                 name,
-                used,
-                disks.stream().mapToLong(Disk::freeBytes).sum(),
+                known ? disks.stream().mapToLong(Disk::usedBytes).sum() : null,
+                known ? disks.stream().mapToLong(Disk::freeBytes).sum() : null,
                 agreement.upTo().orElse(null),
                 agreement.waitingFor().orElse(null));
     }

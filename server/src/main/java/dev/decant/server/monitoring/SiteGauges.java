@@ -34,7 +34,7 @@ public final class SiteGauges {
         agreementAge = gauge(meters, "agreement.age.seconds", "All sites have every write older than this");
     }
 
-    private static MultiGauge gauge(MeterRegistry meters, String name, String description) {
+    static MultiGauge gauge(MeterRegistry meters, String name, String description) {
         return MultiGauge.builder("decant." + name).description(description).register(meters);
     }
 

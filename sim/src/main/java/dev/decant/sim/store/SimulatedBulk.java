@@ -146,7 +146,8 @@ record SimulatedBulk(Session session) implements BulkTransfer {
         Ring ring = session.store.ring(placement);
         return session.send(new Call(session.machine, Verb.MEASURE, placement), ring, exchange -> {
             boolean isFull = ring.health(session.site) == Ring.Health.FULL;
-            exchange.answer(isFull ? new Disk(DISK_BYTES, 0) : new Disk(0, DISK_BYTES));
+            exchange.answer(
+                    isFull ? new Disk(DISK_BYTES, 0, Replicas.PER_SITE) : new Disk(0, DISK_BYTES, Replicas.PER_SITE));
         });
     }
 }

@@ -1,0 +1,64 @@
+package dev.decant.server.api;
+
+import dev.decant.bulk.NodeStatus;
+import dev.decant.bulk.NodeStatus.Figures;
+import dev.decant.server.access.Role;
+import dev.decant.server.http.ApiCall;
+import dev.decant.server.http.Reply;
+import dev.decant.server.http.RouteGroup;
+import dev.decant.server.http.Routes;
+import dev.decant.server.monitoring.NodeMonitor;
+import dev.decant.server.monitoring.NodeMonitor.RingView;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The storage nodes of every site, as this site hears of them. */
+public record NodeRoutes(String site, NodeMonitor monitor) implements RouteGroup {
+    record ShownNode(
+            String name,
+            String site,
+            String ring,
+            String state,
+            boolean stale,
+            Long usedBytes,
+            Long freeBytes,
+            Long requestsPerSecond,
+            Long hintBytes,
+            Long pendingCompactions,
+            Long filesSetAside) {}
+
+    record NodeList(List<ShownNode> nodes) {}
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/nodes", Role.READER, this::list);
+    }
+
+    private CompletableFuture<Reply> list(ApiCall call) {
+        return monitor.look()
+                .thenApply(rings -> rings.stream()
+                        .flatMap(ring -> ring.nodes().stream().map(node -> show(ring, node)))
+                        .toList())
+                .thenApply(nodes -> Reply.json(200, new NodeList(nodes)));
+    }
+
+    private ShownNode show(RingView ring, NodeStatus node) {
+        Figures figures = node.figures();
+        return new ShownNode(
+                node.name(),
+                node.site(),
+                ring.name(),
+                node.state(),
+                ring.stale() && !node.site().equals(site),
+                known(figures.usedBytes()),
+                known(figures.freeBytes()),
+                known(figures.requestsPerSecond()),
+                known(figures.hintBytes()),
+                known(figures.pendingCompactions()),
+                known(figures.filesSetAside()));
+    }
+
+    private static Long known(long figure) {
+        return figure < 0 ? null : figure;
+    }
+}

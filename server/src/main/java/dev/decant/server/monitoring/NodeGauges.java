@@ -1,0 +1,68 @@
+package dev.decant.server.monitoring;
+
+import dev.decant.bulk.NodeStatus;
+import dev.decant.bulk.NodeStatus.Figures;
+import dev.decant.server.monitoring.NodeMonitor.RingView;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** The metrics of this site's storage nodes. A figure that is unknown is left out. */
+public final class NodeGauges {
+    private record PerNode(MultiGauge gauge, ToLongFunction<NodeStatus> value) {}
+
+    private final String site;
+    private final MeterRegistry meters;
+    private final MultiGauge failuresToOutage;
+    private final List<PerNode> perNode = new ArrayList<>();
+
+    public NodeGauges(String site, MeterRegistry meters) {
+        this.site = site;
+        this.meters = meters;
+        failuresToOutage = SiteGauges.gauge(
+                meters, "ring.failures.to.outage", "How many more nodes must fail for some rows to lose their quorum");
+        addState("up", "Whether the node answers reads", NodeStatus.UP);
+        addState("catching.up", "Whether the node runs, and answers no reads yet", NodeStatus.CATCHING_UP);
+        addFigure("disk.used.bytes", "What the node's SSTables take", Figures::usedBytes);
+        addFigure("disk.free.bytes", "What is left on the node's disks", Figures::freeBytes);
+        addFigure("requests.per.second", "The reads and writes that it serves", Figures::requestsPerSecond);
+        addFigure("hint.bytes", "The writes that it keeps for other nodes", Figures::hintBytes);
+        addFigure("pending.compactions", "The compactions that are due or running", Figures::pendingCompactions);
+        addFigure("files.set.aside", "The damaged files that wait for an operator", Figures::filesSetAside);
+    }
+
+    private void addState(String name, String description, String state) {
+        add(name, description, node -> node.state().equals(state) ? 1 : 0);
+    }
+
+    private void addFigure(String name, String description, ToLongFunction<Figures> figure) {
+        add(name, description, node -> figure.applyAsLong(node.figures()));
+    }
+
+    private void add(String name, String description, ToLongFunction<NodeStatus> value) {
+        perNode.add(new PerNode(SiteGauges.gauge(meters, "node." + name, description), value));
+    }
+
+    public void show(List<RingView> rings) {
+        failuresToOutage.register(
+                NodeMonitor.health(rings, site).stream()
+                        .map(ring -> MultiGauge.Row.of(Tags.of("ring", ring.name()), ring.failuresToOutage()))
+                        .toList(),
+                true);
+        for (PerNode metric : perNode) {
+            metric.gauge()
+                    .register(
+                            rings.stream()
+                                    .flatMap(ring -> ring.nodesIn(site).stream()
+                                            .filter(node -> metric.value().applyAsLong(node) >= 0)
+                                            .map(node -> MultiGauge.Row.of(
+                                                    Tags.of("ring", ring.name(), "node", node.name()),
+                                                    metric.value().applyAsLong(node))))
+                                    .toList(),
+                            true);
+        }
+    }
+}
