@@ -36,7 +36,11 @@ The simulator's new check at first held the cursors to *every* write, and failed
 The simulator checks each cursor and each "agree up to" against the store as it is sent. Random runs caught the removal of each rule: `repair-retained` at seed 6, `repair-gaps` and `settle-before-cursor` at 10, `every-log` at 81.
 
 On one machine that was badly overloaded by other work, so times are weak evidence. Short forms, two runs of `backlog`: the cut's writes were read back 12 s after healing in both, and the sites were known to agree after 30 and 34 s.
-In `planted`, six restarts cost no full repair but that of the node whose log was deleted, and 1,000 planted rows were there 33 s after the movers woke.
+In two runs of `planted`, the restarts cost no full repair but that of the node whose log was deleted, and 1,000 planted rows were there 33 s after the movers woke.
+
+One run on 2 sites of 3 nodes: an import of 205,000 documents in 49 s, then 1,500 requests a second on 50 tables of 16 shards. Five looks found "sites agree up to" 46 to 81 s old. A minute after the import, 184,000 of its keys had been settled,
+72 to a statement. Under the traffic a minute had about 10,300 keys in 1,530 statements. Between the sites went 330 KB/s in each of two minutes, and 306 in one with the movers paused.
+The storage nodes used 3.4 and 4.1 cores in those two, and 3.4 in that one, so this machine cannot say what share of the CPU a round takes.
 
 `lab bench repair`, small: 2 sites of one node, 20,000 changed keys, one round a point. A window was 71 s, the last 82.
 
