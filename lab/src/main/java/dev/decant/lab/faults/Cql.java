@@ -22,9 +22,11 @@ public final class Cql implements AutoCloseable {
 
     private final CqlSession session;
 
-    public Cql(ClusterProcess node) {
-        session = DriverSettings.builder(node.site(), RingConfig.plain(List.of(node.cql())), DriverNetwork.OWN)
-                .build();
+    public Cql(FaultCluster stage, ClusterProcess node) {
+        RingConfig ring = stage.cluster().storage(node.site()).rings().get(node.ring());
+        RingConfig thisNode = new RingConfig(List.of(node.cql()), ring.username(), ring.password(), ring.tls(), null);
+        session =
+                DriverSettings.builder(node.site(), thisNode, DriverNetwork.OWN).build();
     }
 
     /** At the site's quorum. */

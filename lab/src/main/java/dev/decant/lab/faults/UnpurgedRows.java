@@ -23,7 +23,7 @@ record UnpurgedRows(Set<String> storages, List<Shard> shards) {
         UnpurgedRows found = new UnpurgedRows(new HashSet<>(), new ArrayList<>());
         for (String site : stage.cluster().sites()) {
             for (String placement : ClusterShape.PLACEMENTS) {
-                try (Cql cql = new Cql(stage.nodeOf(site, placement))) {
+                try (Cql cql = new Cql(stage, stage.nodeOf(site, placement))) {
                     found.lookIn(cql, site, "decant_" + placement + ".rows", retired);
                 }
             }

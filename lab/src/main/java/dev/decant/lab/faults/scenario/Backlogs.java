@@ -119,7 +119,7 @@ public final class Backlogs {
 
     /** Stands for the news of thousands of waiting moves. It lies beside the facts, in a partition that nobody reads. */
     private static void writeNews(ScenarioRun trial, String site, int lines) {
-        try (Cql cql = new Cql(trial.stage().nodes(site, "hot").get(0))) {
+        try (Cql cql = new Cql(trial.stage(), trial.stage().nodes(site, "hot").get(0))) {
             cql.runMany(
                     "UPDATE " + Schema.CATALOG + ".lines USING TTL 10 SET value = 0x00"
                             + " WHERE shelf = 'facts' AND sheet = 'facts#!planted' AND key = ?",

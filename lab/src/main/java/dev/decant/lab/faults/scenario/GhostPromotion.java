@@ -48,7 +48,7 @@ public final class GhostPromotion {
         List<ClusterProcess> nodes = trial.stage().nodes(trial.sites().get(0), "hot");
         ClusterProcess haunted = nodes.get(2);
         MetadataRow ghost;
-        try (Cql cql = new Cql(nodes.get(0))) {
+        try (Cql cql = new Cql(trial.stage(), nodes.get(0))) {
             ghost = promotionOf(cql, first);
             plant(trial, cql, haunted, Map.of(first, ghost, second, promotionOf(cql, second)));
         }
@@ -59,12 +59,12 @@ public final class GhostPromotion {
         List<ClusterProcess> movers = trial.cluster().processes(Role.MOVER, trial.lastSite());
         movers.forEach(mover -> trial.cluster().pause(mover.name()));
         Move cancel = early.cancel(first);
-        trial.expect(!isIn(nodes.get(0), first, ghost), "the promotion came out before its replica was back");
+        trial.expect(!isIn(trial, nodes.get(0), first, ghost), "the promotion came out before its replica was back");
         trial.stage().revive(List.of(haunted));
-        trial.await("the promotion to come out", () -> isIn(nodes.get(0), first, ghost));
+        trial.await("the promotion to come out", () -> isIn(trial, nodes.get(0), first, ghost));
         trial.load().repair();
         trial.expect(
-                isIn(trial.stage().nodes(trial.lastSite(), "hot").get(0), first, ghost),
+                isIn(trial, trial.stage().nodes(trial.lastSite(), "hot").get(0), first, ghost),
                 "the promotion did not reach the other sites");
         trial.expect(!early.status(cancel).reached("promoted"), "the cancel did not wait for every site");
         trial.note("the promotion is out in every site, under a cancel that is "
@@ -117,8 +117,8 @@ public final class GhostPromotion {
         trial.note("two promotions lie on " + node.name() + " alone");
     }
 
-    private static boolean isIn(ClusterProcess node, Move move, MetadataRow ghost) {
-        try (Cql cql = new Cql(node)) {
+    private static boolean isIn(ScenarioRun trial, ClusterProcess node, Move move, MetadataRow ghost) {
+        try (Cql cql = new Cql(trial.stage(), node)) {
             return lines(cql, move).stream().anyMatch(line -> line.key().equals(ghost.key()));
         }
     }

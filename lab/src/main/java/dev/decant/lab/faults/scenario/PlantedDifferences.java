@@ -66,8 +66,9 @@ public final class PlantedDifferences {
     private static void plant(ScenarioRun trial, Load planted) {
         trial.cluster().cut(trial.sites().get(0));
         for (String ring : PLACEMENTS) {
-            try (Cql cql =
-                    new Cql(trial.stage().nodes(trial.sites().get(0), ring).get(0))) {
+            try (Cql cql = new Cql(
+                    trial.stage(),
+                    trial.stage().nodes(trial.sites().get(0), ring).get(0))) {
                 trial.await("ring " + ring + " to take the other sites for down", cql::seesOtherSitesDown);
             }
         }

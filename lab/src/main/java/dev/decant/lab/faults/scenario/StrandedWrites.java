@@ -153,7 +153,8 @@ public final class StrandedWrites {
     private void lag(String writingSite, List<String> rings, Duration lag) {
         rings.forEach(ring -> trial.cluster().lag(ring, lag));
         for (String ring : hints ? List.<String>of() : rings) {
-            try (Cql cql = new Cql(trial.stage().nodes(writingSite, ring).get(0))) {
+            try (Cql cql = new Cql(
+                    trial.stage(), trial.stage().nodes(writingSite, ring).get(0))) {
                 trial.await("ring " + ring + " to take the other sites for down", cql::seesOtherSitesDown);
             }
         }
