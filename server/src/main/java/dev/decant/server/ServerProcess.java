@@ -52,6 +52,8 @@ import sun.misc.Signal;
 public final class ServerProcess {
     private static final Logger LOG = LoggerFactory.getLogger("process");
     private static final long GOODBYE_SECONDS = 3;
+    private static final Duration LONGEST_START = Duration.ofSeconds(30);
+    private static final Duration START_POLL = Duration.ofMillis(20);
 
     public enum Role {
         SERVER,
@@ -100,7 +102,7 @@ public final class ServerProcess {
             SharedComponents parts = wire(config, loop, surroundings);
             ServerProcess daemon =
                     onLoop(loop, () -> CompletableFuture.completedFuture(new ServerProcess(role, parts)));
-            onLoop(loop, () -> daemon.start(loop, tls));
+            onLoop(loop, () -> daemon.start(loop, tls, signalled));
             LOG.atInfo()
                     .addKeyValue("role", role)
                     .addKeyValue("url", config.url())
@@ -149,15 +151,25 @@ public final class ServerProcess {
                 meters);
     }
 
-    private CompletableFuture<Void> start(NettyLoop loop, Optional<SslContext> tls) {
+    /**
+     * The port stays shut until the process is ready, since a client whose connection is refused tries another server, and
+     * one that got in would wait for a 503. If storage stays away it opens all the same, so that the process can say so.
+     */
+    private CompletableFuture<Void> start(NettyLoop loop, Optional<SslContext> tls, CompletableFuture<?> signalled) {
+        long began = loop.nanos();
+        duty.start();
+        return Async.repeatWhile(
+                        () -> !isReady() && !signalled.isDone() && loop.nanos() - began < LONGEST_START.toNanos(),
+                        () -> Async.sleep(loop, START_POLL))
+                .thenCompose(waited -> listen(loop, tls))
+                .thenRun(pulse::start);
+    }
+
+    private CompletableFuture<?> listen(NettyLoop loop, Optional<SslContext> tls) {
         return listener.listen(loop.netty(), parts.config().listenAddress(), tls)
                 .exceptionally(failure -> {
                     throw new IllegalArgumentException(
                             "cannot listen on " + parts.config().listen() + ": " + failure.getMessage(), failure);
-                })
-                .thenRun(() -> {
-                    duty.start();
-                    pulse.start();
                 });
     }
 
