@@ -30,6 +30,11 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
 
+    <!-- The first tier of tests: one real cluster from start to finish, and none that is tagged as slow. -->
+    <tests.onClusters>**/ReleaseIT.java</tests.onClusters>
+    <tests.excludedTags>slow</tests.excludedTags>
+    <argLine/>
+
     <!-- Netty, Guava and Jackson are not managed here: node/ must keep the versions that Cassandra pins. -->
     <cassandra.version>5.0.9</cassandra.version>
     <driver.version>4.19.4</driver.version>
@@ -88,6 +93,9 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.4</version>
+          <configuration>
+            <excludedGroups>${tests.excludedTags}</excludedGroups>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
@@ -132,10 +140,22 @@
         <version>3.5.4</version>
         <executions>
           <execution>
+            <id>clusters</id>
             <goals>
               <goal>integration-test</goal>
               <goal>verify</goal>
             </goals>
+            <configuration>
+              <includes>
+                <include>${tests.onClusters}</include>
+              </includes>
+              <excludes>
+                <exclude>**/FaultsIT.java</exclude>
+                <exclude>**/*$*</exclude>
+              </excludes>
+              <!-- Each class has a cluster of its own, and one fits on eight cores. -->
+              <forkCount>0.125C</forkCount>
+            </configuration>
           </execution>
         </executions>
       </plugin>
@@ -143,6 +163,34 @@
   </build>
 
   <profiles>
+    <profile>
+      <!-- Every test. lab/ adds the fault scenarios. -->
+      <id>all</id>
+      <properties>
+        <tests.onClusters>**/*IT.java</tests.onClusters>
+        <tests.excludedTags>none-of-them</tests.excludedTags>
+      </properties>
+    </profile>
+    <profile>
+      <!-- Writes cli/target/site/jacoco-aggregate. It sees what runs inside the tests' own JVMs, and no cluster's. -->
+      <id>coverage</id>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.jacoco</groupId>
+            <artifactId>jacoco-maven-plugin</artifactId>
+            <version>0.8.16</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>prepare-agent</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <profile>
       <!-- On unless -Dquick is given, as ./decant does. -->
       <id>lint</id>

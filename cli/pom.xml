@@ -53,6 +53,50 @@
 
   <profiles>
     <profile>
+      <id>coverage</id>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.jacoco</groupId>
+            <artifactId>jacoco-maven-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>report</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>report-aggregate</goal>
+                </goals>
+                <configuration>
+                  <includeCurrentProject>true</includeCurrentProject>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+      <!-- The report covers only direct dependencies. -->
+      <dependencies>
+        <dependency><groupId>dev.decant</groupId><artifactId>decant-protocol</artifactId><version>${project.version}</version></dependency>
+        <dependency><groupId>dev.decant</groupId><artifactId>decant-mover</artifactId><version>${project.version}</version></dependency>
+        <dependency><groupId>dev.decant</groupId><artifactId>decant-operations</artifactId><version>${project.version}</version></dependency>
+        <dependency><groupId>dev.decant</groupId><artifactId>decant-bulk</artifactId><version>${project.version}</version></dependency>
+        <dependency><groupId>dev.decant</groupId><artifactId>decant-cassandra</artifactId><version>${project.version}</version></dependency>
+        <dependency><groupId>dev.decant</groupId><artifactId>decant-server</artifactId><version>${project.version}</version></dependency>
+        <dependency><groupId>dev.decant</groupId><artifactId>decant-client</artifactId><version>${project.version}</version></dependency>
+        <dependency><groupId>dev.decant</groupId><artifactId>decant-cluster</artifactId><version>${project.version}</version></dependency>
+        <dependency><groupId>dev.decant</groupId><artifactId>decant-sim</artifactId><version>${project.version}</version></dependency>
+        <dependency>
+          <groupId>dev.decant</groupId>
+          <artifactId>decant-node</artifactId>
+          <version>${project.version}</version>
+          <scope>provided</scope>
+          <exclusions>
+            <exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion>
+          </exclusions>
+        </dependency>
+      </dependencies>
+    </profile>
+    <profile>
       <!-- Makes target/decant-VERSION.tar.gz, unless -Dquick is given. -->
       <id>release</id>
       <activation>

@@ -36,7 +36,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- As in a node. Cassandra's engine can be started only once in a process. -->
-          <argLine>@../cluster/src/main/resources/dev/decant/cluster/layout/cassandra.args -Ddecant.log=ERROR</argLine>
+          <argLine>@{argLine} @../cluster/src/main/resources/dev/decant/cluster/layout/cassandra.args -Ddecant.log=ERROR</argLine>
           <reuseForks>false</reuseForks>
         </configuration>
       </plugin>

@@ -6,6 +6,12 @@
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
+      <!-- The simulator, the fault scenarios and the benchmarks run from the source tree. -->
+      <excludes>
+        <exclude>dev.decant:decant-sim</exclude>
+        <exclude>dev.decant:decant-lab</exclude>
+        <exclude>site.ycsb:core</exclude>
+      </excludes>
     </dependencySet>
   </dependencySets>
   <fileSets>
@@ -31,6 +37,10 @@
     </fileSet>
   </fileSets>
   <files>
+    <file>
+      <source>../lab/target/decant-lab-${project.version}-release.jar</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
     <file>
       <source>../protocol/target/decant-protocol-${project.version}.jar</source>
       <outputDirectory>lib/node</outputDirectory>

@@ -95,8 +95,9 @@ public final class Decant {
     }
 
     static CommandLine commandLine() {
-        var root = new CommandLine(new Decant())
-                .registerConverter(Duration.class, Units::parseDuration)
+        var root = new CommandLine(new Decant());
+        Lab.addWhatIsInstalled(root.getSubcommands().get("lab"));
+        root.registerConverter(Duration.class, Units::parseDuration)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler(Failures::onBadUsage)

@@ -1,11 +1,10 @@
 package dev.decant.cli;
 
-import dev.decant.lab.bench.Bench;
 import dev.decant.lab.check.CheckCommand;
-import dev.decant.lab.faults.FaultsCommand;
 import dev.decant.lab.load.LoadCommand;
 import dev.decant.lab.load.ReportCommand;
-import dev.decant.sim.campaign.SimCommand;
+import java.util.List;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
 
@@ -15,11 +14,22 @@ import picocli.CommandLine.HelpCommand;
         description = "Simulate, load, break and benchmark Decant.",
         subcommands = {
             HelpCommand.class,
-            SimCommand.class,
-            Bench.class,
-            FaultsCommand.class,
             LoadCommand.class,
             CheckCommand.class,
             ReportCommand.class,
         })
-final class Lab {}
+final class Lab {
+    /** The release archive leaves these out. */
+    private static final List<String> IN_THE_SOURCE_TREE = List.of(
+            "dev.decant.sim.campaign.SimCommand", "dev.decant.lab.bench.Bench", "dev.decant.lab.faults.FaultsCommand");
+
+    static void addWhatIsInstalled(CommandLine lab) {
+        for (String name : IN_THE_SOURCE_TREE) {
+            try {
+                lab.addSubcommand(Class.forName(name));
+            } catch (ClassNotFoundException released) {
+                return;
+            }
+        }
+    }
+}

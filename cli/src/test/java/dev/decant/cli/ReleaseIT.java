@@ -45,6 +45,7 @@ class ReleaseIT {
         Files.writeString(
                 dir.resolve("trial.yaml"), TOPOLOGY.replace("HOST", host).replace("DIR", dir.toString()));
         sh("mkdir opt && tar -xzf " + ARCHIVE + " -C opt --strip-components 1");
+        assertThat(sh("decant lab --help")).contains("  load ", "  check ").doesNotContain("  sim ", "  faults ");
         sh("decant deploy render trial.yaml --out rendered && cp -r rendered/hosts/" + host + " etc");
 
         sh("etc/control start --founding storage && etc/control wait storage");

@@ -12,14 +12,21 @@ import dev.decant.sim.campaign.Summary;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
 class SeedsTest {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
+    @Test
+    void everyPromiseHoldsInAFewRuns() throws Exception {
+        assertThat(run(new Seeds(1, 40)).failures()).isEmpty();
+    }
+
     /** The same seeds on every machine, so that what passes on one passes on all. */
     @Test
+    @Tag("slow")
     void everyPromiseHoldsAndEveryRarePathIsTaken() throws Exception {
         Summary summary = run(new Seeds(1, 400));
         assertThat(summary.failures())
