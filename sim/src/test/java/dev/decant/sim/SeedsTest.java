@@ -38,6 +38,7 @@ class SeedsTest {
 
     /** There, identity hashes and the order of {@code Set.of} differ, and one thread takes the seeds in turn. */
     @Test
+    @Tag("slow")
     void anotherJvmPlaysTheSameRuns() throws Exception {
         Process other = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
