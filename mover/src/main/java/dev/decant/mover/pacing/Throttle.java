@@ -38,15 +38,8 @@ final class Throttle {
      */
     private static final double DOUBT = 0.02;
 
-    /**
-     * At this share of the first rate, what clients see is taken for what they would see anyway. That excuses any rate
-     * up to the first, and none above: what disturbed them may have been the leftovers of moves.
-     */
-    private static final double HARMLESS = 0.125;
-
     private final Limits limits;
     private final Deque<LatencySample> quietSamples = new ArrayDeque<>();
-    private final Deque<LatencySample> harmlessSamples = new ArrayDeque<>();
 
     // Apart, since the worse of two noisy counts, taken lap by lap, would always look bad.
     private double forReads;
@@ -64,8 +57,10 @@ final class Throttle {
 
     /** What clients saw while nothing was being copied. */
     void quiet(LatencySample sample) {
-        remember(quietSamples, sample);
-        harmlessSamples.clear();
+        quietSamples.add(sample);
+        if (quietSamples.size() > QUIET_SAMPLES) {
+            quietSamples.remove();
+        }
         // What the last copy taught fades, since clients may be others by the next.
         double fade = StrictMath.pow((double) limits.firstBytesPerSecond() / bytesPerSecond(), 1.0 / QUIET_SAMPLES);
         scale(fade, fade);
@@ -74,26 +69,14 @@ final class Throttle {
     /** What they saw during a copy. A rate that held nothing back has not been put to the test, and does not rise. */
     void busy(LatencySample sample, boolean heldBack) {
         double share = (double) bytesPerSecond() / limits.firstBytesPerSecond();
-        if (share < HARMLESS) {
-            remember(harmlessSamples, sample);
-        }
         LatencySample quiet = undisturbed(quietSamples);
-        LatencySample anyway =
-                share < 1 && harmlessSamples.size() > QUIET_SAMPLES / 4 ? undisturbed(harmlessSamples) : quiet;
-        double reads = Math.max(factor(sample.reads(), quiet.reads()), factor(sample.reads(), anyway.reads()));
-        double writes = Math.max(factor(sample.writes(), quiet.writes()), factor(sample.writes(), anyway.writes()));
+        double reads = factor(sample.reads(), quiet.reads());
+        double writes = factor(sample.writes(), quiet.writes());
         if (heldBack) {
             double doubt = StrictMath.pow(Math.min(1, share), -DOUBT);
             scale(reads * doubt, writes * doubt);
         } else if (bytesPerSecond() > limits.firstBytesPerSecond()) {
             scale(Math.min(1, reads), Math.min(1, writes));
-        }
-    }
-
-    private static void remember(Deque<LatencySample> samples, LatencySample sample) {
-        samples.add(sample);
-        if (samples.size() > QUIET_SAMPLES) {
-            samples.remove();
         }
     }
 

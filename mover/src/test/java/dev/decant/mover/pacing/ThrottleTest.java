@@ -56,18 +56,7 @@ class ThrottleTest {
     }
 
     @Test
-    void whenHoldingBackDoesNotHelpClientsItStopsHoldingBack() {
-        hearQuiet();
-        for (int n = 0; n < 200; n++) {
-            throttle.busy(sample(1.4, 1.4), true);
-        }
-
-        assertThat(throttle.bytesPerSecond())
-                .isBetween(LIMITS.firstBytesPerSecond() / 2, LIMITS.firstBytesPerSecond() * 11 / 10);
-    }
-
-    @Test
-    void whenItDoesHelpTheRateStaysLow() {
+    void whileHoldingBackHelpsClientsTheRateStaysLow() {
         hearQuiet();
         long most = 0;
         for (int n = 0; n < 2_000; n++) {
