@@ -16,8 +16,8 @@ tests:
   - name: a site is cut off, and a disk fills
     interval: 1m
     input_series:
-      - {series: 'decant_site_news_age_seconds{site="a", of="a"}', values: 2+0x20}
-      - {series: 'decant_site_news_age_seconds{site="a", of="b"}', values: 0+60x20}
+      - {series: 'decant_site_report_age_seconds{site="a", of="a"}', values: 2+0x20}
+      - {series: 'decant_site_report_age_seconds{site="a", of="b"}', values: 0+60x20}
       - {series: 'decant_disk_used_bytes{site="a", placement="cold"}', values: 80+0x20}
       - {series: 'decant_disk_free_bytes{site="a", placement="cold"}', values: 20+0x20}
       - {series: 'decant_disk_used_bytes{site="a", placement="hot"}', values: 50+0x20}

@@ -59,11 +59,11 @@ groups:
           summary: "Ring {{ $labels.ring }} in {{ $labels.site }} stays one failure from an outage: a node is down, or still catching up."
 
       - alert: DecantSiteSilent
-        expr: max by (of) (decant_site_news_age_seconds) > 60
+        expr: max by (of) (decant_site_report_age_seconds) > 60
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "Some site has no news of {{ $labels.of }}: it is cut off, or has no mover. Moves wait, and documents are still served."
+          summary: "Some site has no report from {{ $labels.of }}: it is cut off, or has no mover. Moves wait, and documents are still served."
 
       - alert: DecantNotReady
         expr: decant_ready == 0 or up{job="decant"} == 0

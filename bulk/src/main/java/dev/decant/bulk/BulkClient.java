@@ -3,7 +3,7 @@ package dev.decant.bulk;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import dev.decant.bulk.BulkNode.Load;
-import dev.decant.bulk.BulkNode.Shelf;
+import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.bulk.wire.BadChecksum;
 import dev.decant.bulk.wire.RpcClient;
@@ -80,8 +80,8 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
             byTarget.forEach((holders, ranges) -> {
                 double share = ranges.stream().mapToDouble(HashRange::fraction).sum()
                         / reach.range().fraction();
-                Load load = new Load(source.group(), source.layout(), target.group(), ranges, holders, (long)
-                        (share * reach.bytes()));
+                Load load = new Load(
+                        source.ref(), source.layout(), target.ref(), ranges, holders, (long) (share * reach.bytes()));
                 // Small loads all go to one replica, where they can share a file.
                 int turn = load.isSmall() ? 0 : turns.incrementAndGet();
                 loads.add(supplyAsync(
@@ -99,7 +99,7 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
             Chunk chunk = new DigestComparison(reach).run();
             // A quorum of the replicas that were proves nothing about the replicas that are.
             for (ReplicaReader before : List.of(reach.source(), reach.target())) {
-                Storage storage = before.group().storage();
+                Storage storage = before.ref().storage();
                 if (!locate(storage, range).layout().equals(before.layout())) {
                     throw new Unavailable("the ring of " + storage + " changed during a comparison");
                 }
@@ -125,9 +125,8 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> requireRoom(Storage storage, HashRange range, long bytes) {
-        ReplicaReader.Question<String> question = (node, group, ranges) -> ranges.stream()
-                .map(piece -> node.lackOfRoom(group, piece, bytes))
-                .toList();
+        ReplicaReader.Question<String> question = (node, ref, ranges) ->
+                ranges.stream().map(piece -> node.lackOfRoom(ref, piece, bytes)).toList();
         return call(() -> askReplicas(storage, range, 0, question))
                 .exceptionally(away -> List.of())
                 .thenAccept(answers -> answers.stream()
@@ -159,7 +158,7 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
     public CompletableFuture<Void> reclaim(Storage storage) {
         return call(() -> {
             RingTopology ring = ring(storage.placement());
-            tellAll(ring, node -> node.reclaim(new Shelf(ring.keyspace(), storage)));
+            tellAll(ring, node -> node.reclaim(new StorageRef(ring.keyspace(), storage)));
             return null;
         });
     }

@@ -19,7 +19,7 @@ import java.util.List;
  */
 public interface BulkNode {
     /** A storage, and the keyspace that holds it. */
-    record Shelf(String keyspace, Storage storage) {}
+    record StorageRef(String keyspace, Storage storage) {}
 
     /** How many rows, and their logical size. */
     record Tally(long rows, long bytes) {
@@ -46,13 +46,13 @@ public interface BulkNode {
     record Stamp(Key key, Version version) {}
 
     /** A read got through this many whole ranges, and through the next one up to the hash {@code end}. */
-    record Bookmark(int ranges, long end) {}
+    record ReadPosition(int ranges, long end) {}
 
     /** Says to copy ranges of a source, which lies as {@code sources} says, to replicas that all hold those ranges. */
     record Load(
-            Shelf from,
+            StorageRef from,
             RangeOwnership sources,
-            Shelf to,
+            StorageRef to,
             List<HashRange> ranges,
             ShardOwners targets,
             long expectedBytes) {
@@ -65,7 +65,8 @@ public interface BulkNode {
     }
 
     /** One SSTable that waits on the node that wrote it. */
-    record Shipment(RpcAddress writer, String id, String keyspace, String format, String version, List<Part> parts) {}
+    record OfferedSSTable(
+            RpcAddress writer, String id, String keyspace, String format, String version, List<Part> parts) {}
 
     /** One component of it, with the CRC-32 that it had when it was written. */
     record Part(String name, long bytes, long checksum) {}
@@ -83,26 +84,26 @@ public interface BulkNode {
     List<NodeStatus> ringStatus();
 
     /** Who in this site holds the start of the range, and as much of the rest as fits in one answer. */
-    RangeOwnership locate(Shelf group, HashRange range);
+    RangeOwnership locate(StorageRef ref, HashRange range);
 
-    Sample sample(Shelf group, HashRange range);
+    Sample sample(StorageRef ref, HashRange range);
 
     /** One digest for each of the ascending buckets, of rows that are on disk and whose checksums are good. */
-    List<Digest> digest(Shelf group, List<HashRange> buckets);
+    List<Digest> digest(StorageRef ref, List<HashRange> buckets);
 
     /** Like {@link #digest}, but row by row. */
-    List<List<Stamp>> stamps(Shelf group, List<HashRange> buckets);
+    List<List<Stamp>> stamps(StorageRef ref, List<HashRange> buckets);
 
-    /** Puts a page of rows into the parcel, range by range in the order given. */
-    Bookmark read(Shelf group, List<HashRange> ranges, ReusableBuffer into);
+    /** Puts a page of rows into the buffer, range by range in the order given. */
+    ReadPosition read(StorageRef ref, List<HashRange> ranges, ReusableBuffer into);
 
     /** Reads the rows from their source, writes them as an SSTable, and has the other replicas adopt that file. */
     Tally load(Load load);
 
     /** Fetches the shipment and makes it part of this node's table. */
-    void adopt(Shipment shipment);
+    void adopt(OfferedSSTable shipment);
 
-    /** Puts the next piece of a shipment's part into the parcel. */
+    /** Puts the next piece of a shipment's part into the buffer. */
     void fetch(String shipmentId, String part, long offset, ReusableBuffer into);
 
     /** Where this node's change log ends now. */
@@ -112,15 +113,15 @@ public interface BulkNode {
     List<ChangePage> changes(String keyspace, String storageId, Mark from, int limit);
 
     /** Gives back, soon, the space of rows that this storage's purge hides. */
-    void reclaim(Shelf group);
+    void reclaim(StorageRef ref);
 
     Disk disk(String keyspace);
 
     /** For each range, of the whole shards that it touches. */
-    List<Footprint> measure(Shelf group, List<HashRange> ranges);
+    List<Footprint> measure(StorageRef ref, List<HashRange> ranges);
 
     /** Why a replica of the range, in any site, cannot take so many more bytes of a move; empty if none is known. */
-    String lackOfRoom(Shelf group, HashRange range, long bytes);
+    String lackOfRoom(StorageRef ref, HashRange range, long bytes);
 
     /** Writes out what is in memory, and returns once no compaction is running or due. */
     void quiesce(String keyspace);

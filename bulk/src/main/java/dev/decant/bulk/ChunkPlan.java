@@ -13,7 +13,7 @@ record ChunkPlan(ReplicaReader source, ReplicaReader target, HashRange range, lo
         static Density of(ReplicaReader storage) {
             RangeOwnership.Run first = storage.layout().runs().get(0);
             Sample sample = storage.nodes()
-                    .askAny(first.holders().replicas(), node -> node.sample(storage.group(), first.range()));
+                    .askAny(first.holders().replicas(), node -> node.sample(storage.ref(), first.range()));
             double sampled = sample.end() - first.range().from();
             // One more, or a sample that met no row would promise that there are none.
             Tally met = sample.tally().plus(new Tally(1, 0));
@@ -21,7 +21,7 @@ record ChunkPlan(ReplicaReader source, ReplicaReader target, HashRange range, lo
             // too.
             double inFiles = sample.shardBytes()
                     / 2.0
-                    / storage.group().storage().rangeOf(0).to();
+                    / storage.ref().storage().rangeOf(0).to();
             return new Density(met.rows() / sampled, Math.max(met.weight() / sampled, inFiles));
         }
 
@@ -41,7 +41,7 @@ record ChunkPlan(ReplicaReader source, ReplicaReader target, HashRange range, lo
 
     private static ChunkPlan of(
             ReplicaReader source, ReplicaReader target, HashRange range, long bytes, Density density) {
-        Storage to = target.group().storage();
+        Storage to = target.ref().storage();
         double rowsPerHash = density.rowsPerHash();
         double bytesPerHash = density.bytesPerHash();
         long end = Math.min(source.layout().end(), target.layout().end());

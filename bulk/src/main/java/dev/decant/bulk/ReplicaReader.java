@@ -2,7 +2,7 @@ package dev.decant.bulk;
 
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
-import dev.decant.bulk.BulkNode.Shelf;
+import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.bulk.wire.RpcThreads;
 import dev.decant.protocol.port.Unavailable;
@@ -17,11 +17,11 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToIntFunction;
 
 /** This site's replicas of a range of one storage. */
-record ReplicaReader(Shelf group, RangeOwnership layout, NodeConnections nodes, Executor executor) {
+record ReplicaReader(StorageRef ref, RangeOwnership layout, NodeConnections nodes, Executor executor) {
     /** A call that gives one answer for each bucket. */
     @FunctionalInterface
     interface Question<T> {
-        List<T> put(BulkNode node, Shelf group, List<HashRange> buckets);
+        List<T> put(BulkNode node, StorageRef ref, List<HashRange> buckets);
     }
 
     ShardOwners holders(HashRange bucket) {
@@ -39,57 +39,59 @@ record ReplicaReader(Shelf group, RangeOwnership layout, NodeConnections nodes, 
             Question<T> question) {
         int turn = ThreadLocalRandom.current().nextInt();
         Map<ShardOwners, List<RpcAddress>> preferred = new HashMap<>();
-        List<Ballot<T>> ballots = new ArrayList<>();
+        List<QuorumCall<T>> quorumCalls = new ArrayList<>();
         for (HashRange bucket : buckets) {
             ShardOwners holders = holders(bucket);
             List<RpcAddress> order = preferred.computeIfAbsent(holders, h -> nodes.byPreference(h.replicas(), turn));
-            ballots.add(new Ballot<>(bucket, order, needed.applyAsInt(holders), wanted.applyAsInt(holders)));
+            quorumCalls.add(new QuorumCall<>(bucket, order, needed.applyAsInt(holders), wanted.applyAsInt(holders)));
         }
         Unavailable failure =
-                new Unavailable("too few replicas of " + group.storage() + " in this site, or its ring is changing");
-        for (Map<RpcAddress, List<Ballot<T>>> round = assign(ballots); !round.isEmpty(); round = assign(ballots)) {
+                new Unavailable("too few replicas of " + ref.storage() + " in this site, or its ring is changing");
+        for (Map<RpcAddress, List<QuorumCall<T>>> round = assign(quorumCalls);
+                !round.isEmpty();
+                round = assign(quorumCalls)) {
             failure = collect(round, question, failure);
         }
-        if (ballots.stream().anyMatch(ballot -> ballot.answers.size() < ballot.needed)) {
+        if (quorumCalls.stream().anyMatch(quorumCall -> quorumCall.answers.size() < quorumCall.needed)) {
             throw failure;
         }
-        return ballots.stream().map(ballot -> ballot.answers).toList();
+        return quorumCalls.stream().map(quorumCall -> quorumCall.answers).toList();
     }
 
     /** Picks, for each bucket that lacks answers, replicas that have not been asked about it. */
-    private <T> Map<RpcAddress, List<Ballot<T>>> assign(List<Ballot<T>> ballots) {
-        Map<RpcAddress, List<Ballot<T>>> round = new HashMap<>();
-        for (Ballot<T> ballot : ballots) {
-            for (int expected = ballot.answers.size();
-                    expected < ballot.wanted && ballot.asked < ballot.replicas.size();
+    private <T> Map<RpcAddress, List<QuorumCall<T>>> assign(List<QuorumCall<T>> quorumCalls) {
+        Map<RpcAddress, List<QuorumCall<T>>> round = new HashMap<>();
+        for (QuorumCall<T> quorumCall : quorumCalls) {
+            for (int expected = quorumCall.answers.size();
+                    expected < quorumCall.wanted && quorumCall.asked < quorumCall.replicas.size();
                     expected++) {
-                RpcAddress node = ballot.replicas.get(ballot.asked);
-                if (expected >= ballot.needed && nodes.isSuspect(node)) {
+                RpcAddress node = quorumCall.replicas.get(quorumCall.asked);
+                if (expected >= quorumCall.needed && nodes.isSuspect(node)) {
                     break;
                 }
-                ballot.asked++;
-                round.computeIfAbsent(node, first -> new ArrayList<>()).add(ballot);
+                quorumCall.asked++;
+                round.computeIfAbsent(node, first -> new ArrayList<>()).add(quorumCall);
             }
         }
         return round;
     }
 
     /** Asks the nodes all at once, and returns the latest failure. */
-    private <T> Unavailable collect(Map<RpcAddress, List<Ballot<T>>> round, Question<T> question, Unavailable failure) {
+    private <T> Unavailable collect(
+            Map<RpcAddress, List<QuorumCall<T>>> round, Question<T> question, Unavailable failure) {
         Map<RpcAddress, CompletableFuture<List<T>>> calls = new HashMap<>();
-        round.forEach((address, ballots) -> {
+        round.forEach((address, quorumCalls) -> {
             List<HashRange> buckets =
-                    ballots.stream().map(ballot -> ballot.bucket).toList();
+                    quorumCalls.stream().map(quorumCall -> quorumCall.bucket).toList();
             calls.put(
-                    address,
-                    supplyAsync(() -> nodes.ask(address, node -> question.put(node, group, buckets)), executor));
+                    address, supplyAsync(() -> nodes.ask(address, node -> question.put(node, ref, buckets)), executor));
         });
         for (RpcAddress address : round.keySet()) {
             try {
                 List<T> answers = RpcThreads.await(calls.get(address));
-                List<Ballot<T>> ballots = round.get(address);
-                for (int i = 0; i < ballots.size(); i++) {
-                    ballots.get(i).answers.add(answers.get(i));
+                List<QuorumCall<T>> quorumCalls = round.get(address);
+                for (int i = 0; i < quorumCalls.size(); i++) {
+                    quorumCalls.get(i).answers.add(answers.get(i));
                 }
             } catch (Unavailable e) {
                 failure = e;
@@ -98,7 +100,7 @@ record ReplicaReader(Shelf group, RangeOwnership layout, NodeConnections nodes, 
         return failure;
     }
 
-    private static final class Ballot<T> {
+    private static final class QuorumCall<T> {
         final HashRange bucket;
         final List<RpcAddress> replicas;
         final int needed;
@@ -106,7 +108,7 @@ record ReplicaReader(Shelf group, RangeOwnership layout, NodeConnections nodes, 
         final List<T> answers = new ArrayList<>();
         int asked;
 
-        Ballot(HashRange bucket, List<RpcAddress> replicas, int needed, int wanted) {
+        QuorumCall(HashRange bucket, List<RpcAddress> replicas, int needed, int wanted) {
             this.bucket = bucket;
             this.replicas = replicas;
             this.needed = needed;

@@ -2,7 +2,7 @@ package dev.decant.bulk;
 
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
-import dev.decant.bulk.BulkNode.Shelf;
+import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.bulk.wire.RpcThreads;
 import dev.decant.protocol.port.Unavailable;
@@ -36,10 +36,10 @@ final class RingTopology {
     }
 
     ReplicaReader locate(Storage storage, HashRange range) {
-        Shelf group = new Shelf(keyspace, storage);
-        RangeOwnership layout = nodes.askAny(known(), node -> node.locate(group, range));
+        StorageRef ref = new StorageRef(keyspace, storage);
+        RangeOwnership layout = nodes.askAny(known(), node -> node.locate(ref, range));
         lastSeen = layout.runs().get(0).holders().replicas();
-        return new ReplicaReader(group, layout, nodes, executor);
+        return new ReplicaReader(ref, layout, nodes, executor);
     }
 
     List<NodeStatus> status() {

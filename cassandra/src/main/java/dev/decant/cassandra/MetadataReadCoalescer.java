@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Reads partitions at one consistency level. Those of one shelf that are read from their start in one turn of the loop share
+ * Reads partitions at one consistency level. Those of one group that are read from their start in one turn of the loop share
  * a statement. A read joins only a statement that has not been sent, so it sees all that was written before its call.
  */
 final class MetadataReadCoalescer {
@@ -54,9 +54,9 @@ final class MetadataReadCoalescer {
     }
 
     private void flush() {
-        Map<String, List<Read>> shelves = gathered;
+        Map<String, List<Read>> byGroup = gathered;
         gathered = new LinkedHashMap<>();
-        shelves.forEach((group, reads) -> {
+        byGroup.forEach((group, reads) -> {
             for (int from = 0; from < reads.size(); from += MAX_PARTITIONS) {
                 together(group, reads.subList(from, Math.min(reads.size(), from + MAX_PARTITIONS)));
             }

@@ -29,7 +29,7 @@ import java.util.function.Predicate;
  * <p>A node that answers again has a backlog to work off, and is spared for twice as long as it was away.
  */
 final class RequestHedger<N, R> {
-    private static final Duration GLANCE = Duration.ofMillis(5);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(5);
     private static final long SHUN_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MAX_SPARED_NANOS = Duration.ofSeconds(30).toNanos();
     /** A spared node still helps out, once each of the others owes this many answers more. */
@@ -76,11 +76,11 @@ final class RequestHedger<N, R> {
         watched.add(attempt);
         if (!watching) {
             watching = true;
-            loop.after(GLANCE, this::glance);
+            loop.after(CHECK_INTERVAL, this::checkForSilence);
         }
     }
 
-    private void glance() {
+    private void checkForSilence() {
         long now = loop.nanos();
         for (Attempt attempt : List.copyOf(watched)) {
             if (attempt.call.result.isDone() || isOverdue(attempt, now)) {
@@ -90,7 +90,7 @@ final class RequestHedger<N, R> {
         }
         watching = !watched.isEmpty();
         if (watching) {
-            loop.after(GLANCE, this::glance);
+            loop.after(CHECK_INTERVAL, this::checkForSilence);
         }
     }
 

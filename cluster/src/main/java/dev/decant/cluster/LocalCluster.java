@@ -29,7 +29,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Thread downOnExit = new Thread(this::down);
 
     /** Null in a process that has only attached. */
-    private LocalClusterFiles blueprint;
+    private LocalClusterFiles clusterFiles;
 
     private LocalCluster(ClusterFolder folder) {
         this.folder = folder;
@@ -48,12 +48,12 @@ public final class LocalCluster implements AutoCloseable {
             throw new ClusterException("Cassandra 5.0 needs Java " + CASSANDRAS_JAVA + "; set JAVA_HOME to one");
         }
         ClusterFolder folder = new ClusterFolder(dir);
-        LocalClusterFiles blueprint = writeFiles(folder, shape);
+        LocalClusterFiles clusterFiles = writeFiles(folder, shape);
         LocalCluster cluster = new LocalCluster(folder);
-        cluster.blueprint = blueprint;
+        cluster.clusterFiles = clusterFiles;
         Runtime.getRuntime().addShutdownHook(cluster.downOnExit);
         try {
-            cluster.startup.found(blueprint.storage(), progress);
+            cluster.startup.found(clusterFiles.storage(), progress);
             // Only now, as gossip and the schema take dozens of round trips.
             cluster.delay(shape.delay());
             return cluster;
@@ -66,9 +66,9 @@ public final class LocalCluster implements AutoCloseable {
     private static LocalClusterFiles writeFiles(ClusterFolder folder, ClusterShape shape) {
         try {
             makeRoom(folder);
-            LocalClusterFiles blueprint = new LocalClusterFiles(folder, shape);
-            blueprint.write();
-            return blueprint;
+            LocalClusterFiles clusterFiles = new LocalClusterFiles(folder, shape);
+            clusterFiles.write();
+            return clusterFiles;
         } catch (IOException e) {
             throw new ClusterException("cannot write the cluster's files", e);
         }
@@ -173,7 +173,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Takes one step of a rotation, which each process follows at its next start. Only for a cluster that this process brought up. */
     public void rotateCredentials() {
         try {
-            blueprint.rotateCredentials();
+            clusterFiles.rotateCredentials();
             startup.readAuthorities();
         } catch (IOException e) {
             throw new ClusterException("cannot write the cluster's files", e);

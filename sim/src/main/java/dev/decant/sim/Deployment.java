@@ -23,7 +23,7 @@ public final class Deployment {
     /** So many servers and movers in each site. */
     public record Shape(int servers, int movers, Duration lease, Limits limits) {}
 
-    /** Hears every process's witness. */
+    /** Hears every process's events. */
     @FunctionalInterface
     public interface Listener {
         void record(Machine machine, Event event, String subject, String detail);

@@ -227,7 +227,7 @@ class SettlingTest {
     /** Of rows, from now on. */
     private List<Call> watchSettles() {
         List<Call> settles = new ArrayList<>();
-        world.store().setSaboteur(call -> {
+        world.store().setFaultInjector(call -> {
             if (call.verb() == Call.Verb.SETTLE && call.target() instanceof Storage) {
                 settles.add(call);
             }

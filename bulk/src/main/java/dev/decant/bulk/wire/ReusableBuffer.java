@@ -15,7 +15,7 @@ public final class ReusableBuffer {
         return buffer;
     }
 
-    /** Not a copy: it is good until the parcel is next cleared. */
+    /** Not a copy: it is good until the buffer is next cleared. */
     public ByteBuffer contents() {
         return buffer.slice(0, size());
     }

@@ -58,7 +58,7 @@ final class RpcCodec {
         }
     }
 
-    /** Gives null for {@code void} and for a parcel, which travels apart. */
+    /** Gives null for {@code void} and for a buffer, which travels apart. */
     static Object read(Type type, ByteBuffer in) throws ReflectiveOperationException {
         if (type == void.class || type == ReusableBuffer.class) {
             return null;

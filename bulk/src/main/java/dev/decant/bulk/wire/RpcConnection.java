@@ -129,27 +129,27 @@ final class RpcConnection implements AutoCloseable {
         return message.contents();
     }
 
-    void send(ReusableBuffer parcel) throws IOException {
-        out.writeInt(parcel.size());
-        out.writeInt(checksum(parcel));
-        out.write(parcel.contents().array(), 0, parcel.size());
+    void send(ReusableBuffer buffer) throws IOException {
+        out.writeInt(buffer.size());
+        out.writeInt(checksum(buffer));
+        out.write(buffer.contents().array(), 0, buffer.size());
     }
 
-    void receive(ReusableBuffer parcel) throws IOException {
+    void receive(ReusableBuffer buffer) throws IOException {
         int size = in.readInt();
         int checksum = in.readInt();
         if (size < 0 || size > MAX_FRAME_BYTES) {
             throw new IOException("a frame of " + size + " bytes");
         }
-        in.readFully(parcel.clear().room(size).position(size).array(), 0, size);
-        if (checksum(parcel) != checksum) {
+        in.readFully(buffer.clear().room(size).position(size).array(), 0, size);
+        if (checksum(buffer) != checksum) {
             throw new IOException("a frame was damaged on its way");
         }
     }
 
-    private static int checksum(ReusableBuffer parcel) {
+    private static int checksum(ReusableBuffer buffer) {
         CRC32C crc = new CRC32C();
-        crc.update(parcel.contents());
+        crc.update(buffer.contents());
         return (int) crc.getValue();
     }
 

@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 
 /** Answers {@link RpcClient}s' calls from one object, with a thread for each connection. */
 public final class RpcServer implements AutoCloseable {
-    static final int PULSE_MILLIS = 250;
+    static final int KEEP_ALIVE_MILLIS = 250;
 
     private static final System.Logger LOG = System.getLogger(RpcServer.class.getName());
     private static final int MAX_CONNECTIONS = 512;
@@ -35,8 +35,8 @@ public final class RpcServer implements AutoCloseable {
     private final List<String> secrets;
     private final ServerSocket server;
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
-    private final ScheduledExecutorService pulse =
-            Executors.newSingleThreadScheduledExecutor(RpcThreads.named("bulk-pulse"));
+    private final ScheduledExecutorService keepAlive =
+            Executors.newSingleThreadScheduledExecutor(RpcThreads.named("bulk-keep-alive"));
 
     public <T> RpcServer(InetSocketAddress address, RpcCredentials access, Class<T> service, T target)
             throws IOException {
@@ -48,8 +48,11 @@ public final class RpcServer implements AutoCloseable {
                 : new ServerSocket();
         server.setReuseAddress(true);
         server.bind(address, MAX_CONNECTIONS);
-        pulse.scheduleWithFixedDelay(
-                () -> sessions.forEach(Session::pulse), PULSE_MILLIS, PULSE_MILLIS, TimeUnit.MILLISECONDS);
+        keepAlive.scheduleWithFixedDelay(
+                () -> sessions.forEach(Session::keepAlive),
+                KEEP_ALIVE_MILLIS,
+                KEEP_ALIVE_MILLIS,
+                TimeUnit.MILLISECONDS);
         RpcThreads.named("bulk-accept").newThread(this::accept).start();
     }
 
@@ -75,14 +78,14 @@ public final class RpcServer implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        pulse.shutdownNow();
+        keepAlive.shutdownNow();
         server.close();
         sessions.forEach(Session::close);
     }
 
     private final class Session {
         private final Socket socket;
-        private final ReusableBuffer parcel = new ReusableBuffer();
+        private final ReusableBuffer buffer = new ReusableBuffer();
         private RpcConnection connection;
         private boolean working;
         private long deadline = System.nanoTime() + TO_PROVE_THE_SECRET.toNanos();
@@ -109,16 +112,16 @@ public final class RpcServer implements AutoCloseable {
 
         private void answer(Method method, Object[] arguments) throws IOException, ReflectiveOperationException {
             int last = arguments.length - 1;
-            boolean fillsParcel = last >= 0 && method.getParameterTypes()[last] == ReusableBuffer.class;
-            if (fillsParcel) {
-                arguments[last] = parcel.clear();
+            boolean fillsBuffer = last >= 0 && method.getParameterTypes()[last] == ReusableBuffer.class;
+            if (fillsBuffer) {
+                arguments[last] = buffer.clear();
             }
             try {
                 Object result = invoke(method, arguments);
                 connection.send(Signal.DONE);
                 connection.sendValues(result);
-                if (fillsParcel) {
-                    connection.send(parcel);
+                if (fillsBuffer) {
+                    connection.send(buffer);
                 }
             } catch (InvocationTargetException e) {
                 report(method, e.getCause());
@@ -153,7 +156,7 @@ public final class RpcServer implements AutoCloseable {
         }
 
         /** Tells a waiting caller that its call is in hand, and lets go of a caller that is idle or stuck. */
-        synchronized void pulse() {
+        synchronized void keepAlive() {
             try {
                 if (working) {
                     connection.send(Signal.WORKING);

@@ -7,7 +7,7 @@ class ChangeSession extends Session {
     @Option(names = "--dry-run", description = "Say what would happen, and change nothing.")
     private boolean dryRun;
 
-    private record Rehearsal(boolean dryRun, String would) {}
+    private record DryRunResult(boolean dryRun, String would) {}
 
     final boolean isDryRun() {
         return dryRun;
@@ -20,7 +20,7 @@ class ChangeSession extends Session {
      */
     boolean proceedsTo(String action) {
         if (dryRun) {
-            show(new Rehearsal(true, action), rehearsal -> "Would " + action + ".");
+            show(new DryRunResult(true, action), rehearsal -> "Would " + action + ".");
         }
         return !dryRun;
     }

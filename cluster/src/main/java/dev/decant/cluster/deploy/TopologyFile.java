@@ -62,14 +62,14 @@ record TopologyFile(
         }
     }
 
-    record Site(Map<String, List<String>> rings, Fleet servers, Fleet movers) {
+    record Site(Map<String, List<String>> rings, HostGroup servers, HostGroup movers) {
         Site {
             require(rings != null && servers != null && movers != null, "a site needs rings, servers and movers");
         }
     }
 
-    record Fleet(List<String> hosts, Integer perHost) {
-        Fleet {
+    record HostGroup(List<String> hosts, Integer perHost) {
+        HostGroup {
             perHost = requireNonNullElse(perHost, 1);
             require(hosts != null && !hosts.isEmpty(), "servers and movers need hosts");
             require(
@@ -160,7 +160,7 @@ record TopologyFile(
         return new Ring(ring, nodes);
     }
 
-    private static List<Service> services(Service.Kind kind, String site, Fleet fleet) {
+    private static List<Service> services(Service.Kind kind, String site, HostGroup fleet) {
         List<Service> services = new ArrayList<>();
         for (String host : Hosts.expand(fleet.hosts())) {
             for (int n = 0; n < fleet.perHost(); n++) {

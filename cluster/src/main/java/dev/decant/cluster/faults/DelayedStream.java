@@ -24,18 +24,18 @@ final class DelayedStream extends ChannelInboundHandlerAdapter {
     private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(30);
     /** How soon a lane that is waiting notices a heal or a shorter delay. */
     private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    /** Parcels due within one step share a wake-up and a system call. Selectors time no finer than this anyway. */
+    /** Bytes due within one step share a wake-up and a system call. Selectors time no finer than this anyway. */
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** No bytes stand for the end of the stream. */
-    private record Parcel(long sentAt, ByteBuf bytes) {}
+    private record DelayedBytes(long sentAt, ByteBuf bytes) {}
 
     private final FaultSwitches switches;
     private final AtomicLong allLanes;
     private final int fromSite;
     private final int toSite;
     private final int node;
-    private final Queue<Parcel> parcels = new ArrayDeque<>();
+    private final Queue<DelayedBytes> parcels = new ArrayDeque<>();
     private Channel source;
     private Channel sink;
     private long held;
@@ -75,7 +75,7 @@ final class DelayedStream extends ChannelInboundHandlerAdapter {
         if (parcels.isEmpty()) {
             lastOpenAt = now;
         }
-        parcels.add(new Parcel(now, bytes));
+        parcels.add(new DelayedBytes(now, bytes));
         hold(bytes.readableBytes());
         if (!waking) {
             advance();
@@ -98,7 +98,7 @@ final class DelayedStream extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Returns how long it is until the next parcel is due. */
+    /** Returns how long it is until the next bytes are due. */
     private long deliverSentBefore(long limit) {
         while (!parcels.isEmpty() && parcels.peek().sentAt() - limit <= 0) {
             ByteBuf bytes = parcels.remove().bytes();

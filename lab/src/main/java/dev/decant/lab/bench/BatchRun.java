@@ -6,7 +6,7 @@ import dev.decant.client.Batch;
 import dev.decant.client.DecantClient;
 import dev.decant.client.Move;
 import dev.decant.client.Table;
-import dev.decant.lab.bench.Workload.Trip;
+import dev.decant.lab.bench.Workload.PlannedMove;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,12 +29,12 @@ final class BatchRun {
 
     private final DecantClient client;
     private final String name;
-    private final List<Trip> trips;
+    private final List<PlannedMove> trips;
     private final Report report;
     private final long began = System.nanoTime();
     private Duration reported = Duration.ZERO;
 
-    BatchRun(DecantClient client, String name, List<Trip> trips, Report report) {
+    BatchRun(DecantClient client, String name, List<PlannedMove> trips, Report report) {
         this.client = client;
         this.name = name;
         this.trips = trips;
@@ -50,19 +50,19 @@ final class BatchRun {
         return run(someOfTheFirstHalf(0), someOfTheFirstHalf(ONE_UNDONE_IN / 2));
     }
 
-    private List<Trip> someOfTheFirstHalf(int offset) {
+    private List<PlannedMove> someOfTheFirstHalf(int offset) {
         return IntStream.iterate(trips.size() / 10 + offset, n -> n < trips.size() / 2, n -> n + ONE_UNDONE_IN)
                 .mapToObj(trips::get)
                 .toList();
     }
 
     /** Those to be cancelled are held, so that the cancel is sure to come before their promotion. */
-    private Times run(List<Trip> cancels, List<Trip> rollbacks) {
-        Function<Trip, String> terms =
-                trip -> cancels.contains(trip) ? "hold=true" : rollbacks.contains(trip) ? "retain=30s" : "retain=0s";
+    private Times run(List<PlannedMove> cancels, List<PlannedMove> rollbacks) {
+        Function<PlannedMove, String> terms = planned ->
+                cancels.contains(planned) ? "hold=true" : rollbacks.contains(planned) ? "retain=30s" : "retain=0s";
         String plan = trips.stream()
-                .map(trip -> "%s placement=%s shards=%d %s"
-                        .formatted(trip.table().name(), trip.placement(), trip.shards(), terms.apply(trip)))
+                .map(planned -> "%s placement=%s shards=%d %s"
+                        .formatted(planned.table().name(), planned.placement(), planned.shards(), terms.apply(planned)))
                 .collect(joining("\n", "batch " + name + "\n", "\n"));
         client.batches().apply(plan).execute();
         CompletableFuture<Void> undone =
@@ -73,37 +73,37 @@ final class BatchRun {
             throw new IllegalStateException("the batch ended with " + ended);
         }
         undone.join();
-        cancels.forEach(trip -> awaitTable(trip, table -> isAt(table, Move.State.PROMOTED)));
-        rollbacks.forEach(trip -> awaitTable(trip, table -> isAt(table, Move.State.PROMOTED)));
+        cancels.forEach(planned -> awaitTable(planned, table -> isAt(table, Move.State.PROMOTED)));
+        rollbacks.forEach(planned -> awaitTable(planned, table -> isAt(table, Move.State.PROMOTED)));
         Duration promoted = elapsed();
 
         await(this::status, batch -> batch.moves().purged() == batch.moves().promoted());
-        cancels.forEach(trip -> awaitTable(trip, table -> isAt(table, Move.State.PURGED)));
-        rollbacks.forEach(trip -> awaitTable(trip, table -> isAt(table, Move.State.PURGED)));
+        cancels.forEach(planned -> awaitTable(planned, table -> isAt(table, Move.State.PURGED)));
+        rollbacks.forEach(planned -> awaitTable(planned, table -> isAt(table, Move.State.PURGED)));
         Duration purged = elapsed();
 
         trips.parallelStream()
-                .forEach(trip -> requireArrived(trip, cancels.contains(trip) || rollbacks.contains(trip)));
+                .forEach(planned -> requireArrived(planned, cancels.contains(planned) || rollbacks.contains(planned)));
         return new Times(promoted, purged);
     }
 
     /** Watches only those that the batch has come to, and all of those: its moves overtake each other. */
-    private CompletableFuture<Void> undo(List<Trip> some, Move.State when) {
-        List<Trip> left = new ArrayList<>(some);
+    private CompletableFuture<Void> undo(List<PlannedMove> some, Move.State when) {
+        List<PlannedMove> left = new ArrayList<>(some);
         return CompletableFuture.runAsync(
                 () -> {
                     while (!left.isEmpty() && elapsed().compareTo(PATIENCE) < 0) {
                         int ordered = trips.size()
                                 - client.batches().get(name).execute().moves().waiting();
-                        left.removeIf(trip -> trips.indexOf(trip) < ordered && undoIfAt(trip, when));
+                        left.removeIf(planned -> trips.indexOf(planned) < ordered && undoIfAt(planned, when));
                         Testbed.sleep(UNDO_POLL);
                     }
                 },
                 task -> new Thread(task, "undo").start());
     }
 
-    private boolean undoIfAt(Trip trip, Move.State when) {
-        Table table = client.tables().get(trip.table().name()).execute();
+    private boolean undoIfAt(PlannedMove planned, Move.State when) {
+        Table table = client.tables().get(planned.table().name()).execute();
         boolean due = isAt(table, when);
         if (due) {
             client.moves().cancel(table.move().table(), table.move().id()).execute();
@@ -111,10 +111,10 @@ final class BatchRun {
         return due;
     }
 
-    private void requireArrived(Trip trip, boolean undone) {
-        Table table = client.tables().get(trip.table().name()).execute();
-        String placement = undone ? trip.table().placement() : trip.placement();
-        int shards = undone ? trip.table().shards() : trip.shards();
+    private void requireArrived(PlannedMove planned, boolean undone) {
+        Table table = client.tables().get(planned.table().name()).execute();
+        String placement = undone ? planned.table().placement() : planned.placement();
+        int shards = undone ? planned.table().shards() : planned.shards();
         if (table.storages().size() != 1
                 || !table.primary().placement().equals(placement)
                 || table.primary().shards() != shards) {
@@ -136,8 +136,8 @@ final class BatchRun {
         return table.move() != null && table.move().state().hasReached(state);
     }
 
-    private Table awaitTable(Trip trip, Predicate<Table> wanted) {
-        return await(client.tables().get(trip.table().name())::execute, wanted);
+    private Table awaitTable(PlannedMove planned, Predicate<Table> wanted) {
+        return await(client.tables().get(planned.table().name())::execute, wanted);
     }
 
     private <T> T await(Supplier<T> look, Predicate<T> wanted) {

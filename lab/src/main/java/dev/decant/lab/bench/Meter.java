@@ -24,7 +24,7 @@ final class Meter {
         sample();
     }
 
-    /** The window since the last lap. */
+    /** The window since the last sample. */
     Window sample() {
         Stats stats = samples.get();
         long now = System.nanoTime();

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.decant.client.DecantClient;
 import dev.decant.lab.bench.ReferenceCopy.Piece;
 import dev.decant.lab.bench.ReferenceCopy.Style;
-import dev.decant.lab.bench.Workload.Trip;
+import dev.decant.lab.bench.Workload.PlannedMove;
 import dev.decant.lab.history.Table;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
@@ -89,7 +89,7 @@ final class MoveBench implements Callable<Integer> {
     private Figures measure(Testbed bed, List<Table> moving, List<Table> warmUp, List<Table> small) {
         DecantClient client = bed.operator();
         Operator operator = new Operator(client);
-        List<Trip> trips = Workload.trips(moving);
+        List<PlannedMove> trips = Workload.trips(moving);
         List<Piece> pieces = pieces(client, trips);
         Set<String> names = moving.stream().map(Table::name).collect(toSet());
 
@@ -172,13 +172,14 @@ final class MoveBench implements Callable<Integer> {
         return cost;
     }
 
-    /** In a fixed random order, so that any stretch of them is a fair sample, and keeps all nodes busy. */
-    private static List<Piece> pieces(DecantClient client, List<Trip> trips) {
+    /** In a fixed random order, so that any part of them is a fair sample, and keeps all nodes busy. */
+    private static List<Piece> pieces(DecantClient client, List<PlannedMove> trips) {
         List<Piece> pieces = new ArrayList<>();
-        for (Trip trip : trips) {
-            Storage from = Preload.primaryOf(client, trip.table());
-            Storage to = newStorage(trip.placement(), trip.shards());
-            int count = Math.max(to.shards(), Integer.highestOneBit(trip.table().docs() / DOCS_PER_PIECE));
+        for (PlannedMove planned : trips) {
+            Storage from = Preload.primaryOf(client, planned.table());
+            Storage to = newStorage(planned.placement(), planned.shards());
+            int count =
+                    Math.max(to.shards(), Integer.highestOneBit(planned.table().docs() / DOCS_PER_PIECE));
             IntStream.range(0, count).forEach(n -> pieces.add(new Piece(from, to, HashRange.slice(n, count))));
         }
         Collections.shuffle(pieces, new Random(0));

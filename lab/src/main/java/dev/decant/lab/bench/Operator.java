@@ -3,7 +3,7 @@ package dev.decant.lab.bench;
 import dev.decant.client.DecantClient;
 import dev.decant.client.Move;
 import dev.decant.client.MoveRequest;
-import dev.decant.lab.bench.Workload.Trip;
+import dev.decant.lab.bench.Workload.PlannedMove;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -31,10 +31,10 @@ final class Operator {
     }
 
     /** Orders the moves this far apart, and gives the seconds that each took from its request until promoted. */
-    List<Double> move(List<Trip> trips, Duration apart) {
+    List<Double> move(List<PlannedMove> trips, Duration apart) {
         List<CompletableFuture<Double>> moves = trips.stream()
-                .map(trip -> {
-                    CompletableFuture<Double> move = move(trip);
+                .map(planned -> {
+                    CompletableFuture<Double> move = move(planned);
                     Testbed.sleep(apart);
                     return move;
                 })
@@ -42,12 +42,12 @@ final class Operator {
         return moves.stream().map(CompletableFuture::join).toList();
     }
 
-    private CompletableFuture<Double> move(Trip trip) {
+    private CompletableFuture<Double> move(PlannedMove planned) {
         long began = System.nanoTime();
-        String table = trip.table().name();
+        String table = planned.table().name();
         underWay.add(table);
         return client.moves()
-                .start(table, MoveRequest.to(trip.placement(), trip.shards()))
+                .start(table, MoveRequest.to(planned.placement(), planned.shards()))
                 .async()
                 .thenCompose(move -> promoted(move, began + PATIENCE.toNanos()))
                 .thenApply(promoted -> {

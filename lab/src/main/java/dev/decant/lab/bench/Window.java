@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * What clients saw, and what the whole machine spent, in a stretch of time.
+ * What clients saw, and what the whole machine spent, in a period of time.
  *
  * @param cpuSeconds by kind of process
  */

@@ -17,7 +17,7 @@ final class Workload {
     private static final int DOCS_PER_SHARD = 16_384;
 
     /** A table, and where it is to go. */
-    record Trip(Table table, String placement, int shards) {}
+    record PlannedMove(Table table, String placement, int shards) {}
 
     private Workload() {}
 
@@ -42,9 +42,9 @@ final class Workload {
     }
 
     /** In turn: another placement and more shards, another placement alone, more shards alone. */
-    static List<Trip> trips(List<Table> tables) {
+    static List<PlannedMove> trips(List<Table> tables) {
         return IntStream.range(0, tables.size())
-                .mapToObj(n -> new Trip(
+                .mapToObj(n -> new PlannedMove(
                         tables.get(n),
                         n % 3 == 2 ? "hot" : "cold",
                         tables.get(n).shards() * (n % 3 == 1 ? 1 : 4)))

@@ -25,19 +25,19 @@ public record Checker(boolean whole, long least) {
     }
 
     public Verdict check(List<History> histories) {
-        HistoryHeader cast = histories.get(0).cast();
+        HistoryHeader header = histories.get(0).header();
         if (!histories.stream()
-                .allMatch(history -> history.cast().tables().equals(cast.tables())
-                        && history.cast().sites().equals(cast.sites()))) {
+                .allMatch(history -> history.header().tables().equals(header.tables())
+                        && history.header().sites().equals(header.sites()))) {
             throw new IllegalArgumentException("these histories are not of the same sites and tables");
         }
-        Activity activity = new Activity(cast.sites());
+        Activity activity = new Activity(header.sites());
         Map<Long, List<KeyHistory>> keys = new HashMap<>();
         for (History history : histories) {
             List<Settled> settlings = history.all(Settled.class);
             byKey(history, activity)
                     .forEach((key, accesses) -> keys.computeIfAbsent(key, k -> new ArrayList<>(1))
-                            .add(new KeyHistory(history.cast(), accesses, settlings)));
+                            .add(new KeyHistory(history.header(), accesses, settlings)));
         }
         Verdict verdict = activity.verdict(least);
         keys.values().parallelStream().forEach(strands -> new KeyChecker(strands, whole, verdict).check());

@@ -13,7 +13,7 @@ import java.util.Set;
 /** Checks one key: first the rules that need no clock, then each recorder's {@link TimelineChecker}. */
 final class KeyChecker {
 
-    private record Sent(KeyHistory strand, Access put) {}
+    private record Sent(KeyHistory keyHistory, Access put) {}
 
     private final List<KeyHistory> strands;
     private final boolean whole;
@@ -29,76 +29,80 @@ final class KeyChecker {
     }
 
     void check() {
-        for (KeyHistory strand : strands) {
-            for (Access access : strand.accesses()) {
+        for (KeyHistory keyHistory : strands) {
+            for (Access access : keyHistory.accesses()) {
                 if (access.verb() == Verb.PUT || access.verb() == Verb.BAD_PUT) {
-                    puts.put(access.write(), new Sent(strand, access));
+                    puts.put(access.write(), new Sent(keyHistory, access));
                 }
             }
         }
         strands.forEach(this::checkAnswers);
-        for (KeyHistory strand : strands) {
-            TimelineChecker timeline = new TimelineChecker(strand, versionOfWrite, verdict);
-            deletesBeside(strand).forEach(timeline::allow);
-            if (!whole && Table.isDeletable(strand.accesses().get(0).key())) {
+        for (KeyHistory keyHistory : strands) {
+            TimelineChecker timeline = new TimelineChecker(keyHistory, versionOfWrite, verdict);
+            deletesBeside(keyHistory).forEach(timeline::allow);
+            if (!whole && Table.isDeletable(keyHistory.accesses().get(0).key())) {
                 timeline.allowAnyDelete();
             }
             timeline.check();
         }
     }
 
-    private void checkAnswers(KeyHistory strand) {
+    private void checkAnswers(KeyHistory keyHistory) {
         Set<Long> scans = new HashSet<>();
-        for (Access access : strand.accesses()) {
+        for (Access access : keyHistory.accesses()) {
             if (access.verb() == Verb.SCAN && !scans.add(access.request())) {
-                verdict.breaks(Rule.SCANNED_TWICE, () -> strand.describe(access));
+                verdict.breaks(Rule.SCANNED_TWICE, () -> keyHistory.describe(access));
             }
             switch (access.outcome()) {
-                case GARBLED -> verdict.breaks(Rule.GARBLED, () -> strand.describe(access));
-                case NO_TABLE -> verdict.breaks(Rule.TABLE_VANISHED, () -> strand.describe(access));
-                case DONE -> checkSuccess(strand, access);
+                case GARBLED -> verdict.breaks(Rule.GARBLED, () -> keyHistory.describe(access));
+                case NO_TABLE -> verdict.breaks(Rule.TABLE_VANISHED, () -> keyHistory.describe(access));
+                case DONE -> checkSuccess(keyHistory, access);
                 default -> {}
             }
         }
     }
 
-    private void checkSuccess(KeyHistory strand, Access access) {
+    private void checkSuccess(KeyHistory keyHistory, Access access) {
         if (access.verb() == Verb.BAD_PUT) {
-            verdict.breaks(Rule.REFUSED_WRITE_LANDED, () -> strand.describe(access));
+            verdict.breaks(Rule.REFUSED_WRITE_LANDED, () -> keyHistory.describe(access));
         }
         if (!access.verb().writes()) {
-            checkSource(strand, access);
+            checkSource(keyHistory, access);
         }
         Access first = firstWithVersion.putIfAbsent(access.version(), access);
         if (first != null && (first.write() != access.write() || access.verb() == Verb.DELETE)) {
-            verdict.breaks(Rule.CHANGED_VERSION, () -> strand.describe(access) + "; also " + strand.describe(first));
+            verdict.breaks(
+                    Rule.CHANGED_VERSION, () -> keyHistory.describe(access) + "; also " + keyHistory.describe(first));
         }
         String version =
                 access.verb() == Verb.DELETE ? null : versionOfWrite.putIfAbsent(access.write(), access.version());
         if (version != null && !version.equals(access.version())) {
-            verdict.breaks(Rule.CHANGED_VERSION, () -> strand.describe(access) + "; it also had version " + version);
+            verdict.breaks(
+                    Rule.CHANGED_VERSION, () -> keyHistory.describe(access) + "; it also had version " + version);
         }
     }
 
-    private void checkSource(KeyHistory strand, Access read) {
+    private void checkSource(KeyHistory keyHistory, Access read) {
         Sent sent = puts.get(read.write());
         if (sent == null) {
             if (whole) {
-                verdict.breaks(Rule.PHANTOM, () -> strand.describe(read));
+                verdict.breaks(Rule.PHANTOM, () -> keyHistory.describe(read));
             }
         } else if (!sent.put().outcome().mayLand()) {
             verdict.breaks(
-                    Rule.REFUSED_WRITE_LANDED, () -> strand.describe(read) + "; from " + strand.describe(sent.put()));
-        } else if (sent.strand() == strand && read.end() < sent.put().start()) {
-            verdict.breaks(Rule.PHANTOM, () -> strand.describe(read) + "; before " + strand.describe(sent.put()));
+                    Rule.REFUSED_WRITE_LANDED,
+                    () -> keyHistory.describe(read) + "; from " + keyHistory.describe(sent.put()));
+        } else if (sent.keyHistory() == keyHistory && read.end() < sent.put().start()) {
+            verdict.breaks(
+                    Rule.PHANTOM, () -> keyHistory.describe(read) + "; before " + keyHistory.describe(sent.put()));
         }
     }
 
     /** Other recorders' deletes. Their clocks say nothing here, so any of them may have come first. */
-    private List<Access> deletesBeside(KeyHistory strand) {
+    private List<Access> deletesBeside(KeyHistory keyHistory) {
         List<Access> deletes = new ArrayList<>();
         for (KeyHistory other : strands) {
-            if (other != strand) {
+            if (other != keyHistory) {
                 other.accesses().stream()
                         .filter(access -> access.verb() == Verb.DELETE)
                         .forEach(deletes::add);

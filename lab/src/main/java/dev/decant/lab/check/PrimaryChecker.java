@@ -18,7 +18,7 @@ final class PrimaryChecker {
             if (entry instanceof Order order) {
                 agreed.remove(order.table());
             } else if (entry instanceof Sighting sighting) {
-                String table = history.cast().tables().get(sighting.table()).name();
+                String table = history.header().tables().get(sighting.table()).name();
                 Sighting first = agreed.computeIfAbsent(sighting.table(), index -> sighting);
                 if (sighting.primary().isEmpty() || !first.primary().equals(sighting.primary())) {
                     verdict.breaks(Rule.SPLIT_PRIMARY, () -> table + ": " + sighting + " after " + first);

@@ -48,7 +48,7 @@ final class TimelineChecker {
 
     private static final String JUST_ABOVE = "\0";
 
-    private final KeyHistory strand;
+    private final KeyHistory keyHistory;
     private final Map<Long, String> versionOfWrite;
     private final Verdict verdict;
     private final Floor[] acknowledged;
@@ -59,16 +59,16 @@ final class TimelineChecker {
     private Floor settled = Floor.NONE;
     private Floor last = Floor.NONE;
 
-    TimelineChecker(KeyHistory strand, Map<Long, String> versionOfWrite, Verdict verdict) {
-        this.strand = strand;
+    TimelineChecker(KeyHistory keyHistory, Map<Long, String> versionOfWrite, Verdict verdict) {
+        this.keyHistory = keyHistory;
         this.versionOfWrite = versionOfWrite;
         this.verdict = verdict;
-        acknowledged = new Floor[strand.cast().sites().size()];
+        acknowledged = new Floor[keyHistory.header().sites().size()];
         Arrays.fill(acknowledged, Floor.NONE);
         read = acknowledged.clone();
-        Access any = strand.accesses().get(0);
-        if (strand.cast().preloaded()
-                && any.key() < strand.cast().tables().get(any.table()).docs()) {
+        Access any = keyHistory.accesses().get(0);
+        if (keyHistory.header().preloaded()
+                && any.key() < keyHistory.header().tables().get(any.table()).docs()) {
             settled = new Floor(JUST_ABOVE, null);
         }
     }
@@ -88,8 +88,8 @@ final class TimelineChecker {
 
     void check() {
         List<Step> byEnd = new ArrayList<>();
-        strand.accesses().forEach(access -> byEnd.add(new Step(access, access.start(), access.end())));
-        for (Settled settling : strand.settlings()) {
+        keyHistory.accesses().forEach(access -> byEnd.add(new Step(access, access.start(), access.end())));
+        for (Settled settling : keyHistory.settlings()) {
             byEnd.add(new Step(null, settling.start(), settling.end()));
         }
         List<Step> byStart = new ArrayList<>(byEnd);
@@ -197,7 +197,7 @@ final class TimelineChecker {
     private void report(Rule rule, Access access, Floor floor) {
         verdict.breaks(
                 rule,
-                () -> strand.describe(access) + "; after "
-                        + (floor.shownBy() == null ? "the preload" : strand.describe(floor.shownBy())));
+                () -> keyHistory.describe(access) + "; after "
+                        + (floor.shownBy() == null ? "the preload" : keyHistory.describe(floor.shownBy())));
     }
 }

@@ -26,21 +26,21 @@ public final class DemoCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         MachineResources machine = MachineResources.ofThisProcess();
         Scale scale = small ? Scale.SMALL : Scale.of(machine);
-        DemoPrinter narrator = new DemoPrinter(spec.commandLine().getOut());
-        narrator.chapter("Starting four sites, 80 ms apart, on %s", machine);
+        DemoPrinter printer = new DemoPrinter(spec.commandLine().getOut());
+        printer.chapter("Starting four sites, 80 ms apart, on %s", machine);
         if (scale == Scale.SMALL) {
-            narrator.detail("in the small form: 1 replica in each site, where a real cluster has 3");
+            printer.detail("in the small form: 1 replica in each site, where a real cluster has 3");
         }
         Path dir = Files.createTempDirectory("decant-demo");
         boolean passed = false;
-        try (LocalCluster cluster = LocalCluster.up(dir, scale.shape(), step -> narrator.detail("%s", step))) {
-            passed = new DemoScript(cluster, scale, narrator).tell();
+        try (LocalCluster cluster = LocalCluster.up(dir, scale.shape(), step -> printer.detail("%s", step))) {
+            passed = new DemoScript(cluster, scale, printer).tell();
         } finally {
             if (passed) {
                 ClusterFolder.delete(dir);
-                narrator.chapter("Every promise held. All processes and files are gone.");
+                printer.chapter("Every promise held. All processes and files are gone.");
             } else {
-                narrator.chapter("The demo failed. Its logs and history are in %s", dir);
+                printer.chapter("The demo failed. Its logs and history are in %s", dir);
             }
         }
         return passed ? 0 : 1;

@@ -28,13 +28,13 @@ final class DemoScript {
 
     private final LocalCluster cluster;
     private final Scale scale;
-    private final DemoPrinter narrator;
+    private final DemoPrinter printer;
     private final DecantClient operator;
 
-    DemoScript(LocalCluster cluster, Scale scale, DemoPrinter narrator) {
+    DemoScript(LocalCluster cluster, Scale scale, DemoPrinter printer) {
         this.cluster = cluster;
         this.scale = scale;
-        this.narrator = narrator;
+        this.printer = printer;
         this.operator = cluster.client("us-east");
     }
 
@@ -43,11 +43,11 @@ final class DemoScript {
         Target target = Target.read(cluster.dir().resolve("cluster.json"));
         List<Table> tables = List.of(new Table(TABLE, "hot", 16, scale.documents()));
         try (Load load = new Load(target, tables, cluster.dir().resolve("history"))) {
-            narrator.chapter("Loading %,d reviews of 1 KB into `%s`, on hot/16", scale.documents(), TABLE);
+            printer.chapter("Loading %,d reviews of 1 KB into `%s`, on hot/16", scale.documents(), TABLE);
             load.createTables();
             load.preload();
 
-            narrator.chapter(
+            printer.chapter(
                     "Clients in every site send %,d requests a second, 1 in 6 a write", scale.requestsPerSecond());
             Stats all;
             try (Traffic traffic = load.start(Mix.PLAIN, scale.requestsPerSecond())) {
@@ -63,19 +63,19 @@ final class DemoScript {
         Thread.sleep(WATCH.toMillis());
         all = all.plus(report("before the move", traffic));
 
-        narrator.chapter("Freezing %s (SIGSTOP), and moving `%s` to cold/256", SLEEPER, TABLE);
+        printer.chapter("Freezing %s (SIGSTOP), and moving `%s` to cold/256", SLEEPER, TABLE);
         cluster.pause(SLEEPER);
         follow(operator.moves()
                 .start(TABLE, MoveRequest.to("cold", 256).retaining(Duration.ZERO))
                 .execute());
         all = all.plus(report("answered during the move", traffic));
 
-        narrator.chapter("Waking %s, whose cache still names the purged copy", SLEEPER);
+        printer.chapter("Waking %s, whose cache still names the purged copy", SLEEPER);
         cluster.resume(SLEEPER);
         cluster.awaitReady(SLEEPER);
         Thread.sleep(WATCH.toMillis());
         Stats after = traffic.sample();
-        narrator.detail(
+        printer.detail(
                 "it answered the requests that it held, the oldest after %.0f s; %,d failed",
                 after.millisAt(100) / 1000, after.failed());
         return all.plus(after);
@@ -83,7 +83,7 @@ final class DemoScript {
 
     private Stats report(String when, Traffic traffic) {
         Stats sample = traffic.sample();
-        narrator.detail("%s: %s", when, sample);
+        printer.detail("%s: %s", when, sample);
         return sample;
     }
 
@@ -97,11 +97,11 @@ final class DemoScript {
             Move.Progress copy = move.progress();
             List<?> stage = List.of(move.state(), (int) (copy.fraction() * PROGRESS_LINES));
             if (!stage.equals(shown)) {
-                narrator.detail("%-10s %3.0f%% %,9d rows", move.state(), 100 * copy.fraction(), copy.rows());
+                printer.detail("%-10s %3.0f%% %,9d rows", move.state(), 100 * copy.fraction(), copy.rows());
                 shown = stage;
                 stillFor = 0;
             } else if (++stillFor == POLLS_TO_EXPLAIN && move.waitingFor() != null) {
-                narrator.detail("  waiting for %s", move.waitingFor());
+                printer.detail("  waiting for %s", move.waitingFor());
             }
             if (move.state() == Move.State.PURGED) {
                 return;
@@ -112,14 +112,14 @@ final class DemoScript {
     }
 
     private boolean check(Load load, Stats traffic) {
-        narrator.chapter("Reading every row in every site, and checking every answer that a client got");
+        printer.chapter("Reading every row in every site, and checking every answer that a client got");
         load.settle(PATIENCE);
         load.sightTables();
         Verdict verdict = load.check();
         Storage primary = operator.tables().get(TABLE).execute().primary();
-        narrator.detail("`%s` now lives on %s/%d", TABLE, primary.placement(), primary.shards());
-        narrator.detail("%,d requests during the run, %,d failed", traffic.requests(), traffic.failed());
-        narrator.detail("%s", verdict);
+        printer.detail("`%s` now lives on %s/%d", TABLE, primary.placement(), primary.shards());
+        printer.detail("%,d requests during the run, %,d failed", traffic.requests(), traffic.failed());
+        printer.detail("%s", verdict);
         return verdict.violations() == 0;
     }
 }

@@ -42,13 +42,14 @@ public final class Logs {
     /** The lines that tell of this event of the protocol, such as {@code lease-lapsed}. */
     public List<String> events(String event) {
         return offsets.keySet().stream()
-                .flatMap(log -> new String(news(log), StandardCharsets.UTF_8).lines())
+                .flatMap(log -> new String(newBytes(log), StandardCharsets.UTF_8).lines())
                 .filter(line -> line.contains("\"" + event + "\""))
                 .toList();
     }
 
     public boolean contain(String text) {
-        return offsets.keySet().stream().anyMatch(log -> new String(news(log), StandardCharsets.UTF_8).contains(text));
+        return offsets.keySet().stream()
+                .anyMatch(log -> new String(newBytes(log), StandardCharsets.UTF_8).contains(text));
     }
 
     /** How often a sweep had rows to carry to this move's target, which logs name by the end of its id. */
@@ -71,11 +72,11 @@ public final class Logs {
 
     void copyTo(Path folder) throws IOException {
         for (Path log : offsets.keySet()) {
-            Files.write(folder.resolve(log.getFileName()), news(log));
+            Files.write(folder.resolve(log.getFileName()), newBytes(log));
         }
     }
 
-    private byte[] news(Path log) {
+    private byte[] newBytes(Path log) {
         try (InputStream in = Files.newInputStream(log)) {
             in.skipNBytes(offsets.get(log));
             return in.readAllBytes();

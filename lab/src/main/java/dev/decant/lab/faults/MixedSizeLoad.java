@@ -17,21 +17,21 @@ final class MixedSizeLoad implements AutoCloseable {
     private static final double REQUESTS_A_SECOND = 10;
     private static final Duration TICK = Duration.ofSeconds(1);
 
-    private final ScenarioRun trial;
+    private final ScenarioRun run;
     private final Load load;
     private final Traffic traffic;
     private final Operators operators;
 
-    MixedSizeLoad(ScenarioRun trial, Scenario scenario) {
-        this.trial = trial;
+    MixedSizeLoad(ScenarioRun run, Scenario scenario) {
+        this.run = run;
         Table table =
-                new Table(MixedSizes.PREFIX + scenario, "hot", 1, trial.form().of(400, 1_600));
-        load = trial.besides("mixed-sizes", List.of(table));
+                new Table(MixedSizes.PREFIX + scenario, "hot", 1, run.form().of(400, 1_600));
+        load = run.besides("mixed-sizes", List.of(table));
         load.createTables();
         load.preload();
         traffic = load.start(Mix.SEARCHING, REQUESTS_A_SECOND);
         operators = new Operators(
-                load, 0, 1, scenario.placements(), TICK, trial.programme().seed());
+                load, 0, 1, scenario.placements(), TICK, run.runner().seed());
     }
 
     Operators operators() {
@@ -42,10 +42,10 @@ final class MixedSizeLoad implements AutoCloseable {
     void finish() {
         operators.close();
         traffic.close();
-        if (!load.finishMoves(trial.limit(FinalChecks.MOVES_FINISH))) {
+        if (!load.finishMoves(run.limit(FinalChecks.MOVES_FINISH))) {
             throw new IllegalStateException("the move of the table of mixed sizes did not finish in time");
         }
-        load.settle(trial.limit(ScenarioRun.REPLICATION_SETTLES));
+        load.settle(run.limit(ScenarioRun.REPLICATION_SETTLES));
         load.repair();
         load.audit();
     }
@@ -54,8 +54,8 @@ final class MixedSizeLoad implements AutoCloseable {
     public void close() {
         operators.close();
         traffic.close();
-        trial.note("mixed sizes: %d moves; %s; %s"
-                .formatted(operators.promoted(), trial.expectKept(load), traffic.sample()));
+        run.note("mixed sizes: %d moves; %s; %s"
+                .formatted(operators.promoted(), run.expectKept(load), traffic.sample()));
         load.close();
     }
 }

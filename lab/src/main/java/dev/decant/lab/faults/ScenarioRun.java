@@ -40,7 +40,7 @@ public final class ScenarioRun {
     private static final int SUBJECTS = 2;
 
     private final Scenario scenario;
-    private final ScenarioRunner programme;
+    private final ScenarioRunner runner;
     private final FaultCluster stage;
     private final Path folder;
     private final Consumer<String> progress;
@@ -55,13 +55,13 @@ public final class ScenarioRun {
     private MixedSizeLoad mixedSizes;
     private Stats total = new Stats();
 
-    ScenarioRun(Scenario scenario, ScenarioRunner programme, FaultCluster stage, Consumer<String> progress) {
+    ScenarioRun(Scenario scenario, ScenarioRunner runner, FaultCluster stage, Consumer<String> progress) {
         this.scenario = scenario;
-        this.programme = programme;
+        this.runner = runner;
         this.stage = stage;
         this.progress = progress;
-        this.folder = programme.dir().resolve(scenario.toString());
-        this.random = new SplittableRandom(programme.seed());
+        this.folder = runner.dir().resolve(scenario.toString());
+        this.random = new SplittableRandom(runner.seed());
         this.logs = new Logs(cluster());
         Disk.delete(folder);
         this.load = besides("history", tables());
@@ -177,11 +177,11 @@ public final class ScenarioRun {
     }
 
     public ScenarioLength form() {
-        return programme.form();
+        return runner.form();
     }
 
-    public ScenarioRunner programme() {
-        return programme;
+    public ScenarioRunner runner() {
+        return runner;
     }
 
     public FaultCluster stage() {
@@ -261,7 +261,7 @@ public final class ScenarioRun {
         return Math.min(20 * ScenarioLength.CORES, form().of(200, 800));
     }
 
-    /** The requests that have ended since the last lap. */
+    /** The requests that have ended since the last sample. */
     public Stats sample() {
         Stats sample = traffic.sample();
         total = total.plus(sample);

@@ -11,12 +11,12 @@ import java.util.function.Supplier;
 /** A busy table that the operators leave alone, for a scenario to move step by step. Each call waits until it works. */
 public final class ScenarioTable {
 
-    private final ScenarioRun trial;
+    private final ScenarioRun run;
     private final Moves moves;
     private final Site site;
 
-    ScenarioTable(ScenarioRun trial, Moves moves, Site site) {
-        this.trial = trial;
+    ScenarioTable(ScenarioRun run, Moves moves, Site site) {
+        this.run = run;
         this.moves = moves;
         this.site = site;
     }
@@ -24,9 +24,7 @@ public final class ScenarioTable {
     /** The same table, for an operator in that site. */
     public ScenarioTable in(String name) {
         return new ScenarioTable(
-                trial,
-                moves,
-                trial.load().clients().get(trial.sites().indexOf(name)).site());
+                run, moves, run.load().clients().get(run.sites().indexOf(name)).site());
     }
 
     /** To another shard count, keeping the old copy for no time. */
@@ -72,7 +70,7 @@ public final class ScenarioTable {
 
     private Move until(String what, Supplier<Optional<Move>> attempt) {
         AtomicReference<Move> found = new AtomicReference<>();
-        trial.await(what, () -> {
+        run.await(what, () -> {
             attempt.get().ifPresent(found::set);
             return found.get() != null;
         });

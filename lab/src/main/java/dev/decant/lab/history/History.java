@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** All that one recorder saw, on one clock. */
-public record History(HistoryHeader cast, List<Entry> entries) {
+public record History(HistoryHeader header, List<Entry> entries) {
 
     public <T extends Entry> List<T> all(Class<T> kind) {
         return entries.stream().filter(kind::isInstance).map(kind::cast).toList();
@@ -13,6 +13,6 @@ public record History(HistoryHeader cast, List<Entry> entries) {
     public History with(Entry entry) {
         List<Entry> longer = new ArrayList<>(entries);
         longer.add(entry);
-        return new History(cast, longer);
+        return new History(header, longer);
     }
 }

@@ -17,7 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The form of a history on disk: the cast as JSON, then tagged binary entries of about 80 bytes. */
+/** The form of a history on disk: the header as JSON, then tagged binary entries of about 80 bytes. */
 public final class HistoryFile {
 
     private static final int MAGIC = 0xDECA0001;
@@ -37,13 +37,13 @@ public final class HistoryFile {
             if (in.readInt() != MAGIC) {
                 throw new IOException(file + " is not a history");
             }
-            HistoryHeader cast = JSON.readValue(in.readNBytes(in.readInt()), HistoryHeader.class);
+            HistoryHeader header = JSON.readValue(in.readNBytes(in.readInt()), HistoryHeader.class);
             HistoryFile reader = new HistoryFile(in);
             List<Entry> entries = new ArrayList<>();
             for (int tag = in.read(); tag >= 0; tag = in.read()) {
                 entries.add(reader.entry(tag));
             }
-            return new History(cast, entries);
+            return new History(header, entries);
         }
     }
 
@@ -76,8 +76,8 @@ public final class HistoryFile {
         };
     }
 
-    static void writeCast(DataOutputStream out, HistoryHeader cast) throws IOException {
-        byte[] json = JSON.writeValueAsBytes(cast);
+    static void writeHeader(DataOutputStream out, HistoryHeader header) throws IOException {
+        byte[] json = JSON.writeValueAsBytes(header);
         out.writeInt(MAGIC);
         out.writeInt(json.length);
         out.write(json);

@@ -14,12 +14,12 @@ public final class Recorder implements AutoCloseable {
     private final DataOutputStream out;
     private final long origin = System.nanoTime();
 
-    public Recorder(Path file, HistoryHeader cast) {
+    public Recorder(Path file, HistoryHeader header) {
         this.file = file;
         try {
             Files.createDirectories(file.toAbsolutePath().getParent());
             out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file), 1 << 16));
-            HistoryFile.writeCast(out, cast);
+            HistoryFile.writeHeader(out, header);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -40,7 +40,7 @@ import java.util.stream.Stream;
  * try (Load load = new Load(target, tables, file)) {
  *     load.createTables();
  *     load.preload();
- *     try (Traffic traffic = load.start(Mix.PLAIN, 5_000)) { ... traffic.lap() ... }
+ *     try (Traffic traffic = load.start(Mix.PLAIN, 5_000)) { ... traffic.sample() ... }
  *     load.settle(Duration.ofMinutes(2));
  *     Verdict verdict = load.check();
  * }
@@ -52,7 +52,7 @@ public final class Load implements AutoCloseable {
     private static final int LARGEST_BATCH = 1000;
     private static final int AUDIT_PAGE = 500;
     private static final int READ_BACK_BATCH = 50;
-    private static final int WITNESSES = 4;
+    private static final int SERVERS_ASKED = 4;
     private static final int CREATIONS_AT_ONCE = 256;
     private static final Duration BETWEEN_AUDITS = Duration.ofSeconds(1);
 
@@ -286,7 +286,7 @@ public final class Load implements AutoCloseable {
         Queue<Sighting> seen = new ConcurrentLinkedQueue<>();
         for (Client client : clients) {
             List<URI> servers = client.site().servers();
-            List<Integer> turns = IntStream.range(0, Math.min(WITNESSES, servers.size()))
+            List<Integer> turns = IntStream.range(0, Math.min(SERVERS_ASKED, servers.size()))
                     .boxed()
                     .toList();
             forEachTable(

@@ -40,7 +40,7 @@ public final class MixedSizes {
         }
         SplittableRandom random = new SplittableRandom(write * 31 + key);
         byte[] document = Arrays.copyOf(opening, size(key, random));
-        // One letter for each stretch, so that the documents fill memory but not the disks.
+        // One letter for each range, so that the documents fill memory but not the disks.
         for (int from = opening.length; from < document.length; ) {
             int to = Math.min(document.length, from + 1 + (from - opening.length) / 8);
             Arrays.fill(document, from, to, (byte) random.nextInt('a', 'z' + 1));

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.HdrHistogram.Histogram;
 
-/** Latencies and failures of the requests that ended in some stretch of time. Narrow it down, then ask. */
+/** Latencies and failures of the requests that ended in some period of time. Narrow it down, then ask. */
 public final class Stats {
 
     /** Batches and scan pages are {@code BULK}. */

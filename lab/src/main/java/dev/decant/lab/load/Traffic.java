@@ -67,7 +67,7 @@ public final class Traffic implements AutoCloseable {
         this.moving = moving;
     }
 
-    /** What has ended since the last lap. */
+    /** What has ended since the last sample. */
     public synchronized Stats sample() {
         Stats ended = sample;
         sample = new Stats();

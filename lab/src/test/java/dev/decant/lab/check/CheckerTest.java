@@ -30,7 +30,7 @@ class CheckerTest {
     private static final int EAST = 0;
     private static final int WEST = 1;
     private static final int KEY = Table.deletableNear(0);
-    private static final HistoryHeader CAST =
+    private static final HistoryHeader HEADER =
             new HistoryHeader(List.of("east", "west"), List.of(new Table("t", "hot", 1, 10)), false);
 
     @Test
@@ -212,7 +212,7 @@ class CheckerTest {
 
     @Test
     void onePartAloneStillShowsALostPreload() {
-        HistoryHeader preloaded = new HistoryHeader(CAST.sites(), CAST.tables(), true);
+        HistoryHeader preloaded = new HistoryHeader(HEADER.sites(), HEADER.tables(), true);
         Checker part = new Checker(false, 0);
         assertThat(part.check(new History(preloaded, List.of(get(EAST, 0, "a"), miss(EAST, 10))))
                         .broken())
@@ -225,7 +225,7 @@ class CheckerTest {
     @Test
     void aHistoryComesBackFromItsFile(@TempDir Path folder) {
         History history = history(put(EAST, 0, "a"), new Settled(1, 2), new Order(0, 3), at("x", "purged", 1));
-        try (Recorder recorder = new Recorder(folder.resolve("history"), CAST)) {
+        try (Recorder recorder = new Recorder(folder.resolve("history"), HEADER)) {
             history.entries().forEach(recorder::add);
             assertThat(recorder.history()).isEqualTo(history);
         }
@@ -236,7 +236,7 @@ class CheckerTest {
     }
 
     private static History history(Entry... entries) {
-        return new History(CAST, List.of(entries));
+        return new History(HEADER, List.of(entries));
     }
 
     private static Access put(int site, long time, String version) {

@@ -14,9 +14,9 @@ class FaultsIT {
 
     @TestFactory
     Stream<DynamicTest> thePromisesHold() {
-        ScenarioRunner programme = new ScenarioRunner(
+        ScenarioRunner runner = new ScenarioRunner(
                 ScenarioLength.SHORT, Path.of("target", "faults").toAbsolutePath(), 1, 0, OptionalInt.empty(), false);
-        return programme
+        return runner
                 .run(Scenario.all(ScenarioLength.SHORT), ScenarioLength.lanesOnThisMachine(), System.out::println)
                 .stream()
                 .map(result -> DynamicTest.dynamicTest(result.scenario().toString(), () -> {

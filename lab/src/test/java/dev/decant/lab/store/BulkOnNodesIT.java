@@ -9,8 +9,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.decant.bulk.BulkNode;
 import dev.decant.bulk.BulkNode.ChangePage;
 import dev.decant.bulk.BulkNode.Load;
-import dev.decant.bulk.BulkNode.Shelf;
 import dev.decant.bulk.BulkNode.Stamp;
+import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.RangeOwnership;
 import dev.decant.bulk.ShardOwners;
 import dev.decant.bulk.wire.RpcAddress;
@@ -176,19 +176,19 @@ class BulkOnNodesIT {
 
     @Test
     void aNodeSaysNothingOfAShardThatItDoesNotHold() {
-        Shelf group = group(storage("hot", 1));
+        StorageRef ref = ref(storage("hot", 1));
         List<RpcAddress> others = new ArrayList<>(ring.bulkAddresses());
-        others.removeAll(layout(group).at(0).holders().replicas());
+        others.removeAll(layout(ref).at(0).holders().replicas());
 
         assertThat(others).hasSize(1);
-        assertThatThrownBy(() -> node(others.get(0)).digest(group, List.of(HashRange.ALL)))
+        assertThatThrownBy(() -> node(others.get(0)).digest(ref, List.of(HashRange.ALL)))
                 .hasMessageContaining("not a replica");
     }
 
     @Test
     void aLoadThatWouldFillTheDiskIsRefused() {
-        Shelf from = group(storage("hot", 1));
-        Shelf to = group(storage("hot", 1));
+        StorageRef from = ref(storage("hot", 1));
+        StorageRef to = ref(storage("hot", 1));
         ShardOwners holders = layout(to).at(0).holders();
         Load petabyte = new Load(from, layout(from), to, List.of(HashRange.ALL), holders, 1L << 50);
 
@@ -264,7 +264,7 @@ class BulkOnNodesIT {
         void aLoadThatOutgrowsItsEstimateStopsBeforeTheDiskIsFull() {
             Storage to = onTheSmallDisk();
             ShardOwners alone = new ShardOwners(List.of(small), 1, List.of());
-            Load load = new Load(group(from), layout(group(from)), group(to), List.of(HashRange.ALL), alone, 0);
+            Load load = new Load(ref(from), layout(ref(from)), ref(to), List.of(HashRange.ALL), alone, 0);
             disk.leaveFree(200 * MIB);
 
             assertThatThrownBy(() -> node(small).load(load)).hasMessageContaining("nearly full");
@@ -275,16 +275,15 @@ class BulkOnNodesIT {
             Storage to = onTheSmallDisk();
             disk.leaveFree(100 * MIB);
             for (RpcAddress replica : ring.bulkAddresses()) {
-                until(() ->
-                        !node(replica).lackOfRoom(group(to), HashRange.ALL, 1).isEmpty());
+                until(() -> !node(replica).lackOfRoom(ref(to), HashRange.ALL, 1).isEmpty());
             }
 
             assertThatThrownBy(() -> store.call(0, ports -> ports.bulk().requireRoom(to, HashRange.ALL, 1)))
                     .hasMessageContaining("disk space on storage node " + small.host());
-            for (RpcAddress replica : layout(group(to)).at(0).holders().replicas()) {
-                ShardOwners holders = layout(group(to)).at(0).holders();
-                Load load = new Load(
-                        group(from), layout(group(from)), group(to), List.of(HashRange.slice(0, 64)), holders, MIB);
+            for (RpcAddress replica : layout(ref(to)).at(0).holders().replicas()) {
+                ShardOwners holders = layout(ref(to)).at(0).holders();
+                Load load =
+                        new Load(ref(from), layout(ref(from)), ref(to), List.of(HashRange.slice(0, 64)), holders, MIB);
                 assertThatThrownBy(() -> node(replica).load(load)).hasMessageContaining("nearly full");
             }
 
@@ -318,7 +317,7 @@ class BulkOnNodesIT {
 
         private Storage onTheSmallDisk() {
             return Stream.generate(() -> storage("cold", 1))
-                    .filter(it -> layout(group(it)).at(0).holders().replicas().contains(small))
+                    .filter(it -> layout(ref(it)).at(0).holders().replicas().contains(small))
                     .findFirst()
                     .orElseThrow();
         }
@@ -351,8 +350,8 @@ class BulkOnNodesIT {
     void whatAReplicaNewlyShowsIsInItsLogAmidWritesLoadsFlushesAndKills() throws Exception {
         Storage storage = storage("hot", 1);
         Storage origin = storage("hot", 1);
-        Shelf group = group(storage);
-        RpcAddress replica = layout(group).at(0).holders().replicas().get(0);
+        StorageRef ref = ref(storage);
+        RpcAddress replica = layout(ref).at(0).holders().replicas().get(0);
         ClusterProcess member = store.nodes(0).stream()
                 .filter(node -> node.address().equals(replica.host()))
                 .findAny()
@@ -373,7 +372,7 @@ class BulkOnNodesIT {
         };
         Runnable flush = () -> {
             until(() -> {
-                node(replica).quiesce(group.keyspace());
+                node(replica).quiesce(ref.keyspace());
                 return true;
             });
             LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
@@ -391,17 +390,17 @@ class BulkOnNodesIT {
         int checked = 0;
         try {
             for (int round = 1; round <= Integer.getInteger("rounds", 40); round++) {
-                Mark mark = node(replica).mark(group.keyspace());
-                Set<Stamp> before = shown(replica, group);
+                Mark mark = node(replica).mark(ref.keyspace());
+                Set<Stamp> before = shown(replica, ref);
                 LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
                 if (round % 20 == 0) {
                     store.cluster.kill(member.name());
                     store.cluster.start(member.name());
                     store.cluster.awaitReady(member.name());
                 }
-                Set<Stamp> fresh = shown(replica, group);
+                Set<Stamp> fresh = shown(replica, ref);
                 fresh.removeAll(before);
-                List<HashRange> logged = logged(replica, group, mark);
+                List<HashRange> logged = logged(replica, ref, mark);
                 assertThat(fresh)
                         .allMatch(stamp -> logged.stream()
                                 .anyMatch(range -> range.contains(stamp.key().hash())));
@@ -412,18 +411,18 @@ class BulkOnNodesIT {
             traffic.forEach(CompletableFuture::join);
         }
         assertThat(checked).isPositive();
-        assertThat(logged(replica, group, Mark.BEGINNING)).isNotEmpty();
+        assertThat(logged(replica, ref, Mark.BEGINNING)).isNotEmpty();
     }
 
-    private static Set<Stamp> shown(RpcAddress replica, Shelf group) {
-        return new HashSet<>(node(replica).stamps(group, List.of(HashRange.ALL)).get(0));
+    private static Set<Stamp> shown(RpcAddress replica, StorageRef ref) {
+        return new HashSet<>(node(replica).stamps(ref, List.of(HashRange.ALL)).get(0));
     }
 
-    private static List<HashRange> logged(RpcAddress replica, Shelf group, Mark from) {
+    private static List<HashRange> logged(RpcAddress replica, StorageRef ref, Mark from) {
         List<HashRange> ranges = new ArrayList<>();
         for (ChangePage page = new ChangePage(List.of(), from, 1); page.unread() > 0; ) {
             List<ChangePage> known =
-                    node(replica).changes(group.keyspace(), group.storage().id(), page.next(), 5_000);
+                    node(replica).changes(ref.keyspace(), ref.storage().id(), page.next(), 5_000);
             assertThat(known).as("the mark is known").isNotEmpty();
             page = known.get(0);
             page.changes().forEach(change -> ranges.add(change.range()));
@@ -463,9 +462,9 @@ class BulkOnNodesIT {
 
     /** Onto just one of the replicas of a storage of one shard. */
     private static void loadOnto(Storage from, Storage to, int replica) {
-        RpcAddress only = layout(group(to)).at(0).holders().replicas().get(replica % 3);
+        RpcAddress only = layout(ref(to)).at(0).holders().replicas().get(replica % 3);
         ShardOwners alone = new ShardOwners(List.of(only), 1, List.of());
-        node(only).load(new Load(group(from), layout(group(from)), group(to), List.of(HashRange.ALL), alone, 0));
+        node(only).load(new Load(ref(from), layout(ref(from)), ref(to), List.of(HashRange.ALL), alone, 0));
     }
 
     private static List<HashRange> doubts(Storage from, Storage to) {
@@ -486,10 +485,10 @@ class BulkOnNodesIT {
     /** Counted on each replica by itself. */
     private static long copiesOfRows(Storage storage) {
         long copies = 0;
-        for (RangeOwnership.Run run : layout(group(storage)).runs()) {
+        for (RangeOwnership.Run run : layout(ref(storage)).runs()) {
             for (RpcAddress replica : run.holders().replicas()) {
                 for (HashRange rest = run.range(); !rest.isEmpty(); ) {
-                    BulkNode.Sample some = node(replica).sample(group(storage), rest);
+                    BulkNode.Sample some = node(replica).sample(ref(storage), rest);
                     copies += some.tally().rows();
                     rest = rest.startingAt(some.end());
                 }
@@ -520,12 +519,12 @@ class BulkOnNodesIT {
         }
     }
 
-    private static RangeOwnership layout(Shelf group) {
-        return node(ring.bulkAddresses().get(0)).locate(group, HashRange.ALL);
+    private static RangeOwnership layout(StorageRef ref) {
+        return node(ring.bulkAddresses().get(0)).locate(ref, HashRange.ALL);
     }
 
-    private static Shelf group(Storage storage) {
-        return new Shelf(Schema.keyspaceOf(storage.placement()), storage);
+    private static StorageRef ref(Storage storage) {
+        return new StorageRef(Schema.keyspaceOf(storage.placement()), storage);
     }
 
     private static BulkNode node(RpcAddress address) {

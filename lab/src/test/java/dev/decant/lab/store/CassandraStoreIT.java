@@ -94,8 +94,8 @@ class CassandraStoreIT {
     }
 
     @Nested
-    class Ledger extends LedgerContract {
-        Ledger() {
+    class Metadata extends MetadataStoreContract {
+        Metadata() {
             super(store);
         }
     }

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The three replicas of one site die and return, with their disks as a careless operator might leave them. */
 abstract class RestartCases extends SiteCases {
-    private static final Duration UNTIL_WITNESSED = Duration.ofSeconds(3);
+    private static final Duration UNTIL_PEERS_KNOW_GENERATION = Duration.ofSeconds(3);
 
     RestartCases(RealStore store) {
         super(store);
@@ -94,7 +94,7 @@ abstract class RestartCases extends SiteCases {
     @Test
     void twoOldDisksAfterARebootAreFoundOutByTheirNeighbourInACut() throws IOException {
         List<Path> old = snapshots(a, b);
-        RetryingCalls.sleep(UNTIL_WITNESSED);
+        RetryingCalls.sleep(UNTIL_PEERS_KNOW_GENERATION);
         kill(c);
         writeAndPutBack(old);
         cluster.cut(a.site());
@@ -126,7 +126,7 @@ abstract class RestartCases extends SiteCases {
     private void writeAndPutBack(List<Path> old) throws IOException {
         write();
         settle();
-        RetryingCalls.sleep(UNTIL_WITNESSED);
+        RetryingCalls.sleep(UNTIL_PEERS_KNOW_GENERATION);
         kill(a, b);
         new Disk(a).putBack(old.get(0));
         new Disk(b).putBack(old.get(1));

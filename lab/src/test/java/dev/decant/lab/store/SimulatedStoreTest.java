@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Nested;
 /** The simulator's store keeps the contracts that Cassandra keeps in {@link CassandraStoreIT}. */
 class SimulatedStoreTest {
     @Nested
-    class Ledger extends LedgerContract {
-        Ledger() {
+    class Metadata extends MetadataStoreContract {
+        Metadata() {
             super(new Simulated());
         }
     }

@@ -5,13 +5,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * How many tables a process is working on. A statement costs about twenty times what a row in it does, so in a crowd it
- * pays to wait for company. A table that is alone has nobody to wait for.
+ * How many tables a process is working on. A statement costs about twenty times what a row in it does, so with many
+ * tables a call waits briefly for others to share its statement. With one table it does not wait.
  */
 public final class BatchingDelay {
     private static final int FEW = 4;
     private static final int MANY = 64;
-    private static final int WAVES_A_STEP = 6;
+    private static final int BATCHES_A_STEP = 6;
 
     private final Supplier<Duration> longest;
     private int size;
@@ -35,7 +35,7 @@ public final class BatchingDelay {
 
     /** About how much longer all that gathering makes one step of a move. */
     public Duration step() {
-        return gather().multipliedBy(WAVES_A_STEP);
+        return gather().multipliedBy(BATCHES_A_STEP);
     }
 
     /** How long to gather: not at all among few, and longest among many. */

@@ -16,7 +16,7 @@ public final class BatchingMetadataStore implements MetadataStore {
     private final ProtocolLoop loop;
     private final MetadataStore metadata;
     private final BatchingDelay batchingDelay;
-    private CompletableFuture<Void> wave = Async.done();
+    private CompletableFuture<Void> nextBatch = Async.done();
 
     public BatchingMetadataStore(ProtocolLoop loop, MetadataStore metadata, BatchingDelay batchingDelay) {
         this.loop = loop;
@@ -26,9 +26,9 @@ public final class BatchingMetadataStore implements MetadataStore {
 
     /** Not for leases, nor for anything else that a client's request waits for. */
     public static Ports over(Ports ports, BatchingDelay batchingDelay) {
-        MetadataStore waves = new BatchingMetadataStore(ports.loop(), ports.metadata(), batchingDelay);
+        MetadataStore batching = new BatchingMetadataStore(ports.loop(), ports.metadata(), batchingDelay);
         return new Ports(
-                ports.loop(), waves, ports.rows(), ports.bulk(), ports.changeLog(), ports.wakeup(), ports.events());
+                ports.loop(), batching, ports.rows(), ports.bulk(), ports.changeLog(), ports.wakeup(), ports.events());
     }
 
     @Override
@@ -52,13 +52,13 @@ public final class BatchingMetadataStore implements MetadataStore {
     }
 
     private <T> CompletableFuture<T> send(Supplier<CompletableFuture<T>> call) {
-        if (wave.isDone()) {
+        if (nextBatch.isDone()) {
             Duration gather = batchingDelay.gather();
             if (gather.isZero()) {
                 return call.get();
             }
-            wave = Async.sleep(loop, gather);
+            nextBatch = Async.sleep(loop, gather);
         }
-        return wave.thenCompose(breaking -> call.get());
+        return nextBatch.thenCompose(due -> call.get());
     }
 }

@@ -19,7 +19,7 @@ public final class CatalogIndexes {
     public static final MetadataPartition DIRECTORY = MetadataPartition.everywhere("directory");
 
     /** The orders that movers have not finished with. */
-    public static final MetadataPartition AGENDA = MetadataPartition.everywhere("agenda");
+    public static final MetadataPartition OPEN_ORDERS = MetadataPartition.everywhere("agenda");
 
     /** The moves of the last months, the latest first. */
     public static final MetadataPartition MOVES =
@@ -34,8 +34,8 @@ public final class CatalogIndexes {
     }
 
     public CompletableFuture<Void> enter(String table, Order order) {
-        MetadataRow agenda = new MetadataRow(agendaKey(table, order.rank().key()), Fact.STAMP, NOTHING);
-        return CompletableFuture.allOf(metadata.write(AGENDA, List.of(agenda)), list(table, order));
+        MetadataRow entry = new MetadataRow(indexKey(table, order.rank().key()), Fact.STAMP, NOTHING);
+        return CompletableFuture.allOf(metadata.write(OPEN_ORDERS, List.of(entry)), list(table, order));
     }
 
     /** The part of {@link #enter} that is for people and for the slow scan. */
@@ -50,19 +50,19 @@ public final class CatalogIndexes {
         };
     }
 
-    /** Takes a finished order off the agenda, with the orders of its incarnation that it outranks. */
+    /** Takes a finished order off the index of open orders, with the orders of its incarnation that it outranks. */
     public CompletableFuture<Void> leave(String table, Order order) {
         OrderRank rank = order.rank();
         CompletableFuture<Void> unlisted =
                 order.isDeletion() ? metadata.erase(DIRECTORY, table, table, rank.incarnation()) : Async.done();
         return unlisted.thenCompose(erased -> metadata.erase(
-                AGENDA,
-                agendaKey(table, OrderRank.incarnationKey(rank.incarnation())),
-                agendaKey(table, rank.key()),
+                OPEN_ORDERS,
+                indexKey(table, OrderRank.incarnationKey(rank.incarnation())),
+                indexKey(table, rank.key()),
                 Fact.STAMP));
     }
 
-    public static String tableOnAgenda(MetadataRow row) {
+    public static String tableOfOpenOrder(MetadataRow row) {
         return row.key().substring(0, Math.max(0, row.key().indexOf(' ')));
     }
 
@@ -74,7 +74,7 @@ public final class CatalogIndexes {
         return mirrored(row.key());
     }
 
-    private static String agendaKey(String table, String rankKey) {
+    private static String indexKey(String table, String rankKey) {
         return table + " " + rankKey;
     }
 

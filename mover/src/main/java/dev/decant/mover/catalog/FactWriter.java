@@ -20,23 +20,23 @@ public final class FactWriter implements FactRecorder {
     private final Catalog catalog;
     private final CatalogIndexes indexes;
     private final OrderArchive history;
-    private final MoverNotifications news;
+    private final MoverNotifications notifications;
     private final EventListener events;
 
     FactWriter(
             Catalog catalog,
             CatalogIndexes indexes,
             OrderArchive history,
-            MoverNotifications news,
+            MoverNotifications notifications,
             EventListener events) {
         this.catalog = catalog;
         this.indexes = indexes;
         this.history = history;
-        this.news = news;
+        this.notifications = notifications;
         this.events = events;
     }
 
-    /** The agenda comes first: were this process to die in between, nobody would know to drive the order. */
+    /** The index comes first: were this process to die in between, nobody would know to drive the order. */
     @Override
     public CompletableFuture<Void> place(String table, Fact.Reached first) {
         Order order = first.order();
@@ -44,7 +44,7 @@ public final class FactWriter implements FactRecorder {
                 Safeguard.INDEX_BEFORE_ORDER.holds() ? indexes.enter(table, order) : indexes.list(table, order);
         // Told only once it can be read: a mover that looked in vain for a new order would not look again.
         return indexed.thenCompose(entered -> catalog.record(table, List.of(first)))
-                .thenRun(() -> news.tell(table))
+                .thenRun(() -> notifications.tell(table))
                 .thenRun(() -> events.record(
                         Event.ORDERED,
                         table + " " + order.moveId(),
@@ -68,10 +68,10 @@ public final class FactWriter implements FactRecorder {
         return record(table, List.of(fact));
     }
 
-    /** News that gets ahead of its facts is a look in vain, and the table's mover looks again by itself. */
+    /** A notification that gets ahead of its facts is a look in vain, and the table's mover looks again by itself. */
     private CompletableFuture<Void> record(String table, List<Fact> facts) {
         CompletableFuture<Void> recorded = catalog.record(table, facts);
-        news.tell(table);
+        notifications.tell(table);
         return recorded;
     }
 

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  * be lost: movers also look by themselves, only later.
  */
 public final class MoverNotifications {
-    /** Beside the facts, under a name that no table can have, so that a fact and its news are one write. */
+    /** Beside the facts, under a name that no table can have, so that a fact and its notification are one write. */
     private static final MetadataPartition PARTITION =
             Catalog.partitionOf("!news").keptFor(Duration.ofSeconds(10));
 

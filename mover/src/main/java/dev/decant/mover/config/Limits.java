@@ -102,30 +102,30 @@ public interface Limits extends ProtocolLimits {
         return 2048;
     }
 
-    /** The same where they go in waves, and share statements. */
-    default int callsInWaves() {
+    /** The same where they are batched, and share statements. */
+    default int batchedCalls() {
         return 1024;
     }
 
     /** How long a mover with many tables under way gathers its calls to the catalog, and its announcements. */
-    default Duration moversWave() {
+    default Duration moversBatchDelay() {
         return Duration.ofMillis(500);
     }
 
     /** The same for a server with many orders to take. Somebody is waiting for each. */
-    default Duration serversWave() {
+    default Duration serversBatchDelay() {
         return Duration.ofMillis(80);
     }
 
-    default Duration newsPollBusy() {
+    default Duration notificationPollBusy() {
         return Duration.ofMillis(20);
     }
 
-    default Duration newsPollIdle() {
+    default Duration notificationPollIdle() {
         return Duration.ofMillis(100);
     }
 
-    default Duration agendaPoll() {
+    default Duration openOrdersPoll() {
         return Duration.ofSeconds(10);
     }
 

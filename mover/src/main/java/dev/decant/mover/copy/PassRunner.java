@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 
 /**
  * Runs passes. The first chunk tells a table's size, as hashes are uniform. A small table ends there, having written
- * nothing but its rows. A larger one is cut into slices with checkpoints, and a huge one is offered to the crew.
+ * nothing but its rows. A larger one is cut into slices with checkpoints, and a huge one is offered to the site's other movers.
  */
 public final class PassRunner implements Copier {
     private static final int MAX_SLICES = 1024;
@@ -218,7 +218,7 @@ public final class PassRunner implements Copier {
         watch(chunk, wanted);
         return chunk.thenApply(done -> {
             if (done.end() <= rest.from() || done.end() > rest.to()) {
-                throw new IllegalStateException("a stretch of " + rest + " ended at " + done.end());
+                throw new IllegalStateException("a chunk of " + rest + " ended at " + done.end());
             }
             copiedBytes += rangeCopier.copies() ? done.bytes() : 0;
             return at.advance(

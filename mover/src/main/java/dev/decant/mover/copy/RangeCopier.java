@@ -77,7 +77,7 @@ final class RangeCopier {
 
     /**
      * A load reads one replica, and a quorum may well have the row intact. But a load that is refused, as by a full
-     * destination, must not come in by the other door.
+     * destination, must not come in through CQL instead.
      */
     private CompletableFuture<Chunk> load(HashRange rest, long reach) {
         return ports.bulk()

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * saves effort: nothing goes wrong while they disagree about who is there.
  */
 public final class MoverMembership {
-    private record Word(boolean copying, List<RangePass> offered) {}
+    private record MoverState(boolean copying, List<RangePass> offered) {}
 
     private final Limits limits;
     private final String run;
@@ -94,7 +94,7 @@ public final class MoverMembership {
     }
 
     private CompletableFuture<?> beat() {
-        byte[] value = encode(new Word(copying, List.copyOf(offered)));
+        byte[] value = encode(new MoverState(copying, List.copyOf(offered)));
         return runs.write(run, ++counter, value)
                 .thenCompose(written -> runs.read())
                 .thenCompose(seen -> {
@@ -107,11 +107,12 @@ public final class MoverMembership {
     }
 
     private void meet(List<HeartbeatTable.Seen> others) {
-        List<Word> words = others.stream()
-                .map(it -> RecordCodec.read(it.row().value(), in -> new Word(in.flag(), in.list(RangePass::read))))
+        List<MoverState> words = others.stream()
+                .map(it ->
+                        RecordCodec.read(it.row().value(), in -> new MoverState(in.flag(), in.list(RangePass::read))))
                 .toList();
         wanted = words.stream().flatMap(word -> word.offered().stream()).toList();
-        othersCopying = words.stream().filter(Word::copying).count();
+        othersCopying = words.stream().filter(MoverState::copying).count();
         List<String> now = Stream.concat(
                         Stream.of(run), others.stream().map(it -> it.row().key()))
                 .map(HeartbeatTable::nameOf)
@@ -131,7 +132,7 @@ public final class MoverMembership {
         return bits ^ (bits >>> 31);
     }
 
-    private static byte[] encode(Word word) {
+    private static byte[] encode(MoverState word) {
         return RecordCodec.out()
                 .flag(word.copying())
                 .list(word.offered(), (out, pass) -> pass.write(out))

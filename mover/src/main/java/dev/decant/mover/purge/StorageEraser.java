@@ -47,8 +47,8 @@ final class StorageEraser {
         return newestInLargeFiles(storage).thenCompose(newest -> {
             long micros = newest.orElse(0);
             long width = newest.isPresent() && micros == 0 ? HashRange.ALL.to() : NARROWEST;
-            return (blindly || micros != 0 ? bury(storage, micros) : Async.done())
-                    .thenCompose(buried -> empty(storage, width, 0));
+            return (blindly || micros != 0 ? writeTombstones(storage, micros) : Async.done())
+                    .thenCompose(written -> empty(storage, width, 0));
         });
     }
 
@@ -71,11 +71,12 @@ final class StorageEraser {
             if (round == ROUNDS) {
                 throw new Unavailable("rows to stop appearing in retired storage " + storage);
             }
-            return bury(storage, readBack.newest.getAsLong()).thenCompose(buried -> empty(storage, width, round + 1));
+            return writeTombstones(storage, readBack.newest.getAsLong())
+                    .thenCompose(written -> empty(storage, width, round + 1));
         });
     }
 
-    private CompletableFuture<Void> bury(Storage storage, long newest) {
+    private CompletableFuture<Void> writeTombstones(Storage storage, long newest) {
         return ports.rows().purge(storage, Math.max(newest, ports.loop().wallMicros()) + MARGIN_MICROS);
     }
 

@@ -20,16 +20,16 @@ import java.util.concurrent.CompletableFuture;
 /** Deletes a retired storage, and once more later for writes that were still on their way. */
 public final class TwoPassPurger implements StoragePurger {
     /** Storages that await their second purge, by the time at which it is due. */
-    private static final MetadataPartition GRAVES = MetadataPartition.ofSite("graves");
+    private static final MetadataPartition SECOND_PURGES = MetadataPartition.ofSite("graves");
 
-    private static final int GRAVES_PER_VISIT = 256;
+    private static final int ENTRIES_PER_POLL = 256;
 
     private final Ports ports;
     private final Settings settings;
     private final MoverMembership membership;
     private final Governor governor;
     private final StorageEraser eraser;
-    private final PeriodicTask visits;
+    private final PeriodicTask polls;
 
     public TwoPassPurger(Ports ports, Settings settings, MoverMembership membership, Governor governor) {
         this.governor = governor;
@@ -37,11 +37,11 @@ public final class TwoPassPurger implements StoragePurger {
         this.settings = settings;
         this.membership = membership;
         this.eraser = new StorageEraser(ports, settings.limits());
-        this.visits = new PeriodicTask(ports, settings.limits()::roundRest, this::visitGraves);
+        this.polls = new PeriodicTask(ports, settings.limits()::roundRest, this::runDueSecondPurges);
     }
 
     public PeriodicTask routine() {
-        return visits;
+        return polls;
     }
 
     /** The first site writes tombstones unasked, for the rows that no quorum shows. The others only if they see rows. */
@@ -49,26 +49,26 @@ public final class TwoPassPurger implements StoragePurger {
     public CompletableFuture<Void> purge(String subject, Storage storage, boolean first) {
         long due =
                 ports.loop().wallMicros() + settings.limits().secondPurgeAfter().toMillis() * 1000;
-        MetadataRow grave = new MetadataRow(HexFormat.of().toHexDigits(due) + storage.id(), 1, encode(storage));
+        MetadataRow entry = new MetadataRow(HexFormat.of().toHexDigits(due) + storage.id(), 1, encode(storage));
         // Paced, as a handshake that outwaits a lease lets hundreds of tables go on at once.
         return governor.opening()
                 .thenCompose(paid -> eraser.erase(storage, first))
-                .thenCompose(found -> ports.metadata().write(GRAVES, List.of(grave)))
+                .thenCompose(found -> ports.metadata().write(SECOND_PURGES, List.of(entry)))
                 .thenRun(() -> ports.events().record(Event.STORAGE_PURGED, subject, storage.toString()));
     }
 
-    private CompletableFuture<Void> visitGraves() {
+    private CompletableFuture<Void> runDueSecondPurges() {
         String now = HexFormat.of().toHexDigits(ports.loop().wallMicros());
-        return ports.metadata().read(GRAVES, "", GRAVES_PER_VISIT).thenCompose(graves -> {
-            List<MetadataRow> due = graves.stream()
-                    .filter(grave -> grave.key().compareTo(now) < 0 && membership.owns(grave.key()))
+        return ports.metadata().read(SECOND_PURGES, "", ENTRIES_PER_POLL).thenCompose(entries -> {
+            List<MetadataRow> due = entries.stream()
+                    .filter(entry -> entry.key().compareTo(now) < 0 && membership.owns(entry.key()))
                     .toList();
-            return Async.forEach(due, 1, grave -> Async.bestEffort(purgeAgain(grave)));
+            return Async.forEach(due, 1, entry -> Async.bestEffort(purgeAgain(entry)));
         });
     }
 
-    private CompletableFuture<Void> purgeAgain(MetadataRow grave) {
-        Storage storage = RecordCodec.read(grave.value(), RecordCodec.In::storage);
+    private CompletableFuture<Void> purgeAgain(MetadataRow entry) {
+        Storage storage = RecordCodec.read(entry.value(), RecordCodec.In::storage);
         boolean gone = !settings.placements().open().contains(storage.placement());
         CompletableFuture<Boolean> found =
                 Safeguard.PURGE_AGAIN.holds() ? eraser.erase(storage, false) : CompletableFuture.completedFuture(false);
@@ -76,8 +76,8 @@ public final class TwoPassPurger implements StoragePurger {
             if (stragglers) {
                 ports.events().record(Event.STRAGGLERS_PURGED, "", storage.toString());
             }
-            visits.hurry();
-            return ports.metadata().erase(GRAVES, grave.key(), grave.key(), grave.stamp());
+            polls.hurry();
+            return ports.metadata().erase(SECOND_PURGES, entry.key(), entry.key(), entry.stamp());
         });
     }
 

@@ -56,7 +56,7 @@ final class PeriodicRepair implements RepairScheduler.Task {
         this.hasLogs = hasLogs;
         this.slow = slow;
         this.urgent = urgent;
-        this.polls = new PeriodicTask(ports, context.limits()::agendaPoll, this::poll);
+        this.polls = new PeriodicTask(ports, context.limits()::openOrdersPoll, this::poll);
     }
 
     @Override

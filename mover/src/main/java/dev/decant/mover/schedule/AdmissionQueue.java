@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 final class AdmissionQueue {
     private record Ticket(String table, String placement, int priority, String moveId, long bytes) {}
 
-    private record Way(String ring, boolean large) {}
+    private record QueueKey(String ring, boolean large) {}
 
     private static final class Lane {
         final NavigableSet<Ticket> queued = new TreeSet<>(
@@ -42,17 +42,17 @@ final class AdmissionQueue {
 
     private final Limits limits;
 
-    private final StorageSizer gauge;
-    private final MoveStartLimiter door;
+    private final StorageSizer sizer;
+    private final MoveStartLimiter startLimiter;
     private final Consumer<String> wake;
     private final Map<String, Place> places = new HashMap<>();
-    private final Map<Way, Lane> lanes = new HashMap<>();
+    private final Map<QueueKey, Lane> lanes = new HashMap<>();
 
-    AdmissionQueue(Settings settings, StorageSizer gauge, MoveStartLimiter door, Consumer<String> wake) {
-        this.door = door;
+    AdmissionQueue(Settings settings, StorageSizer sizer, MoveStartLimiter startLimiter, Consumer<String> wake) {
+        this.startLimiter = startLimiter;
         this.limits = settings.limits();
 
-        this.gauge = gauge;
+        this.sizer = sizer;
         this.wake = wake;
     }
 
@@ -61,7 +61,7 @@ final class AdmissionQueue {
      * table would overfill its destination.
      */
     CompletableFuture<Boolean> ask(String table, Order order) {
-        if (!isPlaced(table, order) && !door.knock(table, order)) {
+        if (!isPlaced(table, order) && !startLimiter.tryStart(table, order)) {
             return CompletableFuture.completedFuture(false);
         }
         return place(table, order).thenCompose(place -> {
@@ -71,7 +71,7 @@ final class AdmissionQueue {
                 return CompletableFuture.completedFuture(false);
             }
             letIn(place);
-            return gauge.space().thenApply(space -> requireRoom(place.ticket(), space));
+            return sizer.space().thenApply(space -> requireRoom(place.ticket(), space));
         });
     }
 
@@ -81,11 +81,11 @@ final class AdmissionQueue {
     }
 
     void leave(String table) {
-        door.leave(table);
+        startLimiter.leave(table);
         vacate(table);
     }
 
-    /** It stays inside the door: a move that is refused again and again must not take every opening. */
+    /** It keeps its leave to start: a move that is refused again and again must not take every opening. */
     private void vacate(String table) {
         Place place = places.remove(table);
         if (place == null) {
@@ -122,7 +122,7 @@ final class AdmissionQueue {
     private CompletableFuture<Place> place(String table, Order order) {
         return isPlaced(table, order)
                 ? CompletableFuture.completedFuture(places.get(table))
-                : gauge.size(order.from().orElseThrow()).thenApply(bytes -> newPlace(table, order, bytes));
+                : sizer.size(order.from().orElseThrow()).thenApply(bytes -> newPlace(table, order, bytes));
     }
 
     private boolean isPlaced(String table, Order order) {
@@ -132,9 +132,9 @@ final class AdmissionQueue {
     private Place newPlace(String table, Order order, long bytes) {
         vacate(table);
         String placement = order.target().orElseThrow().placement();
-        Way way = new Way(PlacementName.parse(placement).ring(), bytes >= limits.largeTableBytes());
+        QueueKey queueKey = new QueueKey(PlacementName.parse(placement).ring(), bytes >= limits.largeTableBytes());
         Lane lane = lanes.computeIfAbsent(
-                way, first -> new Lane(way.large() ? limits.largeMovesAtOnce() : limits.movesAtOnce()));
+                queueKey, first -> new Lane(queueKey.large() ? limits.largeMovesAtOnce() : limits.movesAtOnce()));
         Place place = new Place(new Ticket(table, placement, order.terms().priority(), order.moveId(), bytes), lane);
         places.put(table, place);
         return place;

@@ -218,7 +218,7 @@ public final class MoveReconciler {
         });
     }
 
-    /** The last confirmations may not have reached every site, and nobody would send them once the agenda is clear. */
+    /** The last confirmations may not have reached every site, and nobody would send them once the order is closed. */
     private CompletableFuture<Void> close(MoveTask task) {
         return catalogAccess
                 .catalog()
@@ -230,7 +230,8 @@ public final class MoveReconciler {
     private Duration await(TableJob job, MoveTask task) {
         Duration backOff = job.backOff(task.point());
         if (task.action() instanceof NextAction.AwaitSites) {
-            // In a crowd the other sites are slow for a good reason, and to ask again would only add to their work.
+            // With many moves under way the other sites are slow for a good reason, and to ask again would only add to
+            // their work.
 
             if (job.isTimeToSend(
                     limits.sendAgainAfter().plus(batchingDelay.step().multipliedBy(3)))) {

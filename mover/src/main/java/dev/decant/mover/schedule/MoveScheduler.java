@@ -32,7 +32,7 @@ public final class MoveScheduler {
     private final ConcurrencyLimiter gate;
     private final Map<String, TableJob> jobs = new HashMap<>();
 
-    /** The jobs between two tasks, each with the token of its alarm. */
+    /** The jobs between two tasks, each with the token of its timer. */
     private final Map<TableJob, Object> resting = new LinkedHashMap<>();
 
     private final Set<TableJob> awaitingSites = new LinkedHashSet<>();
@@ -81,24 +81,24 @@ public final class MoveScheduler {
         }
     }
 
-    /** Like {@link #wake}, unless this entry of the agenda is being seen to. False if the table had no job. */
-    boolean wakeFor(String table, String agendaKey) {
+    /** Like {@link #wake}, unless this entry of the index of open orders is being seen to. False if the table had no job. */
+    boolean wakeFor(String table, String indexKey) {
         TableJob known = jobs.get(table);
-        if (known == null || known.listedAs(agendaKey)) {
+        if (known == null || known.listedAs(indexKey)) {
             wake(table);
         }
-        Optional.ofNullable(jobs.get(table)).ifPresent(job -> job.listedAs(agendaKey));
+        Optional.ofNullable(jobs.get(table)).ifPresent(job -> job.listedAs(indexKey));
         return known != null;
     }
 
-    /** For when news was lost. */
+    /** For when notifications were lost. */
     void wakeThoseAwaitingSites() {
         awaitingSites.stream().map(TableJob::table).toList().forEach(this::wake);
     }
 
-    /** News is worth having at once while a table waits for other sites. */
-    Duration newsPoll() {
-        return awaitingSites.isEmpty() ? limits.newsPollIdle() : limits.newsPollBusy();
+    /** A notification is worth having at once while a table waits for other sites. */
+    Duration notificationPoll() {
+        return awaitingSites.isEmpty() ? limits.notificationPollIdle() : limits.notificationPollBusy();
     }
 
     private void schedule(TableJob job) {
@@ -129,10 +129,10 @@ public final class MoveScheduler {
         if (rest.equals(MoveReconciler.AT_ONCE) || (loaded && job.takeWakeUp())) {
             schedule(job);
         } else if (rest.isPresent()) {
-            Object alarm = new Object();
-            resting.put(job, alarm);
+            Object timer = new Object();
+            resting.put(job, timer);
             ports.loop().after(rest.get(), () -> {
-                if (resting.remove(job, alarm)) {
+                if (resting.remove(job, timer)) {
                     schedule(job);
                 }
             });

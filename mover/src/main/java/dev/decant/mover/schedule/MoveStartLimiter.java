@@ -35,7 +35,7 @@ final class MoveStartLimiter {
     }
 
     /** Whether the order is through. If not, its table is woken when it is. */
-    boolean knock(String table, Order order) {
+    boolean tryStart(String table, Order order) {
         Caller caller =
                 new Caller(table, order.terms().priority(), order.origin().micros(), order.moveId());
         if (!caller.equals(callers.get(table))) {

@@ -16,10 +16,10 @@ import java.util.function.BooleanSupplier;
 
 /** Watches a task that takes long: a copy of hours must still notice a cancel or a pause, and say what it waits for. */
 public final class StepWatchdog {
-    private static final Duration GLANCE = Duration.ofSeconds(1);
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
-    /** Every so many glances the facts are loaded and the note is renewed, with or without news. */
-    private static final int GLANCES_PER_LOOK = 10;
+    /** Every so many checks the facts are loaded and the note is renewed, with or without a notification. */
+    private static final int CHECKS_PER_RELOAD = 10;
 
     private final Ports ports;
     private final BatchingDelay batchingDelay;
@@ -42,8 +42,8 @@ public final class StepWatchdog {
 
     /** Says whether the task ended well or was given up, as opposed to failing. */
     CompletableFuture<Boolean> watch(TableJob job, MoveTask task, BooleanSupplier owned, CompletableFuture<Void> work) {
-        // Any task takes a few waves, and is not worth watching for that.
-        new Watch(job, task, owned, work).glanceAfter(GLANCE.plus(batchingDelay.step()));
+        // Any task takes a few batched calls, and is not worth watching for that.
+        new Watch(job, task, owned, work).checkAfter(CHECK_INTERVAL.plus(batchingDelay.step()));
         return work.handle((done, failure) -> {
             boolean failed = failure != null && task.isWanted();
             if (failed) {
@@ -66,7 +66,7 @@ public final class StepWatchdog {
         final MoveTask task;
         final BooleanSupplier owned;
         final CompletableFuture<Void> work;
-        int glances;
+        int checks;
         String noted = "";
 
         Watch(TableJob job, MoveTask task, BooleanSupplier owned, CompletableFuture<Void> work) {
@@ -76,16 +76,16 @@ public final class StepWatchdog {
             this.work = work;
         }
 
-        void glanceAfter(Duration time) {
+        void checkAfter(Duration time) {
             ports.loop().after(time, () -> {
                 if (!work.isDone()) {
-                    glance(++glances % GLANCES_PER_LOOK == 0);
-                    glanceAfter(GLANCE);
+                    check(++checks % CHECKS_PER_RELOAD == 0);
+                    checkAfter(CHECK_INTERVAL);
                 }
             });
         }
 
-        void glance(boolean thorough) {
+        void check(boolean thorough) {
             String obstacle = task.obstacle().orElse("");
             if (thorough || (!obstacle.isEmpty() && !obstacle.equals(noted))) {
                 noted = obstacle;

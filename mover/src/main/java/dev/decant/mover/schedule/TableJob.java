@@ -14,7 +14,7 @@ final class TableJob {
     private final Limits limits;
     private final String table;
 
-    private String agendaKey = "";
+    private String indexKey = "";
     private boolean mayClose;
     private boolean woken;
     private boolean busy;
@@ -45,11 +45,11 @@ final class TableJob {
         return was;
     }
 
-    /** Notes an entry of the agenda, and says whether it is a new one. */
+    /** Notes an entry of the index of open orders, and says whether it is a new one. */
     boolean listedAs(String key) {
-        boolean isNew = key.compareTo(agendaKey) > 0;
+        boolean isNew = key.compareTo(indexKey) > 0;
         if (isNew) {
-            agendaKey = key;
+            indexKey = key;
             mayClose = true;
         }
         return isNew;

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Finds a mover's work in three ways, each slower and surer than the last: the news, the agenda, and a scan of the
+ * Finds a mover's work in three ways, each slower and surer than the last: notifications, the index of open orders, and a scan of the
  * whole catalog for what a repair has surfaced.
  */
 public final class WorkDiscovery {
@@ -26,27 +26,31 @@ public final class WorkDiscovery {
     private final Ports ports;
     private final Limits limits;
     private final MoveScheduler mover;
-    private final MoverNotifications news;
-    private final PeriodicTask agenda;
+    private final MoverNotifications notifications;
+    private final PeriodicTask openOrders;
     private final List<PeriodicTask> routines;
 
-    /** Since when each entry of the agenda has shown no work, as when its order never landed. */
+    /** Since when each entry of the index of open orders has shown no work, as when its order never landed. */
     private Map<String, Long> idleSince = new HashMap<>();
 
     private boolean catchingUp;
 
     public WorkDiscovery(
-            Ports ports, Limits limits, MoveScheduler mover, MoverNotifications news, MoverMembership membership) {
+            Ports ports,
+            Limits limits,
+            MoveScheduler mover,
+            MoverNotifications notifications,
+            MoverMembership membership) {
         this.ports = ports;
         this.limits = limits;
         this.mover = mover;
-        this.news = news;
-        this.agenda = new PeriodicTask(ports, limits::agendaPoll, this::readAgenda);
+        this.notifications = notifications;
+        this.openOrders = new PeriodicTask(ports, limits::openOrdersPoll, this::readOpenOrders);
         this.routines = List.of(
-                new PeriodicTask(ports, mover::newsPoll, this::listen),
-                agenda,
+                new PeriodicTask(ports, mover::notificationPoll, this::listen),
+                openOrders,
                 new PeriodicTask(ports, limits::roundRest, this::scanCatalog));
-        membership.onChange(agenda::hurry);
+        membership.onChange(openOrders::hurry);
     }
 
     public List<PeriodicTask> routines() {
@@ -54,26 +58,26 @@ public final class WorkDiscovery {
     }
 
     private CompletableFuture<Void> listen() {
-        return news.listen(mover::wake).thenAccept(complete -> {
+        return notifications.listen(mover::wake).thenAccept(complete -> {
             if (!complete && !catchingUp) {
                 catchingUp = true;
                 ports.loop().after(SECOND, () -> {
                     catchingUp = false;
                     mover.wakeThoseAwaitingSites();
-                    agenda.hurry();
+                    openOrders.hurry();
                 });
             }
         });
     }
 
-    private CompletableFuture<Void> readAgenda() {
-        return MetadataReads.all(ports, CatalogIndexes.AGENDA, limits.partitionPageLines())
+    private CompletableFuture<Void> readOpenOrders() {
+        return MetadataReads.all(ports, CatalogIndexes.OPEN_ORDERS, limits.partitionPageLines())
                 .thenCompose(rows -> {
                     long now = ports.loop().nanos();
                     Map<String, Boolean> hadJob = new HashMap<>();
                     Map<String, Long> idle = new HashMap<>();
                     for (MetadataRow row : rows) {
-                        String table = CatalogIndexes.tableOnAgenda(row);
+                        String table = CatalogIndexes.tableOfOpenOrder(row);
                         hadJob.putIfAbsent(table, mover.wakeFor(table, row.key()));
                         if (mover.owns(table) && !hadJob.get(table)) {
                             idle.put(row.key(), idleSince.getOrDefault(row.key(), now));
@@ -87,7 +91,8 @@ public final class WorkDiscovery {
                     return Async.forEach(
                             orphans,
                             1,
-                            row -> ports.metadata().erase(CatalogIndexes.AGENDA, row.key(), row.key(), row.stamp()));
+                            row -> ports.metadata()
+                                    .erase(CatalogIndexes.OPEN_ORDERS, row.key(), row.key(), row.stamp()));
                 });
     }
 

@@ -92,36 +92,36 @@ public final class BulkService implements BulkNode {
     }
 
     @Override
-    public RangeOwnership locate(Shelf group, HashRange range) {
-        return site.locate(RowTable.of(group.keyspace()), group.storage(), range);
+    public RangeOwnership locate(StorageRef ref, HashRange range) {
+        return site.locate(RowTable.of(ref.keyspace()), ref.storage(), range);
     }
 
     @Override
-    public Sample sample(Shelf group, HashRange range) {
-        return scan(group, List.of(range), scans -> scans.sample(range));
+    public Sample sample(StorageRef ref, HashRange range) {
+        return scan(ref, List.of(range), scans -> scans.sample(range));
     }
 
     @Override
-    public List<Digest> digest(Shelf group, List<HashRange> buckets) {
-        return scan(group, buckets, scans -> scans.digest(buckets));
+    public List<Digest> digest(StorageRef ref, List<HashRange> buckets) {
+        return scan(ref, buckets, scans -> scans.digest(buckets));
     }
 
     @Override
-    public List<List<Stamp>> stamps(Shelf group, List<HashRange> buckets) {
-        return scan(group, buckets, scans -> scans.stamps(buckets));
+    public List<List<Stamp>> stamps(StorageRef ref, List<HashRange> buckets) {
+        return scan(ref, buckets, scans -> scans.stamps(buckets));
     }
 
     @Override
-    public Bookmark read(Shelf group, List<HashRange> ranges, ReusableBuffer into) {
-        return scan(group, ranges, scans -> scans.read(ranges, into));
+    public ReadPosition read(StorageRef ref, List<HashRange> ranges, ReusableBuffer into) {
+        return scan(ref, ranges, scans -> scans.read(ranges, into));
     }
 
-    private <T> T scan(Shelf group, List<HashRange> ranges, Function<LocalScanner, T> question) {
-        RowTable table = RowTable.of(group.keyspace());
+    private <T> T scan(StorageRef ref, List<HashRange> ranges, Function<LocalScanner, T> question) {
+        RowTable table = RowTable.of(ref.keyspace());
         try {
-            T answer = readers.call(() -> question.apply(new LocalScanner(table, group.storage())));
+            T answer = readers.call(() -> question.apply(new LocalScanner(table, ref.storage())));
             // Afterwards, since a node drops a shard's rows only once it knows that it no longer holds the shard.
-            site.requireReplica(table, group.storage(), ranges);
+            site.requireReplica(table, ref.storage(), ranges);
             return answer;
         } catch (CorruptSSTableException damage) {
             JVMStabilityInspector.inspectThrowable(damage);
@@ -141,7 +141,7 @@ public final class BulkService implements BulkNode {
     }
 
     @Override
-    public void adopt(Shipment shipment) {
+    public void adopt(OfferedSSTable shipment) {
         ColumnFamilyStore store = RowTable.of(shipment.keyspace()).store();
         DeferredCompaction.use(store);
         DataDisks.unchecked(() -> {
@@ -169,12 +169,10 @@ public final class BulkService implements BulkNode {
     }
 
     @Override
-    public void reclaim(Shelf group) {
-        ColumnFamilyStore store = RowTable.of(group.keyspace()).store();
-        replicator.forget(group.storage().id());
-        reclaimers
-                .computeIfAbsent(store, SpaceReclaimer::new)
-                .ask(group.storage().id());
+    public void reclaim(StorageRef ref) {
+        ColumnFamilyStore store = RowTable.of(ref.keyspace()).store();
+        replicator.forget(ref.storage().id());
+        reclaimers.computeIfAbsent(store, SpaceReclaimer::new).ask(ref.storage().id());
     }
 
     @Override
@@ -183,19 +181,18 @@ public final class BulkService implements BulkNode {
     }
 
     @Override
-    public List<Footprint> measure(Shelf group, List<HashRange> ranges) {
-        StorageSizes footprints = new StorageSizes(RowTable.of(group.keyspace()), group.storage());
+    public List<Footprint> measure(StorageRef ref, List<HashRange> ranges) {
+        StorageSizes footprints = new StorageSizes(RowTable.of(ref.keyspace()), ref.storage());
         return readers.call(() -> ranges.stream().map(footprints::of).toList());
     }
 
     @Override
-    public String lackOfRoom(Shelf group, HashRange range, long bytes) {
-        return lackOfRoom(group, List.of(range), bytes).orElse("");
+    public String lackOfRoom(StorageRef ref, HashRange range, long bytes) {
+        return lackOfRoom(ref, List.of(range), bytes).orElse("");
     }
 
-    private Optional<String> lackOfRoom(Shelf group, List<HashRange> ranges, long bytes) {
-        return FreeSpaceGossip.objection(
-                site.allReplicas(RowTable.of(group.keyspace()), group.storage(), ranges), bytes);
+    private Optional<String> lackOfRoom(StorageRef ref, List<HashRange> ranges, long bytes) {
+        return FreeSpaceGossip.objection(site.allReplicas(RowTable.of(ref.keyspace()), ref.storage(), ranges), bytes);
     }
 
     @Override

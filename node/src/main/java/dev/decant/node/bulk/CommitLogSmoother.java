@@ -25,7 +25,7 @@ public final class CommitLogSmoother {
 
     private final File log = new File(DatabaseDescriptor.getCommitLogLocation());
     private final File bin = binIn(log);
-    private final GradualFileDeleter shredder = new GradualFileDeleter(Duration.ofDays(30));
+    private final GradualFileDeleter deleter = new GradualFileDeleter(Duration.ofDays(30));
     private List<String> known = List.of();
 
     private CommitLogSmoother() {}
@@ -58,7 +58,7 @@ public final class CommitLogSmoother {
                 .map(log.toPath()::resolve)
                 .toList();
         known = present;
-        fresh.forEach(segment -> shredder.expect(segment, bin.toPath()));
+        fresh.forEach(segment -> deleter.expect(segment, bin.toPath()));
         if (!fresh.isEmpty()) {
             findPages(fresh.get(fresh.size() - 1));
         }

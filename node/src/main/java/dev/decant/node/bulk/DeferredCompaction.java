@@ -60,7 +60,7 @@ public final class DeferredCompaction extends UnifiedCompactionStrategy {
     private static final Duration LOOK_FOR_TABLES = Duration.ofSeconds(5);
     private static final AtomicInteger AWAITED = new AtomicInteger();
 
-    static final GradualFileDeleter SHREDDER = new GradualFileDeleter(Duration.ofMinutes(2));
+    static final GradualFileDeleter DELETER = new GradualFileDeleter(Duration.ofMinutes(2));
 
     private boolean choosing;
 
@@ -112,9 +112,9 @@ public final class DeferredCompaction extends UnifiedCompactionStrategy {
             // The validation for a replica that is catching up. It writes nothing, and is urgent.
             return super.getScanners(files, ranges);
         }
-        IoThrottle trickle = new IoThrottle(cfs, () -> AWAITED.get() > 0 ? 0 : restForWork());
+        IoThrottle ioThrottle = new IoThrottle(cfs, () -> AWAITED.get() > 0 ? 0 : restForWork());
         return new ScannerList(super.getScanners(files, ranges).scanners.stream()
-                .<ISSTableScanner>map(scanner -> new ThrottledScanner(scanner, trickle, SHREDDER))
+                .<ISSTableScanner>map(scanner -> new ThrottledScanner(scanner, ioThrottle, DELETER))
                 .toList());
     }
 

@@ -17,7 +17,7 @@ final class FreeSpaceGossip {
     /** One of those that Cassandra leaves to others. It holds mebibytes, in decimal. */
     private static final ApplicationState STATE = ApplicationState.X1;
 
-    /** Any more is reported as this much, so that a node with room has no news. */
+    /** Any more is reported as this much, so that a node with room has nothing new to gossip. */
     private static final long PLENTY_MIB = 4096;
 
     private long told = -1;

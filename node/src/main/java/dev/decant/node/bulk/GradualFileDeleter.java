@@ -37,19 +37,19 @@ final class GradualFileDeleter {
 
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
 
-    private record Doomed(Path original, Path name, long bytes, long since) {
+    private record PendingFile(Path original, Path name, long bytes, long since) {
         boolean isDeleted() {
             return Files.notExists(original);
         }
     }
 
-    private final Queue<Doomed> waiting = new ArrayBlockingQueue<>(MOST_WAITING);
+    private final Queue<PendingFile> waiting = new ArrayBlockingQueue<>(MOST_WAITING);
     private final Duration patience;
 
     /** @param patience after which a file that has not been deleted is let go */
     GradualFileDeleter(Duration patience) {
         this.patience = patience;
-        Executors.newSingleThreadScheduledExecutor(RpcThreads.named("bulk-shred"))
+        Executors.newSingleThreadScheduledExecutor(RpcThreads.named("bulk-deleter"))
                 .scheduleWithFixedDelay(this::look, 0, BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS);
     }
 
@@ -66,7 +66,7 @@ final class GradualFileDeleter {
             if (bytes > LEAST_PIECE_BYTES
                     && waiting.stream().noneMatch(it -> it.original().equals(file))) {
                 Path name = Files.createDirectories(folder).resolve(UUID.randomUUID() + ".doomed");
-                if (!waiting.offer(new Doomed(file, Files.createLink(name, file), bytes, System.nanoTime()))) {
+                if (!waiting.offer(new PendingFile(file, Files.createLink(name, file), bytes, System.nanoTime()))) {
                     Files.delete(name);
                 }
             }
@@ -77,10 +77,10 @@ final class GradualFileDeleter {
 
     private void look() {
         long backlog = waiting.stream()
-                .filter(Doomed::isDeleted)
-                .mapToLong(Doomed::bytes)
+                .filter(PendingFile::isDeleted)
+                .mapToLong(PendingFile::bytes)
                 .sum();
-        for (Doomed file : waiting.stream().toList()) {
+        for (PendingFile file : waiting.stream().toList()) {
             try {
                 if (file.isDeleted()
                         && Files.getAttribute(file.name(), "unix:nlink").equals(1)) {

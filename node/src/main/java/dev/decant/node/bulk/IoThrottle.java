@@ -27,7 +27,7 @@ final class IoThrottle {
 
     private final ColumnFamilyStore store;
     private final IntSupplier restForWork;
-    private final CpuYielder courtesy = new CpuYielder();
+    private final CpuYielder yielder = new CpuYielder();
     private List<Path> unfinished = List.of();
     private long workingSince = System.nanoTime();
     private long bytes;
@@ -50,7 +50,7 @@ final class IoThrottle {
     }
 
     private void passed(int rowBytes) {
-        courtesy.offerCore();
+        yielder.offerCore();
         bytes += rowBytes;
         if (bytes >= PIECE_BYTES) {
             bytes = 0;

@@ -19,7 +19,7 @@ final class LoadCoalescer<T> {
     private static final int FULL = 16;
     private static final Duration LOOK = Duration.ofMillis(20);
 
-    private record Trip<T>(List<T> riders, CompletableFuture<Void> arrived) {}
+    private record SharedLoad<T>(List<T> loads, CompletableFuture<Void> finished) {}
 
     private final Consumer<List<T>> work;
     private final Object road = new Object();
@@ -27,7 +27,7 @@ final class LoadCoalescer<T> {
     /** When the next trip would be due, had all been slow. */
     private long nextDue = lastLeft;
 
-    private Trip<T> boarding;
+    private SharedLoad<T> boarding;
 
     LoadCoalescer(Consumer<List<T>> work) {
         this.work = work;
@@ -35,30 +35,30 @@ final class LoadCoalescer<T> {
 
     /** Returns when the work has been done for this rider, or throws what it threw. */
     void ride(T rider) {
-        Trip<T> trip;
+        SharedLoad<T> shared;
         boolean drives;
         synchronized (this) {
             drives = boarding == null;
             if (drives) {
-                boarding = new Trip<>(new ArrayList<>(), new CompletableFuture<>());
+                boarding = new SharedLoad<>(new ArrayList<>(), new CompletableFuture<>());
             }
-            trip = boarding;
-            trip.riders().add(rider);
+            shared = boarding;
+            shared.loads().add(rider);
         }
         if (drives) {
-            trip.arrived().completeAsync(() -> drive(trip), Runnable::run);
+            shared.finished().completeAsync(() -> drive(shared), Runnable::run);
         }
-        RpcThreads.await(trip.arrived());
+        RpcThreads.await(shared.finished());
     }
 
-    private synchronized boolean isFull(Trip<T> trip) {
-        return trip.riders().size() >= FULL;
+    private synchronized boolean isFull(SharedLoad<T> shared) {
+        return shared.loads().size() >= FULL;
     }
 
-    private Void drive(Trip<T> trip) {
+    private Void drive(SharedLoad<T> shared) {
         synchronized (road) {
             LockSupport.parkNanos(lastLeft + BETWEEN_TRIPS.toNanos() - System.nanoTime());
-            while (nextDue - System.nanoTime() > QUICK_TRIPS * BETWEEN_SLOW_TRIPS.toNanos() && !isFull(trip)) {
+            while (nextDue - System.nanoTime() > QUICK_TRIPS * BETWEEN_SLOW_TRIPS.toNanos() && !isFull(shared)) {
                 LockSupport.parkNanos(LOOK.toNanos());
             }
             lastLeft = System.nanoTime();
@@ -67,7 +67,7 @@ final class LoadCoalescer<T> {
             synchronized (this) {
                 boarding = null;
             }
-            work.accept(trip.riders());
+            work.accept(shared.loads());
         }
         return null;
     }

@@ -2,8 +2,8 @@ package dev.decant.node.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.decant.bulk.BulkNode.Bookmark;
 import dev.decant.bulk.BulkNode.Digest;
+import dev.decant.bulk.BulkNode.ReadPosition;
 import dev.decant.bulk.BulkNode.Sample;
 import dev.decant.bulk.BulkNode.Stamp;
 import dev.decant.bulk.BulkNode.Tally;
@@ -43,14 +43,16 @@ record LocalScanner(RowTable table, Storage storage) {
     }
 
     List<Digest> digest(List<HashRange> buckets) {
-        return byBucket(buckets, Summer::new).stream().map(Summer::digest).toList();
+        return byBucket(buckets, DigestBuilder::new).stream()
+                .map(DigestBuilder::digest)
+                .toList();
     }
 
     List<List<Stamp>> stamps(List<HashRange> buckets) {
         return byBucket(buckets, Lister::new).stream().map(Lister::stamps).toList();
     }
 
-    Bookmark read(List<HashRange> ranges, ReusableBuffer page) {
+    ReadPosition read(List<HashRange> ranges, ReusableBuffer page) {
         RowTable.Visitor filler = new RowTable.Visitor() {
             @Override
             public void row(long hash, ByteBuffer key, long micros, ByteBuffer cell) {
@@ -65,10 +67,10 @@ record LocalScanner(RowTable table, Storage storage) {
         for (int i = 0; i < ranges.size(); i++) {
             long end = table.scan(storage, ranges.get(i), filler);
             if (end < ranges.get(i).to()) {
-                return new Bookmark(i, end);
+                return new ReadPosition(i, end);
             }
         }
-        return new Bookmark(ranges.size(), 0);
+        return new ReadPosition(ranges.size(), 0);
     }
 
     /** Shows each bucket's rows to a visitor of its own. They are all intact, and on disk once this returns. */
@@ -124,7 +126,7 @@ record LocalScanner(RowTable table, Storage storage) {
     }
 
     /** Sums each row's hash, timestamp, tag and checksum, well mixed. The checksum stands for the key and document. */
-    private static final class Summer extends Counter {
+    private static final class DigestBuilder extends Counter {
         private long sum;
 
         @Override

@@ -16,7 +16,7 @@ final class PacedFileWriter {
     private static final long LONGEST_REST_NANOS = 5_000_000;
 
     private final FileChannel file;
-    private final CpuYielder courtesy = new CpuYielder();
+    private final CpuYielder yielder = new CpuYielder();
     private CommitLogPosition logged = CommitLog.instance.getCurrentPosition();
 
     PacedFileWriter(FileChannel file) {
@@ -28,7 +28,7 @@ final class PacedFileWriter {
         while (piece.hasRemaining()) {
             int written = file.write(piece.slice(piece.position(), Math.min(piece.remaining(), MOST_BYTES_A_WRITE)));
             piece.position(piece.position() + written);
-            courtesy.offerCore();
+            yielder.offerCore();
         }
         LinuxCalls.writeOut(file);
         CommitLogPosition now = CommitLog.instance.getCurrentPosition();

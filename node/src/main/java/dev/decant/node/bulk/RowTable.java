@@ -136,7 +136,7 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
                 SinglePartitionReadCommand.create(store.metadata(), FBUtilities.nowInSeconds(), partition, slice);
         try (ReadExecutionController controller = command.executionController();
                 UnfilteredRowIterator rows = command.queryMemtableAndDisk(store, controller)) {
-            CpuYielder courtesy = new CpuYielder();
+            CpuYielder yielder = new CpuYielder();
             long previous = -1;
             long bytes = 0;
             while (rows.hasNext()) {
@@ -155,7 +155,7 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
                     return hash;
                 }
                 visitor.row(hash, row.clustering().bufferAt(1), cell.timestamp(), cell.buffer());
-                courtesy.offerCore();
+                yielder.offerCore();
                 previous = hash;
                 bytes += cell.valueSize();
             }

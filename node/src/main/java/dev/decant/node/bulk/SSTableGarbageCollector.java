@@ -34,7 +34,7 @@ record SSTableGarbageCollector(ColumnFamilyStore store, SSTableReader file) {
     void deleteIfHidden() {
         try (LifecycleTransaction transaction = take()) {
             if (transaction != null && !file.mayHaveTombstones() && isHidden()) {
-                DeferredCompaction.SHREDDER.expect(file);
+                DeferredCompaction.DELETER.expect(file);
                 transaction.obsoleteOriginals();
                 transaction.finish();
             }

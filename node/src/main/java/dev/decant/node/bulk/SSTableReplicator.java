@@ -3,7 +3,7 @@ package dev.decant.node.bulk;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.collect.Sets;
-import dev.decant.bulk.BulkNode.Shipment;
+import dev.decant.bulk.BulkNode.OfferedSSTable;
 import dev.decant.bulk.NodeConnections;
 import dev.decant.bulk.ShardOwners;
 import dev.decant.bulk.wire.ReusableBuffer;
@@ -37,7 +37,11 @@ final class SSTableReplicator {
     private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(3);
 
     private record Delivery(
-            StagedSSTable staged, Shipment shipment, Set<RpcAddress> lacking, Set<String> storageIds, long since) {}
+            StagedSSTable staged,
+            OfferedSSTable shipment,
+            Set<RpcAddress> lacking,
+            Set<String> storageIds,
+            long since) {}
 
     private final LocalRingView site;
     private final NodeConnections nodes;
@@ -48,7 +52,7 @@ final class SSTableReplicator {
     SSTableReplicator(LocalRingView site, NodeConnections nodes) {
         this.site = site;
         this.nodes = nodes;
-        Executors.newSingleThreadScheduledExecutor(RpcThreads.named("bulk-courier"))
+        Executors.newSingleThreadScheduledExecutor(RpcThreads.named("bulk-replicator"))
                 .scheduleWithFixedDelay(this::tryAgain, 0, BETWEEN_ROUNDS.toMillis(), TimeUnit.MILLISECONDS);
     }
 

@@ -1,8 +1,8 @@
 package dev.decant.node.bulk;
 
 import com.google.common.collect.AbstractIterator;
-import dev.decant.bulk.BulkNode.Bookmark;
 import dev.decant.bulk.BulkNode.Load;
+import dev.decant.bulk.BulkNode.ReadPosition;
 import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.bulk.NodeConnections;
 import dev.decant.bulk.ShardOwners;
@@ -31,7 +31,7 @@ final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
     private final LocalScanner.Counter counter = new LocalScanner.Counter();
     private ByteBuffer page = ByteBuffer.allocate(0);
 
-    /** A row's cell stays in the parcel that it came in. So if that is used again, a row is good only until the next. */
+    /** A row's cell stays in the buffer that it came in. So if that is used again, a row is good only until the next. */
     SourceRowStream(
             Load load,
             List<HashRange> ranges,
@@ -88,15 +88,15 @@ final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
                 .takeWhile(range -> holders(range).equals(holders))
                 .limit(MAX_RANGES_A_PAGE)
                 .toList();
-        ReusableBuffer parcel = parcels.get();
-        Bookmark bookmark = nodes.askAny(holders.replicas(), node -> node.read(load.from(), ranges, parcel));
+        ReusableBuffer buffer = parcels.get();
+        ReadPosition bookmark = nodes.askAny(holders.replicas(), node -> node.read(load.from(), ranges, buffer));
         for (int i = 0; i < bookmark.ranges(); i++) {
             unread.removeFirst();
         }
         if (bookmark.ranges() < ranges.size()) {
             unread.addFirst(unread.removeFirst().startingAt(bookmark.end()));
         }
-        page = parcel.contents();
+        page = buffer.contents();
     }
 
     private ShardOwners holders(HashRange range) {

@@ -4,8 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.decant.bulk.BulkNode;
+import dev.decant.bulk.BulkNode.OfferedSSTable;
 import dev.decant.bulk.BulkNode.Part;
-import dev.decant.bulk.BulkNode.Shipment;
 import dev.decant.bulk.wire.ReusableBuffer;
 import dev.decant.bulk.wire.RpcAddress;
 import java.io.IOException;
@@ -102,7 +102,7 @@ final class StagedSSTable implements AutoCloseable {
                 store, DatabaseDescriptor.getSelectedSSTableFormat().getLatestVersion(), expectedBytes);
     }
 
-    static StagedSSTable emptyFor(ColumnFamilyStore store, Shipment shipment) throws IOException {
+    static StagedSSTable emptyFor(ColumnFamilyStore store, OfferedSSTable shipment) throws IOException {
         Version version =
                 DatabaseDescriptor.getSSTableFormats().get(shipment.format()).getVersion(shipment.version());
         return new StagedSSTable(
@@ -114,7 +114,7 @@ final class StagedSSTable implements AutoCloseable {
         try (room;
                 SSTableMultiWriter writer = writer(partitions.size());
                 FileChannel data = FileChannel.open(path(Components.DATA))) {
-            CpuYielder courtesy = new CpuYielder();
+            CpuYielder yielder = new CpuYielder();
             long[] trickled = {0};
             partitions.forEach((key, rows) -> writer.append(new Partition(store.metadata(), key, () -> {
                 if (writer.getOnDiskBytesWritten() - trickled[0] > PIECE_BYTES) {
@@ -122,7 +122,7 @@ final class StagedSSTable implements AutoCloseable {
                     trickled[0] = writer.getOnDiskBytesWritten();
                     DataDisks.unchecked(() -> LinuxCalls.writeOut(data));
                 }
-                courtesy.offerCore();
+                yielder.offerCore();
                 return rows.get();
             })));
             if (writer.getBytesWritten() == 0) {
@@ -155,12 +155,12 @@ final class StagedSSTable implements AutoCloseable {
     }
 
     /** Describes what the writer wrote. */
-    Shipment seal(RpcAddress self) throws IOException {
+    OfferedSSTable seal(RpcAddress self) throws IOException {
         components.addAll(descriptor.discoverComponents());
         for (Component component : components) {
             parts.add(new Part(component.name(), Files.size(path(component)), checksum(component)));
         }
-        return new Shipment(
+        return new OfferedSSTable(
                 self, id, store.getKeyspaceName(), descriptor.getFormat().name(), descriptor.version.version, parts);
     }
 
@@ -186,7 +186,7 @@ final class StagedSSTable implements AutoCloseable {
         }
     }
 
-    void take(Shipment shipment, BulkNode writer) throws IOException {
+    void take(OfferedSSTable shipment, BulkNode writer) throws IOException {
         ReusableBuffer piece = new ReusableBuffer();
         for (Part part : shipment.parts()) {
             Component component = component(part.name());
@@ -194,14 +194,14 @@ final class StagedSSTable implements AutoCloseable {
             parts.add(part);
             CRC32 crc = new CRC32();
             try (FileChannel file = FileChannel.open(path(component), CREATE_NEW, WRITE)) {
-                PacedFileWriter drip = new PacedFileWriter(file);
+                PacedFileWriter pacedWriter = new PacedFileWriter(file);
                 for (long offset = 0; offset < part.bytes(); offset += piece.size()) {
                     writer.fetch(shipment.id(), part.name(), offset, piece);
                     if (piece.size() == 0) {
                         throw new IOException(part + " ends at " + offset);
                     }
                     crc.update(piece.contents().duplicate());
-                    drip.append(piece.contents());
+                    pacedWriter.append(piece.contents());
                     room.spend(piece.size());
                 }
             }

@@ -7,10 +7,10 @@ import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.schema.TableId;
 
 /** Shows a {@link IoThrottle} each row that a flush writes. */
-record ThrottledFlushWriter(SSTableMultiWriter writer, IoThrottle trickle) implements SSTableMultiWriter {
+record ThrottledFlushWriter(SSTableMultiWriter writer, IoThrottle ioThrottle) implements SSTableMultiWriter {
     @Override
     public void append(UnfilteredRowIterator partition) {
-        writer.append(trickle.watch(partition));
+        writer.append(ioThrottle.watch(partition));
     }
 
     @Override

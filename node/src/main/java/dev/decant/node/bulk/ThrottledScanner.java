@@ -10,11 +10,11 @@ import org.apache.cassandra.schema.TableMetadata;
  * Shows a {@link IoThrottle} each row that a compaction reads, as Cassandra's own limiter acts only between partitions.
  * Afterwards it tells the {@link GradualFileDeleter} of the file.
  */
-record ThrottledScanner(ISSTableScanner scanner, IoThrottle trickle, GradualFileDeleter shredder)
+record ThrottledScanner(ISSTableScanner scanner, IoThrottle ioThrottle, GradualFileDeleter deleter)
         implements ISSTableScanner {
     @Override
     public UnfilteredRowIterator next() {
-        return trickle.watch(scanner.next());
+        return ioThrottle.watch(scanner.next());
     }
 
     @Override
@@ -54,7 +54,7 @@ record ThrottledScanner(ISSTableScanner scanner, IoThrottle trickle, GradualFile
 
     @Override
     public void close() {
-        scanner.getBackingSSTables().forEach(shredder::expect);
+        scanner.getBackingSSTables().forEach(deleter::expect);
         scanner.close();
     }
 }

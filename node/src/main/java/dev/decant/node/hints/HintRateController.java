@@ -38,7 +38,7 @@ final class HintRateController {
 
     private record Sent(long at, int bytes) {}
 
-    private record Trip(long nanos, int bytes) {
+    private record RoundTrip(long nanos, int bytes) {
         long beyondItsSize() {
             return nanos - bytes * NANOS_PER_BYTE;
         }
@@ -47,7 +47,7 @@ final class HintRateController {
     /** The oldest first. */
     private final Map<Long, Sent> unanswered = new LinkedHashMap<>();
 
-    private final List<Trip> trips = new ArrayList<>();
+    private final List<RoundTrip> trips = new ArrayList<>();
 
     private double perSecond = LEAST_PER_SECOND;
     private double writesInRound;
@@ -87,7 +87,7 @@ final class HintRateController {
     synchronized void answered(long id, long now) {
         Sent hint = unanswered.remove(id);
         if (hint != null) {
-            trips.add(new Trip(now - hint.at(), hint.bytes()));
+            trips.add(new RoundTrip(now - hint.at(), hint.bytes()));
         }
     }
 
@@ -97,11 +97,11 @@ final class HintRateController {
 
     private void endRound(long now) {
         if (!trips.isEmpty()) {
-            quickest = Math.min(quickest, slowTrip(Trip::nanos));
+            quickest = Math.min(quickest, slowTrip(RoundTrip::nanos));
         }
         // A peer that has stalled answers nothing at all, so what it owes counts too.
         unanswered.values().stream()
-                .map(hint -> new Trip(now - hint.at(), hint.bytes()))
+                .map(hint -> new RoundTrip(now - hint.at(), hint.bytes()))
                 .filter(trip -> trip.beyondItsSize() > usualRoundTrip() + tolerance())
                 .forEach(trips::add);
         unanswered.values().removeIf(hint -> now - hint.at() > 2 * LONGEST_WAIT);
@@ -118,7 +118,7 @@ final class HintRateController {
 
     /** The rate stays near what was really sent, so that it starts low again after a pause. */
     private void steer(double sentPerSecond) {
-        long delay = trips.isEmpty() ? 0 : slowTrip(Trip::beyondItsSize) - usualRoundTrip();
+        long delay = trips.isEmpty() ? 0 : slowTrip(RoundTrip::beyondItsSize) - usualRoundTrip();
         perSecond = Math.max(LEAST_PER_SECOND, Math.min(perSecond * factorFor(delay), 3 * sentPerSecond));
         lastDelay = delay;
     }
@@ -144,7 +144,7 @@ final class HintRateController {
         return least == Long.MAX_VALUE ? 0 : least;
     }
 
-    private long slowTrip(ToLongFunction<Trip> nanos) {
+    private long slowTrip(ToLongFunction<RoundTrip> nanos) {
         return trips.stream().mapToLong(nanos).sorted().toArray()[(int) (trips.size() * QUANTILE)];
     }
 }

@@ -29,9 +29,9 @@ class GradualFileDeleterTest {
     /** Cassandra closes a compaction's scanners twice. */
     @Test
     void aFileThatWasExpectedTwiceIsFreedAsSoon() throws Exception {
-        GradualFileDeleter shredder = new GradualFileDeleter(Duration.ofDays(1));
-        Path file = expectedBy(shredder);
-        shredder.expect(file, bin());
+        GradualFileDeleter deleter = new GradualFileDeleter(Duration.ofDays(1));
+        Path file = expectedBy(deleter);
+        deleter.expect(file, bin());
         assertThat(bin().toFile().list()).hasSize(1);
 
         Files.delete(file);
@@ -48,9 +48,9 @@ class GradualFileDeleterTest {
         assertThat(snapshot).hasSize(BYTES);
     }
 
-    private Path expectedBy(GradualFileDeleter shredder) throws IOException {
+    private Path expectedBy(GradualFileDeleter deleter) throws IOException {
         Path file = Files.write(disk.resolve("data"), new byte[BYTES]);
-        shredder.expect(file, bin());
+        deleter.expect(file, bin());
         return file;
     }
 

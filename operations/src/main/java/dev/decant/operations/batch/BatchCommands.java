@@ -4,9 +4,9 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.config.Settings;
+import dev.decant.operations.batch.MoveBatch.DesiredState;
 import dev.decant.operations.batch.MoveBatch.Header;
 import dev.decant.operations.batch.MoveBatch.Progress;
-import dev.decant.operations.batch.MoveBatch.Wish;
 import dev.decant.operations.plan.MovePlan;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
@@ -25,14 +25,14 @@ public final class BatchCommands {
     private final Settings settings;
     private final Catalog catalog;
     private final StorageSizer gauge;
-    private final BatchStore book;
+    private final BatchStore batchStore;
 
     public BatchCommands(Ports ports, Settings settings, Catalog catalog, StorageSizer gauge) {
         this.ports = ports;
         this.settings = settings;
         this.catalog = catalog;
         this.gauge = gauge;
-        this.book = new BatchStore(ports, settings.limits());
+        this.batchStore = new BatchStore(ports, settings.limits());
     }
 
     /** What applying the plan would start; empty if it has been applied. Fails as {@link #apply} would. */
@@ -58,7 +58,8 @@ public final class BatchCommands {
     public CompletableFuture<List<MoveBatch>> list() {
         Comparator<MoveBatch> byAge =
                 Comparator.comparingLong(it -> it.header().origin().micros());
-        return book.all()
+        return batchStore
+                .all()
                 .thenApply(all ->
                         all.stream().collect(toMap(it -> it.header().name(), it -> it, MoveBatch::plus, TreeMap::new)))
                 .thenApply(byName ->
@@ -66,22 +67,24 @@ public final class BatchCommands {
     }
 
     public CompletableFuture<MoveBatch> pause(String name) {
-        return steer(name, wish -> wish.isPause() ? wish : new Wish(wish.count() + 1));
+        return steer(name, desired -> desired.isPause() ? desired : new DesiredState(desired.count() + 1));
     }
 
     public CompletableFuture<MoveBatch> resume(String name) {
-        return steer(name, wish -> wish.isPause() ? new Wish(wish.count() + 1) : wish);
+        return steer(name, desired -> desired.isPause() ? new DesiredState(desired.count() + 1) : desired);
     }
 
     /** Stops the moves that are not yet promoted. */
     public CompletableFuture<MoveBatch> cancel(String name) {
-        return steer(name, wish -> Wish.CANCEL);
+        return steer(name, desired -> DesiredState.CANCEL);
     }
 
     /** A name that is unknown here may have been applied in another site a moment ago, so they are asked too. */
     private CompletableFuture<List<MoveBatch>> plansOf(String name) {
-        return book.find(name)
-                .thenCompose(here -> here.isEmpty() ? book.settle(name) : CompletableFuture.completedFuture(here));
+        return batchStore
+                .find(name)
+                .thenCompose(
+                        here -> here.isEmpty() ? batchStore.settle(name) : CompletableFuture.completedFuture(here));
     }
 
     private CompletableFuture<List<MoveBatch>> known(String name) {
@@ -137,25 +140,29 @@ public final class BatchCommands {
         List<BatchItem> items = review.moves().stream()
                 .map(it -> new BatchItem(it.move(), it.bytes(), BatchItem.Stage.WAITING, ""))
                 .toList();
-        return book.open(header, items).thenApply(opened -> new MoveBatch(header, Wish.FIRST, Progress.before(header)));
+        return batchStore
+                .open(header, items)
+                .thenApply(opened -> new MoveBatch(header, DesiredState.FIRST, Progress.before(header)));
     }
 
-    /** A wish must build on the one that the home site knows, and counts only once that site has it. */
-    private CompletableFuture<MoveBatch> steer(String name, UnaryOperator<Wish> change) {
+    /** A desired state must build on the one that the home site knows, and counts only once that site has it. */
+    private CompletableFuture<MoveBatch> steer(String name, UnaryOperator<DesiredState> change) {
         return known(name).thenCompose(this::atHome).thenCompose(plans -> {
             MoveBatch batch = asOne(plans);
-            Wish wish = batch.wish().isCancel() || batch.hasEnded() ? batch.wish() : change.apply(batch.wish());
-            return wish.equals(batch.wish())
+            DesiredState desired =
+                    batch.desired().isCancel() || batch.hasEnded() ? batch.desired() : change.apply(batch.desired());
+            return desired.equals(batch.desired())
                     ? CompletableFuture.completedFuture(batch)
-                    : book.wish(name, wish)
+                    : batchStore
+                            .setDesired(name, desired)
                             .thenCompose(written -> atHome(plans))
-                            .thenApply(heard -> new MoveBatch(batch.header(), wish, batch.progress()));
+                            .thenApply(heard -> new MoveBatch(batch.header(), desired, batch.progress()));
         });
     }
 
     private CompletableFuture<List<MoveBatch>> atHome(List<MoveBatch> plans) {
         return plans.stream().allMatch(it -> it.header().origin().site().equals(settings.site()))
                 ? CompletableFuture.completedFuture(plans)
-                : book.settle(plans.get(0).header().name());
+                : batchStore.settle(plans.get(0).header().name());
     }
 }

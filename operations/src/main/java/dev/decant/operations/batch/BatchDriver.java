@@ -6,9 +6,9 @@ import static java.util.Comparator.comparingLong;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.operations.batch.BatchItem.Stage;
+import dev.decant.operations.batch.MoveBatch.DesiredState;
 import dev.decant.operations.batch.MoveBatch.Header;
 import dev.decant.operations.batch.MoveBatch.Progress;
-import dev.decant.operations.batch.MoveBatch.Wish;
 import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.port.Ports;
@@ -35,31 +35,31 @@ final class BatchDriver {
 
     private final Ports ports;
     private final Limits limits;
-    private final BatchStore book;
+    private final BatchStore batchStore;
     private final BatchItemExecutor itemExecutor;
     private final Header header;
-    private final BatchProgress reckoning;
+    private final BatchProgress batchProgress;
 
     /** By table, as stored: it changes only after the metadata store has. */
     private final Map<String, BatchItem> items = new LinkedHashMap<>();
 
     private final Map<String, MoveStatus> lastSeen = new HashMap<>();
     private final Queue<Retained> retained = new PriorityQueue<>(comparingLong(Retained::dueNanos));
-    private Wish obeyed;
+    private DesiredState obeyed;
 
     BatchDriver(
             Ports ports,
             Settings settings,
-            BatchStore book,
+            BatchStore batchStore,
             BatchItemExecutor itemExecutor,
             MoveBatch batch,
             List<BatchItem> stored) {
         this.ports = ports;
         this.limits = settings.limits();
-        this.book = book;
+        this.batchStore = batchStore;
         this.itemExecutor = itemExecutor;
         this.header = batch.header();
-        this.reckoning = new BatchProgress(ports.loop());
+        this.batchProgress = new BatchProgress(ports.loop());
         this.obeyed = batch.progress().obeyed();
         stored.stream()
                 .sorted(comparingInt(item -> item.move().line()))
@@ -72,18 +72,18 @@ final class BatchDriver {
     }
 
     CompletableFuture<Void> round(MoveBatch batch) {
-        Wish wish = batch.wish();
-        return store(wish.isCancel() ? move(in(Stage.WAITING), Stage.CANCELLED) : List.of())
-                .thenCompose(stored -> attend(in(Stage.MOVING), wish))
-                .thenCompose(attended -> wish.isPause() ? Async.done() : fillWindows(wish))
+        DesiredState desired = batch.desired();
+        return store(desired.isCancel() ? move(in(Stage.WAITING), Stage.CANCELLED) : List.of())
+                .thenCompose(stored -> attend(in(Stage.MOVING), desired))
+                .thenCompose(attended -> desired.isPause() ? Async.done() : fillWindows(desired))
                 .thenCompose(filled -> lookForPurges())
                 .thenCompose(looked -> report(batch));
     }
 
-    private CompletableFuture<Void> fillWindows(Wish wish) {
+    private CompletableFuture<Void> fillWindows(DesiredState desired) {
         List<BatchItem> next = new ArrayList<>(next(false, limits.batchWindow()));
         next.addAll(next(true, limits.batchWindowOfLarge()));
-        return store(next).thenCompose(stored -> attend(next, wish));
+        return store(next).thenCompose(stored -> attend(next, desired));
     }
 
     private List<BatchItem> next(boolean large, int window) {
@@ -108,22 +108,22 @@ final class BatchDriver {
         return item.bytes() >= limits.largeTableBytes();
     }
 
-    /** A table that cannot be reached holds up no other, but a wish is obeyed only once all have heard it. */
-    private CompletableFuture<Void> attend(List<BatchItem> moving, Wish wish) {
-        Optional<Wish> newWish = Optional.of(wish).filter(it -> it.isCancel() || !it.equals(obeyed));
+    /** A table that cannot be reached holds up no other, but a desired state is obeyed only once all have heard it. */
+    private CompletableFuture<Void> attend(List<BatchItem> moving, DesiredState desired) {
+        Optional<DesiredState> newDesired = Optional.of(desired).filter(it -> it.isCancel() || !it.equals(obeyed));
         List<BatchItemExecutor.Seen> seen = new ArrayList<>();
         return Async.forEach(
                         moving,
-                        limits.callsInWaves(),
+                        limits.batchedCalls(),
                         item -> itemExecutor
-                                .attend(item, newWish)
+                                .attend(item, newDesired)
                                 .thenAccept(seen::add)
                                 .exceptionally(this::tolerate))
                 .thenCompose(attended -> {
                     seen.forEach(it -> it.move()
                             .ifPresent(move ->
                                     lastSeen.put(it.item().move().table().name(), move)));
-                    obeyed = seen.size() == in(Stage.MOVING).size() ? wish : obeyed;
+                    obeyed = seen.size() == in(Stage.MOVING).size() ? desired : obeyed;
                     return store(seen.stream()
                             .map(BatchItemExecutor.Seen::item)
                             .filter(item -> item.stage() != Stage.MOVING)
@@ -141,7 +141,7 @@ final class BatchDriver {
         List<BatchItem> purged = new ArrayList<>();
         return Async.forEach(
                         due,
-                        limits.callsInWaves(),
+                        limits.batchedCalls(),
                         item -> itemExecutor
                                 .isPurged(item)
                                 .thenAccept(is -> purged.addAll(is ? List.of(item) : List.of()))
@@ -159,19 +159,21 @@ final class BatchDriver {
 
     /** The last report must reach every site, since no later one will make up for it. */
     private CompletableFuture<Void> report(MoveBatch batch) {
-        Progress progress = reckoning.of(items.values(), lastSeen, batch.wish(), obeyed);
+        Progress progress = batchProgress.of(items.values(), lastSeen, batch.desired(), obeyed);
         boolean finished = retained.isEmpty()
                 && progress.moves().waiting() + progress.moves().moving() == 0;
         if (finished) {
-            return book.reportLast(header, progress)
-                    .thenCompose(reported -> book.settle(header.name()))
-                    .thenCompose(everywhere -> book.finish(header));
+            return batchStore
+                    .reportLast(header, progress)
+                    .thenCompose(reported -> batchStore.settle(header.name()))
+                    .thenCompose(everywhere -> batchStore.finish(header));
         }
-        return progress.equals(batch.progress()) ? Async.done() : book.report(header, progress);
+        return progress.equals(batch.progress()) ? Async.done() : batchStore.report(header, progress);
     }
 
     private CompletableFuture<Void> store(List<BatchItem> changed) {
-        return book.save(header, changed)
+        return batchStore
+                .save(header, changed)
                 .thenRun(() -> changed.forEach(item -> {
                     items.put(item.move().table().name(), item);
                     lastSeen.remove(item.move().table().name());

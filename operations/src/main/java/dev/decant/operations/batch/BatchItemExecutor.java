@@ -1,8 +1,8 @@
 package dev.decant.operations.batch;
 
 import dev.decant.mover.config.Settings;
+import dev.decant.operations.batch.MoveBatch.DesiredState;
 import dev.decant.operations.batch.MoveBatch.Header;
-import dev.decant.operations.batch.MoveBatch.Wish;
 import dev.decant.operations.plan.MovePlan;
 import dev.decant.operations.tables.MoveCommands;
 import dev.decant.operations.tables.MoveRequest;
@@ -24,9 +24,9 @@ record BatchItemExecutor(Settings settings, Catalog catalog, MoveCommands moves,
     /**
      * Orders the item's move unless it has been, and looks at it. The idempotency key makes one call do both.
      *
-     * @param newWish to pass on. An old one is not, so that an operator can still pause or resume one move by hand
+     * @param newDesired to pass on. An old one is not, so that an operator can still pause or resume one move by hand
      */
-    CompletableFuture<Seen> attend(BatchItem item, Optional<Wish> newWish) {
+    CompletableFuture<Seen> attend(BatchItem item, Optional<DesiredState> newDesired) {
         MovePlan.Move line = item.move();
         MoveRequest request = new MoveRequest(
                 line.placement(),
@@ -34,13 +34,13 @@ record BatchItemExecutor(Settings settings, Catalog catalog, MoveCommands moves,
                 new Order.Terms(line.retain(), line.hold(), line.priority(), header.name()),
                 Optional.of("batch " + header.name() + " " + header.digest()));
         return moves.start(line.table(), request, header.origin().by())
-                .thenCompose(move -> judge(item, move, newWish))
+                .thenCompose(move -> judge(item, move, newDesired))
                 .exceptionallyCompose(failure -> Async.cause(failure) instanceof RequestRefused refusal
                         ? refused(item, refusal)
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<Seen> judge(BatchItem item, MoveStatus move, Optional<Wish> newWish) {
+    private CompletableFuture<Seen> judge(BatchItem item, MoveStatus move, Optional<DesiredState> newDesired) {
         if (move.step().isAtLeast(Step.PROMOTED)) {
             // A pause can cross the promotion. The batch lets go of the move here, and would never lift it.
             CompletableFuture<?> running = move.paused() ? moves.resume(move.table(), move.id()) : Async.done();
@@ -49,13 +49,15 @@ record BatchItemExecutor(Settings settings, Catalog catalog, MoveCommands moves,
         if (move.superseded()) {
             return ended(item.at(BatchItem.Stage.CANCELLED));
         }
-        if (newWish.filter(Wish::isCancel).isPresent()) {
+        if (newDesired.filter(DesiredState::isCancel).isPresent()) {
             return moves.cancel(move.table(), move.id(), header.origin().by())
                     .thenCompose(back -> ended(item.at(BatchItem.Stage.CANCELLED)));
         }
-        CompletableFuture<MoveStatus> steered = newWish.filter(wish -> wish.isPause() != move.paused())
-                .map(wish ->
-                        wish.isPause() ? moves.pause(move.table(), move.id()) : moves.resume(move.table(), move.id()))
+        CompletableFuture<MoveStatus> steered = newDesired
+                .filter(desired -> desired.isPause() != move.paused())
+                .map(desired -> desired.isPause()
+                        ? moves.pause(move.table(), move.id())
+                        : moves.resume(move.table(), move.id()))
                 .orElse(CompletableFuture.completedFuture(move));
         return steered.thenApply(now -> new Seen(item, Optional.of(now)));
     }

@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.decant.operations.batch.BatchItem.Stage;
 import dev.decant.operations.batch.MoveBatch.Counts;
+import dev.decant.operations.batch.MoveBatch.DesiredState;
 import dev.decant.operations.batch.MoveBatch.Progress;
-import dev.decant.operations.batch.MoveBatch.Wish;
 import dev.decant.operations.plan.DurationEstimate;
 import dev.decant.operations.plan.MovePlan;
 import dev.decant.operations.tables.MoveStatus;
@@ -36,7 +36,8 @@ final class BatchProgress {
     }
 
     /** @param underWay by table */
-    Progress of(Collection<BatchItem> items, Map<String, MoveStatus> underWay, Wish wish, Wish obeyed) {
+    Progress of(
+            Collection<BatchItem> items, Map<String, MoveStatus> underWay, DesiredState desired, DesiredState obeyed) {
         Map<Stage, Integer> in = new EnumMap<>(Stage.class);
         long done = 0;
         long left = 0;
@@ -60,8 +61,8 @@ final class BatchProgress {
                 .limit(PROBLEMS_SHOWN)
                 .map(item -> new MovePlan.Problem(item.move().line(), item.detail()))
                 .toList();
-        Optional<Long> eta = eta(counts.waiting() + counts.moving(), left, wish);
-        return new Progress(obeyed, counts, done, eta, waitingFor(underWay.values(), wish), problems);
+        Optional<Long> eta = eta(counts.waiting() + counts.moving(), left, desired);
+        return new Progress(obeyed, counts, done, eta, waitingFor(underWay.values(), desired), problems);
     }
 
     private static long copied(BatchItem item, Optional<MoveStatus> move) {
@@ -71,8 +72,8 @@ final class BatchProgress {
                         .orElse(0L);
     }
 
-    private Optional<Long> eta(int moves, long bytes, Wish wish) {
-        if (moves == 0 || wish.isPause()) {
+    private Optional<Long> eta(int moves, long bytes, DesiredState desired) {
+        if (moves == 0 || desired.isPause()) {
             firstForecast = Optional.empty();
             return Optional.empty();
         }
@@ -87,8 +88,8 @@ final class BatchProgress {
     }
 
     /** What most of the moves wait for. Those in the queue wait for the others, so they count only if they are all. */
-    private static Optional<String> waitingFor(Collection<MoveStatus> moves, Wish wish) {
-        if (wish.isPause()) {
+    private static Optional<String> waitingFor(Collection<MoveStatus> moves, DesiredState desired) {
+        if (desired.isPause()) {
             return Optional.of("an operator to resume it");
         }
         List<MoveStatus> begun =

@@ -20,12 +20,12 @@ public final class BatchScheduler {
     private final Ports ports;
     private final Settings settings;
     private final Predicate<String> owns;
-    private final BatchStore book;
+    private final BatchStore batchStore;
     private final CatalogAccess catalogAccess;
     private final MoveCommands moves;
     private final Map<String, BatchDriver> drivers = new HashMap<>();
 
-    /** @param catalogAccess of their own, as a mover does not hear the news that its own books tell */
+    /** @param catalogAccess of their own, as a mover does not hear the notifications that it sends itself */
     public BatchScheduler(
             Ports ports,
             Settings settings,
@@ -35,7 +35,7 @@ public final class BatchScheduler {
         this.ports = ports;
         this.settings = settings;
         this.owns = owns;
-        this.book = new BatchStore(ports, settings.limits());
+        this.batchStore = new BatchStore(ports, settings.limits());
         this.catalogAccess = catalogAccess;
         this.moves = new MoveCommands(
                 ports,
@@ -46,14 +46,16 @@ public final class BatchScheduler {
 
     public PeriodicTask routine() {
         return new PeriodicTask(
-                ports, settings.limits()::batchRound, () -> book.unfinished().thenCompose(this::round));
+                ports,
+                settings.limits()::batchRound,
+                () -> batchStore.unfinished().thenCompose(this::round));
     }
 
     private CompletableFuture<?> round(List<String> unfinished) {
         List<String> own =
                 unfinished.stream().filter(id -> owns.test("batch " + id)).toList();
         drivers.keySet().retainAll(own);
-        return Async.map(own, id -> book.findPlan(id).thenCompose(found -> round(id, found)));
+        return Async.map(own, id -> batchStore.findPlan(id).thenCompose(found -> round(id, found)));
     }
 
     private CompletableFuture<Void> round(String id, Optional<MoveBatch> found) {
@@ -65,19 +67,19 @@ public final class BatchScheduler {
             // The same plan was applied in two sites at once, and the other's header won. Ours may yet land and win,
             // and then the
             // other site gives up, so the batch stays on our list until it has ended.
-            return batch.hasEnded() ? book.finish(batch.header()) : Async.done();
+            return batch.hasEnded() ? batchStore.finish(batch.header()) : Async.done();
         }
         BatchDriver driver = drivers.get(id);
         if (driver != null && driver.drives(batch.header())) {
             return driver.round(batch);
         }
-        return book.items(batch.header()).thenCompose(items -> {
+        return batchStore.items(batch.header()).thenCompose(items -> {
             drivers.put(
                     id,
                     new BatchDriver(
                             ports,
                             settings,
-                            book,
+                            batchStore,
                             new BatchItemExecutor(settings, catalogAccess.catalog(), moves, batch.header()),
                             batch,
                             items));

@@ -1,9 +1,9 @@
 package dev.decant.operations.batch;
 
 import dev.decant.mover.config.Limits;
+import dev.decant.operations.batch.MoveBatch.DesiredState;
 import dev.decant.operations.batch.MoveBatch.Header;
 import dev.decant.operations.batch.MoveBatch.Progress;
-import dev.decant.operations.batch.MoveBatch.Wish;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * Batches in the metadata store. All sites see one wish for each name, and a header and a report for each plan; the home site
+ * Batches in the metadata store. All sites see one desired state for each name, and a header and a report for each plan; the home site
  * has the items and a to-do list. A plan's lines are keyed by its digest too, so one that races for its name replaces none.
  */
 final class BatchStore {
@@ -28,7 +28,7 @@ final class BatchStore {
     private static final MetadataPartition UNFINISHED = MetadataPartition.ofSite("unfinished-batches");
     private static final String HEADER = " header";
     private static final String PROGRESS = " progress";
-    private static final String WISH = " wish";
+    private static final String DESIRED = " wish";
     private static final int LINES_PER_READ = 4;
     private static final long LAST_REPORT = 1L << 48;
     private static final byte[] NOTHING = {};
@@ -71,8 +71,8 @@ final class BatchStore {
         return MetadataReads.all(ports, BATCHES, pageLines).thenApply(BatchStore::batches);
     }
 
-    CompletableFuture<Void> wish(String name, Wish wish) {
-        return write(name + WISH, wish.count(), NOTHING);
+    CompletableFuture<Void> setDesired(String name, DesiredState desired) {
+        return write(name + DESIRED, desired.count(), NOTHING);
     }
 
     /** Stamped above the one before, so that a driver with a slow clock is heard too. */
@@ -137,9 +137,9 @@ final class BatchStore {
                         line.value(), in -> Header.read(line.key().split(" ", -1)[0], in)))
                 .map(header -> new MoveBatch(
                         header,
-                        Optional.ofNullable(byKey.get(header.name() + WISH))
-                                .map(line -> new Wish(line.stamp()))
-                                .orElse(Wish.FIRST),
+                        Optional.ofNullable(byKey.get(header.name() + DESIRED))
+                                .map(line -> new DesiredState(line.stamp()))
+                                .orElse(DesiredState.FIRST),
                         Optional.ofNullable(byKey.get(header.id() + PROGRESS))
                                 .map(line -> RecordCodec.read(line.value(), Progress::read))
                                 .orElse(Progress.before(header))))

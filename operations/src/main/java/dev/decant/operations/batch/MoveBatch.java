@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** One batch as a site sees it: what was applied, what operators want of it now, and how far it has come. */
-public record MoveBatch(Header header, Wish wish, Progress progress) {
+public record MoveBatch(Header header, DesiredState desired, Progress progress) {
 
     /** @param origin its site is the home, whose movers drive the batch */
     public record Header(String name, String digest, Order.Origin origin, int moves, long bytes) {
@@ -39,9 +39,9 @@ public record MoveBatch(Header header, Wish wish, Progress progress) {
     }
 
     /** Operators have paused or resumed it this many times, so an odd count means paused. A cancel is final. */
-    public record Wish(long count) {
-        static final Wish FIRST = new Wish(0);
-        static final Wish CANCEL = new Wish(Integer.MAX_VALUE - 1);
+    public record DesiredState(long count) {
+        static final DesiredState FIRST = new DesiredState(0);
+        static final DesiredState CANCEL = new DesiredState(Integer.MAX_VALUE - 1);
 
         boolean isPause() {
             return count % 2 == 1;
@@ -69,11 +69,11 @@ public record MoveBatch(Header header, Wish wish, Progress progress) {
     /**
      * What the driver last reported.
      *
-     * @param obeyed the latest wish that it has passed on to every move under way
+     * @param obeyed the latest desired state that it has passed on to every move under way
      * @param problems the first few lines that were refused
      */
     public record Progress(
-            Wish obeyed,
+            DesiredState obeyed,
             Counts moves,
             long bytes,
             Optional<Long> etaSeconds,
@@ -83,7 +83,7 @@ public record MoveBatch(Header header, Wish wish, Progress progress) {
         static Progress before(Header header) {
             Counts all = new Counts(header.moves(), header.moves(), 0, 0, 0, 0, 0);
             String mover = "a mover in " + header.origin().site() + " to take it up";
-            return new Progress(Wish.FIRST, all, 0, Optional.empty(), Optional.of(mover), List.of());
+            return new Progress(DesiredState.FIRST, all, 0, Optional.empty(), Optional.of(mover), List.of());
         }
 
         Progress plus(Progress other) {
@@ -116,7 +116,7 @@ public record MoveBatch(Header header, Wish wish, Progress progress) {
 
         static Progress read(RecordCodec.In in) {
             return new Progress(
-                    new Wish(in.number()),
+                    new DesiredState(in.number()),
                     new Counts(
                             in.integer(),
                             in.integer(),
@@ -153,7 +153,7 @@ public record MoveBatch(Header header, Wish wish, Progress progress) {
                 header.origin(),
                 header.moves() + rival.header.moves(),
                 header.bytes() + rival.header.bytes());
-        return new MoveBatch(both, wish, progress.plus(rival.progress));
+        return new MoveBatch(both, desired, progress.plus(rival.progress));
     }
 
     public boolean hasEnded() {
@@ -162,9 +162,9 @@ public record MoveBatch(Header header, Wish wish, Progress progress) {
 
     public State state() {
         if (hasEnded()) {
-            return wish.isCancel() && progress.moves().cancelled() > 0 ? State.CANCELLED : State.DONE;
+            return desired.isCancel() && progress.moves().cancelled() > 0 ? State.CANCELLED : State.DONE;
         }
-        return wish.isCancel() ? State.CANCELLING : wish.isPause() ? State.PAUSED : State.RUNNING;
+        return desired.isCancel() ? State.CANCELLING : desired.isPause() ? State.PAUSED : State.RUNNING;
     }
 
     /** Of the bytes; of the moves, where the tables are empty. */

@@ -43,9 +43,9 @@ public final class MoverRole {
     public MoverRole(Ports ports, Settings settings) {
         Limits limits = settings.limits();
         String run = HeartbeatTable.newRun(ports, settings.name());
-        BatchingDelay batchingDelay = new BatchingDelay(limits::moversWave);
-        Ports inWaves = BatchingMetadataStore.over(ports, batchingDelay);
-        CatalogAccess catalogAccess = CatalogAccess.open(inWaves, limits, run);
+        BatchingDelay batchingDelay = new BatchingDelay(limits::moversBatchDelay);
+        Ports batched = BatchingMetadataStore.over(ports, batchingDelay);
+        CatalogAccess catalogAccess = CatalogAccess.open(batched, limits, run);
         membership = new MoverMembership(ports, limits, run);
 
         InvalidationHandshake handshake = new InvalidationHandshake(ports, limits, run, batchingDelay::gather);
@@ -53,11 +53,11 @@ public final class MoverRole {
         OperatorRateCap cap = new OperatorRateCap(ports, limits);
         Governor governor = new Governor(ports, limits, membership, run, () -> shareOf(cap));
         passes = new PassRunner(ports, settings, membership, governor.pace());
-        TwoPassPurger purge = new TwoPassPurger(inWaves, settings, membership, governor);
+        TwoPassPurger purge = new TwoPassPurger(batched, settings, membership, governor);
         StepExecutor steps = new StepExecutor(
                 ports, settings, catalogAccess.catalog(), catalogAccess.factWriter(), announcer, passes, purge);
         StepWatchdog watchdog = new StepWatchdog(
-                ports, batchingDelay, catalogAccess.catalog(), announcer, new WaitReasons(inWaves, settings));
+                ports, batchingDelay, catalogAccess.catalog(), announcer, new WaitReasons(batched, settings));
         mover = new MoveScheduler(
                 ports,
                 settings,
@@ -72,14 +72,14 @@ public final class MoverRole {
         routines.addAll(settings.placements().routines());
         routines.addAll(cap.routines());
         routines.addAll(handshake.routines());
-        routines.addAll(new WorkDiscovery(ports, limits, mover, catalogAccess.news(), membership).routines());
+        routines.addAll(new WorkDiscovery(ports, limits, mover, catalogAccess.notifications(), membership).routines());
         routines.addAll(governor.routines());
         routines.add(passes.helping());
         routines.add(purge.routine());
         routines.add(new BatchScheduler(
-                        inWaves,
+                        batched,
                         settings,
-                        CatalogAccess.open(inWaves, limits, run + "/batches"),
+                        CatalogAccess.open(batched, limits, run + "/batches"),
                         batchingDelay,
                         membership::owns)
                 .routine());
@@ -90,7 +90,7 @@ public final class MoverRole {
         routines.forEach(PeriodicTask::start);
     }
 
-    /** Leaves the crew, so that the other movers take over at once. */
+    /** Leaves the site's movers, so that the other movers take over at once. */
     public CompletableFuture<Void> stop() {
         routines.forEach(PeriodicTask::stop);
         mover.stop();

@@ -43,7 +43,7 @@ public final class ServerRole {
     public ServerRole(Ports ports, Settings settings) {
         Limits limits = settings.limits();
         String run = HeartbeatTable.newRun(ports, settings.name());
-        BatchingDelay batchingDelay = new BatchingDelay(limits::serversWave);
+        BatchingDelay batchingDelay = new BatchingDelay(limits::serversBatchDelay);
         CatalogAccess catalogAccess = CatalogAccess.open(BatchingMetadataStore.over(ports, batchingDelay), limits, run);
         // A catalog of its own, so that a client's request never queues behind an operator's listing.
         cache = new ViewCache(ports, new Catalog(ports, limits), limits);

@@ -35,7 +35,7 @@ public final class TableCommandQueue {
     private final Consumer<TableFacts> onLook;
     private final Map<String, CompletableFuture<Void>> last = new HashMap<>();
 
-    /** @param onLook is shown all facts that the desk reads or writes */
+    /** @param onLook is shown all facts that this queue reads or writes */
     public TableCommandQueue(
             ProtocolLoop loop,
             Settings settings,

@@ -44,7 +44,7 @@ public final class AuditLog {
     /** {@code next} is null at the end. */
     public record Page(List<Entry> entries, String next) {}
 
-    private final BatchingDelay batchingDelay = new BatchingDelay(Limits.STANDARD::serversWave);
+    private final BatchingDelay batchingDelay = new BatchingDelay(Limits.STANDARD::serversBatchDelay);
     private final ProtocolLoop loop;
     private final MetadataStore metadata;
 

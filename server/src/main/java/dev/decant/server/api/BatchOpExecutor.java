@@ -20,8 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Runs a batch in waves. A wave's ops are on different keys and start together, so that those of one shard share a
- * statement; the next wave starts when it has ended, so that ops on one key apply in order.
+ * Runs a batch in rounds. A round's ops are on different keys and start together, so that those of one shard share a
+ * statement; the next round starts when it has ended, so that ops on one key apply in order.
  *
  * <p>A batch of gets may ask for a gigabyte. So the answer leaves in parts, at the pace at which the client reads, and
  * a document that there was no room to keep is read again when its turn comes.
@@ -30,7 +30,7 @@ final class BatchOpExecutor {
     private static final int OPS = 512;
     private static final int FIRST_GETS = 16;
     private static final int FEWEST_GETS = 4;
-    private static final int WAVE_BYTES = 2 << 20;
+    private static final int ROUND_BYTES = 2 << 20;
     private static final int PART_BYTES = 256 << 10;
     private static final Duration LONGEST = Duration.ofMinutes(2);
     private static final Problem TOO_LATE =
@@ -85,7 +85,7 @@ final class BatchOpExecutor {
         } else if (answer.size() >= PART_BYTES) {
             proceedAfter(call.sendPart(answer.take()));
         } else {
-            proceedAfter(startWave());
+            proceedAfter(startRound());
         }
     }
 
@@ -97,16 +97,16 @@ final class BatchOpExecutor {
         });
     }
 
-    private CompletableFuture<Void> startWave() {
+    private CompletableFuture<Void> startRound() {
         if (bytesRead > 0) {
             gets = (int)
-                    Math.max(FEWEST_GETS, Math.min(Math.min(OPS, 4L * gets), gets * (WAVE_BYTES / 2L) / bytesRead));
+                    Math.max(FEWEST_GETS, Math.min(Math.min(OPS, 4L * gets), gets * (ROUND_BYTES / 2L) / bytesRead));
         }
         bytesRead = 0;
         call.letGo();
         Set<Name> names = new HashSet<>();
         int getsLeft = gets;
-        int bytesLeft = WAVE_BYTES;
+        int bytesLeft = ROUND_BYTES;
         while (results.size() < ops.size() && names.size() < OPS && getsLeft > 0 && bytesLeft > 0) {
             BatchOp op = ops.get(results.size());
             if (op.problem() == null && !names.add(new Name(op.table().name(), op.key()))) {
@@ -140,7 +140,7 @@ final class BatchOpExecutor {
                                 .thenApply(BatchOpExecutor::stored);
                     case DELETE -> documents.delete(op.table(), op.key()).thenApply(BatchOpExecutor::stored);
                 })
-                // A get may have waited in vain behind the others of a wave that turned out far too large.
+                // A get may have waited in vain behind the others of a round that turned out far too large.
                 .exceptionally(failure -> op.kind() == BatchOp.Kind.GET && !itsTurn && isOverfull()
                         ? READ_AGAIN
                         : failed(call.problemOf(failure)));
@@ -159,7 +159,7 @@ final class BatchOpExecutor {
     }
 
     private boolean isOverfull() {
-        return bytesRead > 2 * WAVE_BYTES;
+        return bytesRead > 2 * ROUND_BYTES;
     }
 
     private static Result stored(Version version) {

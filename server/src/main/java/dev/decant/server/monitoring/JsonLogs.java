@@ -39,7 +39,7 @@ public final class JsonLogs implements AutoCloseable {
         queue.setContext(context);
         queue.setQueueSize(QUEUED_LINES);
         queue.setNeverBlock(true);
-        queue.addFilter(new Floods());
+        queue.addFilter(new RepeatFilter());
         queue.addAppender(console);
         queue.start();
 
@@ -94,7 +94,7 @@ public final class JsonLogs implements AutoCloseable {
     }
 
     /** When storage is down every request fails alike, and the first few say all there is to say. */
-    private static final class Floods extends Filter<ILoggingEvent> {
+    private static final class RepeatFilter extends Filter<ILoggingEvent> {
         private final Map<String, Integer> thisSecond = new HashMap<>();
         private long second;
 

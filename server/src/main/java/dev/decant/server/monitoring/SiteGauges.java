@@ -22,7 +22,7 @@ public final class SiteGauges {
     private final String site;
     private final MultiGauge used;
     private final MultiGauge free;
-    private final MultiGauge newsAge;
+    private final MultiGauge reportAge;
     private final MultiGauge agreementAge;
 
     public SiteGauges(ProtocolLoop loop, String site, MeterRegistry meters) {
@@ -30,7 +30,7 @@ public final class SiteGauges {
         this.site = site;
         used = gauge(meters, "disk.used.bytes", "What a placement takes on this site's nodes");
         free = gauge(meters, "disk.free.bytes", "What is left on the disks of a placement's nodes in this site");
-        newsAge = gauge(meters, "site.news.age.seconds", "How old this site's latest report from a site is");
+        reportAge = gauge(meters, "site.report.age.seconds", "How old this site's latest report from a site is");
         agreementAge = gauge(meters, "agreement.age.seconds", "All sites have every write older than this");
     }
 
@@ -42,7 +42,7 @@ public final class SiteGauges {
         List<Disk> disks = reports.containsKey(site) ? reports.get(site).disks() : List.of();
         showBytes(used, disks, Disk::usedBytes);
         showBytes(free, disks, Disk::freeBytes);
-        showAges(newsAge, "of", reports, Report::atMillis);
+        showAges(reportAge, "of", reports, Report::atMillis);
         Map<String, Instant> byShortName = agreement.entrySet().stream()
                 .filter(it -> it.getValue().upTo().isPresent())
                 .collect(toMap(

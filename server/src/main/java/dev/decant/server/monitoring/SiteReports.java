@@ -18,14 +18,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * One mover of each site sums up the site's pulses and disks in one line, and only that line crosses to the others.
+ * One mover of each site sums up the site's health reports and disks in one line, and only that line crosses to the others.
  * It stays when the site is cut off, and its age shows it.
  */
 public final class SiteReports {
     public static final Duration EVERY = Duration.ofSeconds(3);
 
     private static final MetadataPartition PARTITION = MetadataPartition.everywhere("site-reports");
-    private static final int MOST_PULSES = 4096;
+    private static final int MOST_HEALTH_ROWS = 4096;
     private static final Duration SILENT_AFTER = ProcessHealth.EVERY.multipliedBy(3);
 
     public record Disk(String placement, long usedBytes, long freeBytes) {}
@@ -49,7 +49,7 @@ public final class SiteReports {
         }
     }
 
-    /** When this process first saw a pulse's counter, by its own steady clock. */
+    /** When this process first saw a health report's counter, by its own steady clock. */
     private record Sighting(long counter, long nanos) {}
 
     private final Ports ports;
@@ -70,7 +70,7 @@ public final class SiteReports {
 
     /** The latest report of each site that has ever been heard from. */
     public CompletableFuture<Map<String, Report>> read() {
-        return ports.metadata().read(PARTITION, "", MOST_PULSES).thenApply(lines -> {
+        return ports.metadata().read(PARTITION, "", MOST_HEALTH_ROWS).thenApply(lines -> {
             Map<String, Report> reports = new TreeMap<>();
             lines.forEach(
                     line -> Json.readStored(line.value(), Report.class).ifPresent(it -> reports.put(line.key(), it)));
@@ -97,23 +97,25 @@ public final class SiteReports {
 
     /** This site's, by name. Of a process that was restarted, the run that was heard last. */
     public CompletableFuture<List<Process>> processes() {
-        return ports.metadata().read(ProcessHealth.PARTITION, "", MOST_PULSES).thenApply(lines -> {
-            Map<String, Sighting> seen = new HashMap<>();
-            Map<String, Process> byName = new TreeMap<>();
-            for (MetadataRow line : lines) {
-                Json.readStored(line.value(), ProcessHealth.Beat.class).ifPresent(beat -> {
-                    Sighting sighting = sight(line, beat);
-                    seen.put(line.key(), sighting);
-                    byName.merge(
-                            beat.who().name(),
-                            describe(beat, Duration.ofNanos(ports.loop().nanos() - sighting.nanos())),
-                            (one, other) -> one.ageSeconds() <= other.ageSeconds() ? one : other);
+        return ports.metadata()
+                .read(ProcessHealth.PARTITION, "", MOST_HEALTH_ROWS)
+                .thenApply(lines -> {
+                    Map<String, Sighting> seen = new HashMap<>();
+                    Map<String, Process> byName = new TreeMap<>();
+                    for (MetadataRow line : lines) {
+                        Json.readStored(line.value(), ProcessHealth.Beat.class).ifPresent(beat -> {
+                            Sighting sighting = sight(line, beat);
+                            seen.put(line.key(), sighting);
+                            byName.merge(
+                                    beat.who().name(),
+                                    describe(beat, Duration.ofNanos(ports.loop().nanos() - sighting.nanos())),
+                                    (one, other) -> one.ageSeconds() <= other.ageSeconds() ? one : other);
+                        });
+                    }
+                    sightings = seen;
+                    lookedAt = ports.loop().nanos();
+                    return List.copyOf(byName.values());
                 });
-            }
-            sightings = seen;
-            lookedAt = ports.loop().nanos();
-            return List.copyOf(byName.values());
-        });
     }
 
     /** Trusts the other process's clock only as far as its counter leaves room for doubt. */

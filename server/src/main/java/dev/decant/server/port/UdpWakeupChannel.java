@@ -42,7 +42,7 @@ public final class UdpWakeupChannel implements WakeupChannel {
         this.channel = new Bootstrap()
                 .group(loop.netty())
                 .channel(NioDatagramChannel.class)
-                .handler(new Ear())
+                .handler(new WakeupReceiver())
                 .bind(host, 0)
                 .syncUninterruptibly()
                 .channel();
@@ -76,7 +76,7 @@ public final class UdpWakeupChannel implements WakeupChannel {
         return RecordCodec.out().text(secret).seal();
     }
 
-    private final class Ear extends SimpleChannelInboundHandler<DatagramPacket> {
+    private final class WakeupReceiver extends SimpleChannelInboundHandler<DatagramPacket> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
             if (MessageDigest.isEqual(ownDatagram, ByteBufUtil.getBytes(packet.content()))) {

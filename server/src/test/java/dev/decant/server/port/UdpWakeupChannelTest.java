@@ -14,18 +14,18 @@ class UdpWakeupChannelTest {
     @Timeout(60)
     void ringsOnlyWithTheSecret() throws InterruptedException {
         try (NettyLoop loop = new NettyLoop(Clock.systemUTC())) {
-            UdpWakeupChannel door = new UdpWakeupChannel(loop, InetAddress.getLoopbackAddress());
+            UdpWakeupChannel channel = new UdpWakeupChannel(loop, InetAddress.getLoopbackAddress());
             UdpWakeupChannel visitor = new UdpWakeupChannel(loop, InetAddress.getLoopbackAddress());
-            Semaphore rings = new Semaphore(0);
-            door.onWakeup(rings::release);
+            Semaphore wakeups = new Semaphore(0);
+            channel.onWakeup(wakeups::release);
 
-            String guessed = "0".repeat(32) + door.address().substring(32);
-            loop.execute(
-                    () -> List.of("", guessed + "99", guessed, door.address()).forEach(visitor::wake));
+            String guessed = "0".repeat(32) + channel.address().substring(32);
+            loop.execute(() ->
+                    List.of("", guessed + "99", guessed, channel.address()).forEach(visitor::wake));
 
-            rings.acquire();
+            wakeups.acquire();
             loop.netty().submit(() -> {}).sync();
-            assertThat(rings.availablePermits()).isZero();
+            assertThat(wakeups.availablePermits()).isZero();
         }
     }
 }

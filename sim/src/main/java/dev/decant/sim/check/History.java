@@ -237,7 +237,8 @@ public final class History {
 
     private void served(Start start, int incarnation) {
         if (incarnation < servedBefore(start)) {
-            throw new Violation("P4", "%s has gone back to life %d of %s", sites.get(start.site), incarnation, table);
+            throw new Violation(
+                    "P4", "%s has gone back to incarnation %d of %s", sites.get(start.site), incarnation, table);
         }
         firstServed.get(start.site).putIfAbsent(incarnation, ++tick);
     }
@@ -273,7 +274,12 @@ public final class History {
         }
         if (write.acknowledgedIn >= 0 && write.acknowledgedIn < incarnation) {
             throw new Violation(
-                    "P4", "life %d of %s returned %s from life %d", incarnation, table, row, write.acknowledgedIn);
+                    "P4",
+                    "incarnation %d of %s returned %s from incarnation %d",
+                    incarnation,
+                    table,
+                    row,
+                    write.acknowledgedIn);
         }
         identify(write, row.version());
         return row.version();

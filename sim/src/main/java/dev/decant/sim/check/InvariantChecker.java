@@ -95,7 +95,7 @@ public final class InvariantChecker {
         return factsIn(call, Fact.Reached.class);
     }
 
-    /** The news lies beside the facts, under a name that no table has. */
+    /** Notifications lie beside the facts, under a name that no table has. */
     private static <T extends Fact> List<T> factsIn(Call call, Class<T> kind) {
         if (call.verb() != Call.Verb.WRITE
                 || tableOf(call).isEmpty()

@@ -16,10 +16,10 @@ import java.util.Set;
  * stays empty for ever; but what a site's quorum holds well before the second purge is due must go.
  */
 public final class PurgeChecker {
-    private record Grave(int site, String storage) {}
+    private record PurgedStorage(int site, String storage) {}
 
     private final World world;
-    private final Map<Grave, List<Row>> owed = new HashMap<>();
+    private final Map<PurgedStorage, List<Row>> owed = new HashMap<>();
     private final Map<String, Storage> byName = new HashMap<>();
     private boolean clocksAgree = true;
 
@@ -27,9 +27,9 @@ public final class PurgeChecker {
         world = deployment.world();
         long grace = deployment.shape().limits().secondPurgeAfter().toNanos() / 2;
         deployment.listen((machine, event, subject, storage) -> {
-            Grave grave = new Grave(machine.site(), storage);
-            if (event == Event.STORAGE_PURGED && owed.putIfAbsent(grave, new ArrayList<>()) == null) {
-                world.timeline().after(grace, () -> noteStragglers(grave));
+            PurgedStorage purged = new PurgedStorage(machine.site(), storage);
+            if (event == Event.STORAGE_PURGED && owed.putIfAbsent(purged, new ArrayList<>()) == null) {
+                world.timeline().after(grace, () -> noteStragglers(purged));
             }
         });
     }
@@ -39,12 +39,12 @@ public final class PurgeChecker {
         clocksAgree = false;
     }
 
-    private void noteStragglers(Grave grave) {
+    private void noteStragglers(PurgedStorage purged) {
         world.store().storages().stream()
                 .skip(byName.size())
                 .forEach(storage -> byName.put(storage.toString(), storage));
         if (clocksAgree) {
-            owed.get(grave).addAll(rows(grave.site, byName.get(grave.storage)));
+            owed.get(purged).addAll(rows(purged.site, byName.get(purged.storage)));
         }
     }
 
@@ -53,7 +53,8 @@ public final class PurgeChecker {
         for (Storage storage : world.store().storages()) {
             for (int site = 0; site < world.sites().size() && !primaries.contains(storage); site++) {
                 List<Row> left = rows(site, storage);
-                List<Row> due = left.isEmpty() ? left : owed.getOrDefault(new Grave(site, storage.toString()), left);
+                List<Row> due =
+                        left.isEmpty() ? left : owed.getOrDefault(new PurgedStorage(site, storage.toString()), left);
                 if (left.stream().anyMatch(due::contains)) {
                     return "%s still has %s in retired storage %s"
                             .formatted(world.sites().get(site), left, storage);

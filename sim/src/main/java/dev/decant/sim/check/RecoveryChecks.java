@@ -48,7 +48,7 @@ public final class RecoveryChecks {
 
     public void heal() {
         world.trace().note("", () -> "ALL FAULTS END");
-        world.store().setSaboteur(call -> Optional.empty());
+        world.store().setFaultInjector(call -> Optional.empty());
         world.store().setFaultRates(world.store().faultRates().calmed());
         world.store().heal();
         deployment.members().forEach(Member::recover);

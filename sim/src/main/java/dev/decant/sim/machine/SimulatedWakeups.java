@@ -13,7 +13,7 @@ public final class SimulatedWakeups {
     private final EventQueue timeline;
     private final SeededRandom random;
     private final DoubleSupplier loss;
-    private final Map<String, Bell> bells = new HashMap<>();
+    private final Map<String, Channel> channels = new HashMap<>();
 
     public SimulatedWakeups(EventQueue timeline, SeededRandom random, DoubleSupplier loss) {
         this.timeline = timeline;
@@ -23,16 +23,16 @@ public final class SimulatedWakeups {
 
     /** A process that starts again under its old name gets its old address, and the rings meant for its last run. */
     public WakeupChannel install(Machine machine) {
-        Bell bell = new Bell(machine);
-        bells.put(bell.address(), bell);
-        return bell;
+        Channel channel = new Channel(machine);
+        channels.put(channel.address(), channel);
+        return channel;
     }
 
-    private final class Bell implements WakeupChannel {
+    private final class Channel implements WakeupChannel {
         private final Machine machine;
         private Runnable listener = () -> {};
 
-        Bell(Machine machine) {
+        Channel(Machine machine) {
             this.machine = machine;
         }
 
@@ -57,7 +57,7 @@ public final class SimulatedWakeups {
         }
 
         private void sound(String address) {
-            Bell other = bells.get(address);
+            Channel other = channels.get(address);
             if (other != null && other.machine.site() == machine.site()) {
                 other.machine.accept(other.listener);
             }

@@ -5,7 +5,7 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** A run's story in words. It is off until a seed fails, and never touches the dice, so telling it changes nothing. */
+/** A run's story in words. It is off until a seed fails, and never draws a random number, so telling it changes nothing. */
 public final class Trace {
     private final EventQueue timeline;
     private Consumer<String> reader;

@@ -92,13 +92,13 @@ public final class Run {
         Traffic traffic = new Traffic(deployment, client, tables);
         Operators operators = new Operators(deployment, client, tables);
         Nemesis nemesis = new Nemesis(deployment, purgeChecker, isFair);
-        TargetedFaults ambush = new TargetedFaults(deployment, operators, nemesis, traffic);
+        TargetedFaults targetedFaults = new TargetedFaults(deployment, operators, nemesis, traffic);
         if (isFair) {
             world.store().setFaultRates(FaultRates.CHOPPY);
             client.expectNoFailure();
         } else {
             world.store().setFaultRates(FaultRates.draw(random));
-            world.store().setSaboteur(ambush);
+            world.store().setFaultInjector(targetedFaults);
         }
         world.trace().note("", () -> world.sites() + " " + tables + " " + deployment.shape());
         world.trace().note("", () -> world.store().faultRates().toString());

@@ -83,7 +83,7 @@ final class TargetedFaults implements FaultInjector {
     }
 
     @Override
-    public Optional<CallOutcome> fateOf(Call call) {
+    public Optional<CallOutcome> outcomeOf(Call call) {
         boolean isAboutATable = call.target() instanceof Storage
                 || !InvariantChecker.tableOf(call).isEmpty();
         if (isAboutATable && random.chance(slowCalls)) {
@@ -97,7 +97,7 @@ final class TargetedFaults implements FaultInjector {
             return Optional.of(CallOutcome.SKIMPED);
         }
         if (call.target() instanceof Storage) {
-            return fateOfRows(call);
+            return outcomeOfRows(call);
         }
         List<Fact.Reached> steps =
                 ghostSteps + ghostOrders + stepPauses > 0 ? InvariantChecker.stepsIn(call) : List.of();
@@ -132,7 +132,7 @@ final class TargetedFaults implements FaultInjector {
         }
     }
 
-    private Optional<CallOutcome> fateOfRows(Call call) {
+    private Optional<CallOutcome> outcomeOfRows(Call call) {
         if (call.verb() == Call.Verb.WRITE && !world.store().hasParked() && random.chance(lateWrites)) {
             // Long enough for its storage to be purged meanwhile.
             world.timeline().after(random.between(SLOWEST_CALL, LATEST_WRITE), world.store()::releaseParked);

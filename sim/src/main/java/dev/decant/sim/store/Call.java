@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * A call to the store, as a saboteur or the trace sees it.
+ * A call to the store, as a fault injector or the trace sees it.
  *
  * @param target a partition's name, or a storage
  * @param payload the lines or rows of a write

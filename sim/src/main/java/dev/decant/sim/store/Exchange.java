@@ -11,18 +11,18 @@ final class Exchange<T> {
     private final Store store;
     private final Call call;
     private final Ring ring;
-    private final CallOutcome fate;
+    private final CallOutcome outcome;
     private final CompletableFuture<T> future = new CompletableFuture<>();
 
-    Exchange(Store store, Call call, Ring ring, CallOutcome fate) {
+    Exchange(Store store, Call call, Ring ring, CallOutcome outcome) {
         this.store = store;
         this.call = call;
         this.ring = ring;
-        this.fate = fate;
+        this.outcome = outcome;
     }
 
-    CallOutcome fate() {
-        return fate;
+    CallOutcome outcome() {
+        return outcome;
     }
 
     CompletableFuture<T> future() {
@@ -33,7 +33,7 @@ final class Exchange<T> {
     long gap() {
         long crossing = call.verb() == Call.Verb.SETTLE && store.sites > 1 ? ROUND_TRIP_NANOS / 2 : 0;
         return crossing
-                + (fate == CallOutcome.RAGGED
+                + (outcome == CallOutcome.RAGGED
                         ? 1 + store.random.nextLong(store.faultRates().stall().toNanos())
                         : 0);
     }
@@ -48,7 +48,7 @@ final class Exchange<T> {
     }
 
     void answer(T result) {
-        if (fate == CallOutcome.UNANSWERED) {
+        if (outcome == CallOutcome.UNANSWERED) {
             fail("timed out");
             return;
         }
@@ -56,7 +56,7 @@ final class Exchange<T> {
             store.trace.note(call.caller(), () -> "  " + call + (result == null ? "" : " -> " + result));
         }
         Runnable arrive = () -> call.caller().accept(() -> future.complete(result));
-        if (fate == CallOutcome.ANSWER_PARKED) {
+        if (outcome == CallOutcome.ANSWER_PARKED) {
             store.park(arrive);
         } else {
             next(arrive);
@@ -68,8 +68,8 @@ final class Exchange<T> {
     }
 
     void fail(RuntimeException failure) {
-        if (store.trace.wantsEveryCall() || fate == CallOutcome.GHOST || fate == CallOutcome.SCATTERED) {
-            store.trace.note(call.caller(), () -> "  " + call + " FAILS (" + fate + "): " + failure.getMessage());
+        if (store.trace.wantsEveryCall() || outcome == CallOutcome.GHOST || outcome == CallOutcome.SCATTERED) {
+            store.trace.note(call.caller(), () -> "  " + call + " FAILS (" + outcome + "): " + failure.getMessage());
         }
         long wait = store.random.chance(0.3) ? TIMEOUT_NANOS : store.random.nextLong(TIMEOUT_NANOS / 100);
         store.timeline.after(wait, () -> call.caller().accept(() -> future.completeExceptionally(failure)));

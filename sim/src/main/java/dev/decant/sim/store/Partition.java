@@ -91,16 +91,16 @@ final class Partition<K extends Comparable<K>, V> {
         if (open == 0) {
             return;
         }
-        int news = 0;
+        int reachedNewly = 0;
         Cell<K, V>[] held = copies.computeIfAbsent(cell.key, key -> (Cell<K, V>[]) new Cell<?, ?>[Replicas.MOST]);
         for (; open != 0; open &= open - 1) {
             int replica = Integer.numberOfTrailingZeros(open);
             Cell<K, V> kept = newer(live(held[replica]), cell);
             // Files tell as little as the contract allows.
-            news |= sender != BY_FILE || kept != held[replica] ? 1 << replica : 0;
+            reachedNewly |= sender != BY_FILE || kept != held[replica] ? 1 << replica : 0;
             held[replica] = kept;
         }
-        arrivals.reached(news, cell.key, sender);
+        arrivals.reached(reachedNewly, cell.key, sender);
     }
 
     private void erase(int replicas, Erasure erasure) {

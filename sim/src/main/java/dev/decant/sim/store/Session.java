@@ -58,16 +58,16 @@ public final class Session {
 
     /** Carries a call to the ring, where the work must end it. */
     <T> CompletableFuture<T> send(Call call, Ring ring, Consumer<Exchange<T>> work) {
-        Exchange<T> exchange = new Exchange<>(store, call, ring, fateOf(call));
+        Exchange<T> exchange = new Exchange<>(store, call, ring, outcomeOf(call));
         Runnable arrive = () -> {
-            if (exchange.fate() == CallOutcome.REFUSED || ring.health(site) == Ring.Health.DEAD) {
+            if (exchange.outcome() == CallOutcome.REFUSED || ring.health(site) == Ring.Health.DEAD) {
                 exchange.fail("did not answer");
             } else {
                 work.accept(exchange);
             }
         };
         long travel = FASTEST_NANOS + store.random.nextLong(JITTER_NANOS) + exchange.gap();
-        switch (exchange.fate()) {
+        switch (exchange.outcome()) {
             case HELD -> store.timeline.after(travel, () -> machine.accept(arrive));
             case PARKED -> store.park(arrive);
             default -> store.timeline.after(travel, arrive);
@@ -75,14 +75,14 @@ public final class Session {
         return exchange.future();
     }
 
-    private CallOutcome fateOf(Call call) {
+    private CallOutcome outcomeOf(Call call) {
         if (machine.link() != Machine.Link.UP) {
             return machine.link() == Machine.Link.MUTE ? CallOutcome.REFUSED : CallOutcome.UNANSWERED;
         }
-        return store.saboteur().fateOf(call).orElseGet(this::fateByFaultRates);
+        return store.faultInjector().outcomeOf(call).orElseGet(this::outcomeByFaultRates);
     }
 
-    private CallOutcome fateByFaultRates() {
+    private CallOutcome outcomeByFaultRates() {
         FaultRates faultRates = store.faultRates();
         if (store.random.chance(faultRates.pauses())) {
             machine.pause(store.random.between(SHORTEST_PAUSE, faultRates.longestPause()));
@@ -101,14 +101,14 @@ public final class Session {
         return send(call, ring, exchange -> {
             if (ring.health(site) == Ring.Health.FULL) {
                 exchange.fail("is full");
-            } else if (exchange.fate() == CallOutcome.GHOST) {
+            } else if (exchange.outcome() == CallOutcome.GHOST) {
                 parts.forEach(part -> part.accept(ring.avoidedReplica(site)));
                 exchange.fail("timed out");
-            } else if (exchange.fate() == CallOutcome.SKIMPED) {
+            } else if (exchange.outcome() == CallOutcome.SKIMPED) {
                 parts.forEach(part -> part.accept(Replicas.ofSite(site) & ~ring.avoidedReplica(site)));
                 store.stored(call);
                 exchange.answer(null);
-            } else if (exchange.fate() == CallOutcome.SCATTERED) {
+            } else if (exchange.outcome() == CallOutcome.SCATTERED) {
                 parts.forEach(part -> store.replication().scatter(ring, site, home, part));
                 exchange.fail("timed out");
             } else {
@@ -123,7 +123,7 @@ public final class Session {
                 ? Replicas.allBut(site, store.random.nextInt(Replicas.PER_SITE))
                 : Replicas.ofSite(site);
         IntConsumer whole = targets -> parts.forEach(part -> part.accept(targets));
-        if (exchange.fate() == CallOutcome.RAGGED) {
+        if (exchange.outcome() == CallOutcome.RAGGED) {
             parts.forEach(part -> part.accept(replicas & store.random.nextInt(1 << Replicas.MOST)));
         }
         if (home != replicas) {
@@ -144,11 +144,13 @@ public final class Session {
             Call call, Ring ring, Partition<K, V> partition, Range<K> range, Function<List<V>, T> shape) {
         return send(call, ring, exchange -> {
             int replicas = quorums(call, ring, partition.home());
-            if (replicas == 0 || exchange.fate() == CallOutcome.GHOST || exchange.fate() == CallOutcome.SCATTERED) {
+            if (replicas == 0
+                    || exchange.outcome() == CallOutcome.GHOST
+                    || exchange.outcome() == CallOutcome.SCATTERED) {
                 exchange.fail("timed out");
                 return;
             }
-            int early = exchange.fate() == CallOutcome.RAGGED
+            int early = exchange.outcome() == CallOutcome.RAGGED
                     ? Math.min(range.limit, 1 + store.random.nextInt(4))
                     : range.limit;
             Partition.Found<K, V> head = partition.read(replicas, range.from, true, range.to, early, site);
@@ -173,7 +175,9 @@ public final class Session {
             Call call, Ring ring, Partition<K, V> partition, List<Range<K>> ranges, Function<List<V>, T> shape) {
         return send(call, ring, exchange -> {
             int replicas = quorums(call, ring, partition.home());
-            if (replicas == 0 || exchange.fate() == CallOutcome.GHOST || exchange.fate() == CallOutcome.SCATTERED) {
+            if (replicas == 0
+                    || exchange.outcome() == CallOutcome.GHOST
+                    || exchange.outcome() == CallOutcome.SCATTERED) {
                 exchange.fail("timed out");
                 return;
             }

@@ -81,7 +81,7 @@ record SimulatedBulk(Session session) implements BulkTransfer {
                 exchange.fail("cannot use ring " + destination + ", which is " + health);
                 return;
             }
-            boolean meetsGhosts = verb == Verb.LOAD && exchange.fate() == CallOutcome.GHOST;
+            boolean meetsGhosts = verb == Verb.LOAD && exchange.outcome() == CallOutcome.GHOST;
             int asked = meetsGhosts ? session.store.ring(from.placement()).avoidedReplica(session.site) : replicas;
             Map<Key, Row> byKey = new TreeMap<>();
             if (verb == Verb.COMPARE) {
@@ -91,7 +91,7 @@ record SimulatedBulk(Session session) implements BulkTransfer {
             List<Row> rows = List.copyOf(byKey.values());
             exchange.next(() -> {
                 try {
-                    boolean isIdle = verb == Verb.LOAD && exchange.fate() == CallOutcome.SKIMPED;
+                    boolean isIdle = verb == Verb.LOAD && exchange.outcome() == CallOutcome.SKIMPED;
                     exchange.answer(visit(from, rows, range, budget, isIdle ? (row, doubts) -> {} : visit));
                 } catch (CorruptRow corrupt) {
                     exchange.fail(corrupt);

@@ -41,7 +41,7 @@ public final class Store {
     private final List<Runnable> parked = new ArrayList<>();
     private final Map<Machine, PlacementRegistry> lookups = new HashMap<>();
     private FaultRates faultRates = FaultRates.CALM;
-    private FaultInjector saboteur = call -> Optional.empty();
+    private FaultInjector faultInjector = call -> Optional.empty();
     private Consumer<Call> onWrite = call -> {};
     private Consumer<Call> onStored = call -> {};
     private Consumer<Storage> onPurge = storage -> {};
@@ -72,8 +72,8 @@ public final class Store {
         faultRates = newFaultRates;
     }
 
-    public void setSaboteur(FaultInjector newSaboteur) {
-        saboteur = newSaboteur;
+    public void setFaultInjector(FaultInjector injector) {
+        faultInjector = injector;
     }
 
     /** Told of every write as its process makes it, whatever becomes of it. */
@@ -161,8 +161,8 @@ public final class Store {
                 .orElse(storage);
     }
 
-    FaultInjector saboteur() {
-        return saboteur;
+    FaultInjector faultInjector() {
+        return faultInjector;
     }
 
     void park(Runnable rest) {

@@ -100,7 +100,7 @@ final class Requests {
 
     /** With "incarnation N", only the Nth table to have had the name, as if by its id. */
     private static TableRef tableIn(StoryCommand words) {
-        return words.has("life") ? TableRef.of(TABLE, words.number("life", 0)) : TableRef.named(TABLE);
+        return words.has("incarnation") ? TableRef.of(TABLE, words.number("incarnation", 0)) : TableRef.named(TABLE);
     }
 
     private static String placementIn(StoryCommand words) {

@@ -75,7 +75,7 @@ public final class Story {
         requests = new Requests(stage);
         traps = new Traps(stage);
         ending = new RecoveryChecks(stage.auditor(), stage.client(), stage.purgeChecker());
-        world.store().setSaboteur(traps);
+        world.store().setFaultInjector(traps);
         if (reader != null) {
             world.trace().tell(reader.lines(), reader.everyCall());
         }

@@ -46,16 +46,16 @@ final class Traps implements FaultInjector {
     }
 
     @Override
-    public Optional<CallOutcome> fateOf(Call call) {
+    public Optional<CallOutcome> outcomeOf(Call call) {
         for (Trap trap : traps) {
             List<Member<?>> prey = trap.words.has("always") ? trap.members : trap.unsprung;
             if (matches(trap.words, call) && prey.stream().anyMatch(member -> member.machine() == call.caller())) {
                 trap.unsprung.removeIf(member -> member.machine() == call.caller());
-                CallOutcome fate = StoryCommand.constant(CallOutcome.class, trap.words.word(4));
-                if (fate == CallOutcome.HELD) {
+                CallOutcome outcome = StoryCommand.constant(CallOutcome.class, trap.words.word(4));
+                if (outcome == CallOutcome.HELD) {
                     call.caller().pause(Faults.UNTIL_RECOVERED);
                 }
-                return Optional.of(fate);
+                return Optional.of(outcome);
             }
         }
         return Optional.empty();
@@ -70,7 +70,7 @@ final class Traps implements FaultInjector {
         if (call.target() instanceof Storage storage) {
             return StoryWorld.nameOf(storage).equals(what);
         }
-        // The news lies on the facts' shelf, and stories tell the two apart.
+        // Notifications lie in the facts' group, and stories tell the two apart.
         return call.target().toString().replace("facts#!", "").startsWith(what)
                 || InvariantChecker.stepsIn(call).stream()
                         .anyMatch(fact -> fact.step().toString().equals(what));

@@ -156,11 +156,11 @@ class BatchTest {
     void aPlanThatFailedHalfWayAndIsAppliedWithAnotherCommentLosesNoLine() {
         start(1);
         world.store()
-                .setSaboteur(call -> Optional.of(CallOutcome.REFUSED)
+                .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
                         .filter(it ->
                                 call.verb() == Call.Verb.WRITE && call.target().equals("batches")));
         assertThatThrownBy(() -> apply(EAST, allToCold())).hasCauseInstanceOf(Unavailable.class);
-        world.store().setSaboteur(call -> Optional.empty());
+        world.store().setFaultInjector(call -> Optional.empty());
         apply(EAST, "# second try\n" + allToCold());
         await(() -> status(EAST).state() == State.DONE);
 

@@ -34,7 +34,8 @@ class StoreTest {
 
     @Test
     void aFailedWriteHidesOnOneReplicaUntilAReadMeetsItAndThenStays() {
-        store.setSaboteur(call -> call.verb() == Call.Verb.WRITE ? Optional.of(CallOutcome.GHOST) : Optional.empty());
+        store.setFaultInjector(
+                call -> call.verb() == Call.Verb.WRITE ? Optional.of(CallOutcome.GHOST) : Optional.empty());
         assertThatThrownBy(() -> world.await(east.metadata().write(PARTITION, List.of(LINE))))
                 .hasCauseInstanceOf(Unavailable.class);
         world.runFor(Duration.ofDays(3));

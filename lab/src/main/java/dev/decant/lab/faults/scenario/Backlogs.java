@@ -31,95 +31,95 @@ public final class Backlogs {
      * In a cut, an import piles up hints. Behind those go clients' writes to a few of many tables, and one coordinator
      * loses its hints. The clients' writes must not have to wait for the import, nor for a repair of every table.
      */
-    public static void backlog(ScenarioRun trial) {
-        trial.rest();
-        List<Table> many = IntStream.range(0, trial.form().of(60, 8_000))
+    public static void backlog(ScenarioRun run) {
+        run.rest();
+        List<Table> many = IntStream.range(0, run.form().of(60, 8_000))
                 .mapToObj(i -> new Table("crowd-" + i, "hot", 16, 50))
                 .toList();
-        Table large = new Table("import", "hot", 16, trial.form().of(4_000, 200_000));
-        try (Load batchingDelay = trial.besides("crowd", many);
-                Load imported = trial.besides("import", List.of(large))) {
-            batchingDelay.createTables();
+        Table large = new Table("import", "hot", 16, run.form().of(4_000, 200_000));
+        try (Load manyTables = run.besides("crowd", many);
+                Load imported = run.besides("import", List.of(large))) {
+            manyTables.createTables();
             imported.createTables();
-            trial.note("created %,d tables; meanwhile %s".formatted(many.size(), trial.sample()));
+            run.note("created %,d tables; meanwhile %s".formatted(many.size(), run.sample()));
 
-            trial.cluster().cut(trial.lastSite());
+            run.cluster().cut(run.lastSite());
             imported.preloadPart(imported.clients().subList(0, 1), batch -> true);
-            trial.note("imported %,d documents; meanwhile %s".formatted(large.docs(), trial.sample()));
-            writeAndLoseHints(trial, batchingDelay);
+            run.note("imported %,d documents; meanwhile %s".formatted(large.docs(), run.sample()));
+            writeAndLoseHints(run, manyTables);
 
-            trial.sample();
-            trial.cluster().heal();
+            run.sample();
+            run.cluster().heal();
             Instant healed = Instant.now();
-            batchingDelay.settleWritten(trial.limit(ScenarioRun.REPLICATION_SETTLES), READ_BACK);
-            trial.note("the cut's writes were read back " + since(healed) + ": " + trial.expectKept(batchingDelay));
-            trial.demand(Instant.now().isBefore(healed.plus(SOON)), "the cut's writes took over a minute to settle");
-            trial.expectServed("meanwhile", trial.sample(), 0.999);
+            manyTables.settleWritten(run.limit(ScenarioRun.REPLICATION_SETTLES), READ_BACK);
+            run.note("the cut's writes were read back " + since(healed) + ": " + run.expectKept(manyTables));
+            run.demand(Instant.now().isBefore(healed.plus(SOON)), "the cut's writes took over a minute to settle");
+            run.expectServed("meanwhile", run.sample(), 0.999);
 
-            Duration patience = trial.limit(ScenarioRun.REPLICATION_SETTLES.multipliedBy(2));
+            Duration patience = run.limit(ScenarioRun.REPLICATION_SETTLES.multipliedBy(2));
             boolean agreed = RetryingCalls.await(
-                    patience, () -> trial.load().agreedUpTo("hot").isAfter(healed));
-            trial.note((agreed ? "the sites were known to agree " : "no round had ended ") + since(healed));
-            trial.expect(agreed, "the sites were not known to agree in time");
-            trial.expectServed("meanwhile", trial.sample(), 0.999);
+                    patience, () -> run.load().agreedUpTo("hot").isAfter(healed));
+            run.note((agreed ? "the sites were known to agree " : "no round had ended ") + since(healed));
+            run.expect(agreed, "the sites were not known to agree in time");
+            run.expectServed("meanwhile", run.sample(), 0.999);
             // With no second try, so that the figure is held to its word.
             imported.settleWritten(Duration.ZERO, 5 * READ_BACK);
-            trial.note("the import was read back: " + trial.expectKept(imported));
+            run.note("the import was read back: " + run.expectKept(imported));
         }
-        trial.resume();
+        run.resume();
     }
 
-    private static void writeAndLoseHints(ScenarioRun trial, Load batchingDelay) {
-        try (Traffic writers = batchingDelay.start(WRITERS, trial.rate())) {
+    private static void writeAndLoseHints(ScenarioRun run, Load manyTables) {
+        try (Traffic writers = manyTables.start(WRITERS, run.rate())) {
             // Longer than the network keeps bytes.
-            trial.pass(33, 60);
-            trial.note("in the cut: " + writers.sample());
+            run.pass(33, 60);
+            run.note("in the cut: " + writers.sample());
         }
-        ClusterProcess coordinator =
-                trial.stage().nodes(trial.lastSite(), "hot").get(1);
-        trial.stage().kill(coordinator);
+        ClusterProcess coordinator = run.stage().nodes(run.lastSite(), "hot").get(1);
+        run.stage().kill(coordinator);
         long lost = new Disk(coordinator).loseHints();
-        trial.note("%,d bytes of hints are lost".formatted(lost));
-        trial.expect(lost > 0, "the coordinator had no hints to lose");
-        trial.stage().revive(List.of(coordinator));
+        run.note("%,d bytes of hints are lost".formatted(lost));
+        run.expect(lost > 0, "the coordinator had no hints to lose");
+        run.stage().revive(List.of(coordinator));
     }
 
     /** A site returns to the catalog's hints of a long and busy cut: very many, tiny, and all for one partition. */
-    public static void rush(ScenarioRun trial) {
-        trial.rest();
-        String site = trial.lastSite();
-        trial.sample();
-        trial.pass(0, 30);
-        Stats normal = trial.sample().in(site);
-        trial.cluster().cut(site);
-        int lines = trial.form().of(2_000, 200_000);
-        trial.sites().stream()
+    public static void rush(ScenarioRun run) {
+        run.rest();
+        String site = run.lastSite();
+        run.sample();
+        run.pass(0, 30);
+        Stats normal = run.sample().in(site);
+        run.cluster().cut(site);
+        int lines = run.form().of(2_000, 200_000);
+        run.sites().stream()
                 .filter(other -> !other.equals(site))
-                .forEach(other -> writeNews(trial, other, lines / (trial.sites().size() - 1)));
-        trial.pass(5, 30);
-        trial.note("%,d lines await the site; meanwhile %s".formatted(lines, trial.sample()));
+                .forEach(other ->
+                        writeNotifications(run, other, lines / (run.sites().size() - 1)));
+        run.pass(5, 30);
+        run.note("%,d lines await the site; meanwhile %s".formatted(lines, run.sample()));
 
-        Logs logs = new Logs(trial.cluster());
-        trial.cluster().heal();
+        Logs logs = new Logs(run.cluster());
+        run.cluster().heal();
         Stats after = new Stats();
-        for (int sample = trial.form().of(3, 18); sample > 0; sample--) {
-            trial.pass(5, 5);
-            Stats now = trial.sample().in(site);
-            trial.note("healed: " + now);
+        for (int sample = run.form().of(3, 18); sample > 0; sample--) {
+            run.pass(5, 5);
+            Stats now = run.sample().in(site);
+            run.note("healed: " + now);
             after = after.plus(now);
         }
-        trial.note("normally: " + normal);
-        trial.expectServed("after healing", after, 1);
-        trial.demand(logs.events("lease-lapsed").isEmpty(), "healing cost a lease");
-        trial.demand(
+        run.note("normally: " + normal);
+        run.expectServed("after healing", after, 1);
+        run.demand(logs.events("lease-lapsed").isEmpty(), "healing cost a lease");
+        run.demand(
                 after.writes().millisAt(99) <= TOLERATED * normal.writes().millisAt(99),
                 "after healing, p99 of writes was over %d times normal".formatted(TOLERATED));
-        trial.resume();
+        run.resume();
     }
 
-    /** Stands for the news of thousands of waiting moves. It lies beside the facts, in a partition that nobody reads. */
-    private static void writeNews(ScenarioRun trial, String site, int lines) {
-        try (Cql cql = new Cql(trial.stage(), trial.stage().nodes(site, "hot").get(0))) {
+    /** Stands for the notifications of thousands of waiting moves. It lies beside the facts, in a partition that nobody reads. */
+    private static void writeNotifications(ScenarioRun run, String site, int lines) {
+        try (Cql cql = new Cql(run.stage(), run.stage().nodes(site, "hot").get(0))) {
             cql.runMany(
                     "UPDATE " + Schema.CATALOG + ".lines USING TTL 10 SET value = 0x00"
                             + " WHERE shelf = 'facts' AND sheet = 'facts#!planted' AND key = ?",

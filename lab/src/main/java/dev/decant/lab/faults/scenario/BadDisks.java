@@ -15,51 +15,51 @@ import java.util.function.Supplier;
 public final class BadDisks {
     private static final int REPLICAS = 3;
 
-    private final ScenarioRun trial;
-    /** Apart from the trial's, so that a seed always gives the same kinds of fault on the same nodes. */
+    private final ScenarioRun run;
+    /** Apart from the run's, so that a seed always gives the same kinds of fault on the same nodes. */
     private final SplittableRandom random;
 
     private final Map<DiskFault.Kind, Integer> counts = new TreeMap<>();
     private int drawn;
 
-    private BadDisks(ScenarioRun trial) {
-        this.trial = trial;
-        this.random = new SplittableRandom(trial.programme().seed());
+    private BadDisks(ScenarioRun run) {
+        this.run = run;
+        this.random = new SplittableRandom(run.runner().seed());
     }
 
     /** Every set of replicas in every site has one bad disk at a time, and clients should hardly notice. */
-    public static void oneAtATime(ScenarioRun trial) {
-        BadDisks disks = new BadDisks(trial);
-        trial.expectServed("with one bad disk at a time", disks.run(disks::oneInEachSet, 4), 0.99);
+    public static void oneAtATime(ScenarioRun run) {
+        BadDisks disks = new BadDisks(run);
+        run.expectServed("with one bad disk at a time", disks.run(disks::oneInEachSet, 4), 0.99);
     }
 
     /** Two replicas of the same rows go bad together, often beside a stale third. Their site may then refuse. */
-    public static void twoAtOnce(ScenarioRun trial) {
-        BadDisks disks = new BadDisks(trial);
-        trial.note("with two bad disks at once: " + disks.run(disks::twoInOneSet, 2));
+    public static void twoAtOnce(ScenarioRun run) {
+        BadDisks disks = new BadDisks(run);
+        run.note("with two bad disks at once: " + disks.run(disks::twoInOneSet, 2));
     }
 
     private Stats run(Supplier<List<DiskFault>> draw, int briefFaults) {
-        int wanted = trial.programme().diskFaults().orElse(trial.form().of(briefFaults, 40));
+        int wanted = run.runner().diskFaults().orElse(run.form().of(briefFaults, 40));
         Stats served = new Stats();
         for (int done = 0; done < wanted; ) {
             List<DiskFault> faults = draw.get();
             play(faults);
             done += faults.size();
             faults.forEach(fault -> counts.merge(fault.kind(), 1, Integer::sum));
-            Stats sample = trial.sample();
+            Stats sample = run.sample();
             served = served.plus(sample);
-            trial.note("%d faults so far; %s".formatted(done, sample));
+            run.note("%d faults so far; %s".formatted(done, sample));
         }
-        trial.note("faults: " + counts);
+        run.note("faults: " + counts);
         return served;
     }
 
     /** Tokens go round a site in the order of its nodes, so every third node shares no rows. */
     private List<DiskFault> oneInEachSet() {
         List<DiskFault> faults = new ArrayList<>();
-        for (String site : trial.sites()) {
-            List<ClusterProcess> nodes = trial.stage().nodes(site, "hot");
+        for (String site : run.sites()) {
+            List<ClusterProcess> nodes = run.stage().nodes(site, "hot");
             for (int index = random.nextInt(REPLICAS); index < nodes.size(); index += REPLICAS) {
                 faults.add(prepare(nodes, index));
             }
@@ -68,16 +68,16 @@ public final class BadDisks {
     }
 
     private List<DiskFault> twoInOneSet() {
-        String site = trial.sites().get(random.nextInt(trial.sites().size()));
-        List<ClusterProcess> nodes = trial.stage().nodes(site, "hot");
+        String site = run.sites().get(random.nextInt(run.sites().size()));
+        List<ClusterProcess> nodes = run.stage().nodes(site, "hot");
         int first = random.nextInt(nodes.size());
         List<DiskFault> faults = List.of(prepare(nodes, first), prepare(nodes, first + 1));
         if (random.nextInt(3) > 0) {
             ClusterProcess third = nodes.get((first + 2) % nodes.size());
-            trial.stage().kill(third);
-            trial.pass(2, 5);
-            trial.stage().revive(List.of(third));
-            trial.note(third.name() + " has missed some writes");
+            run.stage().kill(third);
+            run.pass(2, 5);
+            run.stage().revive(List.of(third));
+            run.note(third.name() + " has missed some writes");
         }
         return faults;
     }
@@ -88,24 +88,24 @@ public final class BadDisks {
         DiskFault.Kind kind = kinds[drawn < kinds.length ? drawn : random.nextInt(kinds.length)];
         drawn++;
         return DiskFault.prepare(
-                trial, random.split(), kind, nodes.get(index % nodes.size()), nodes.get((index + 1) % nodes.size()));
+                run, random.split(), kind, nodes.get(index % nodes.size()), nodes.get((index + 1) % nodes.size()));
     }
 
     private void play(List<DiskFault> faults) {
-        List<ClusterProcess> others = new ArrayList<>(trial.cluster().processes(ClusterProcess.Role.STORAGE));
+        List<ClusterProcess> others = new ArrayList<>(run.cluster().processes(ClusterProcess.Role.STORAGE));
         others.removeIf(node -> faults.stream().anyMatch(fault -> fault.befalls(node)));
-        Logs bystanders = new Logs(trial.cluster(), others);
+        Logs bystanders = new Logs(run.cluster(), others);
         if (faults.stream().anyMatch(fault -> fault.kind() == DiskFault.Kind.HINTS)) {
             // Longer than a write's timeout, after which it becomes a hint.
-            trial.cluster().cut(trial.lastSite());
-            trial.pass(7, 7);
+            run.cluster().cut(run.lastSite());
+            run.pass(7, 7);
         }
-        trial.pass(2, 2);
-        faults.forEach(fault -> trial.note(fault.strike()));
-        trial.cluster().heal();
+        run.pass(2, 2);
+        faults.forEach(fault -> run.note(fault.strike()));
+        run.cluster().heal();
         faults.forEach(DiskFault::restart);
         faults.forEach(DiskFault::awaitMended);
-        trial.endFaults();
-        trial.expect(!bystanders.contain("The disk is"), "a node with a good disk had to catch up");
+        run.endFaults();
+        run.expect(!bystanders.contain("The disk is"), "a node with a good disk had to catch up");
     }
 }

@@ -15,37 +15,37 @@ public final class CredentialChange {
     private CredentialChange() {}
 
     /** The stage has rendered the first of the three steps. */
-    public static void run(ScenarioRun trial) {
-        LocalCluster cluster = trial.cluster();
-        String site = trial.sites().get(0);
+    public static void run(ScenarioRun run) {
+        LocalCluster cluster = run.cluster();
+        String site = run.sites().get(0);
         RingConfig before = cluster.storage(site).rings().get("hot");
         for (int step = 1; step <= 3; step++) {
             if (step > 1) {
                 cluster.rotateCredentials();
             }
-            int promoted = trial.operators().promoted();
+            int promoted = run.operators().promoted();
             for (Role role : List.of(Role.STORAGE, Role.SERVER, Role.MOVER)) {
-                restartInTurn(trial, role);
+                restartInTurn(run, role);
             }
-            trial.expectServed("through step " + step, trial.sample(), 0.999);
-            trial.await("moves to go on", () -> trial.operators().promoted() > promoted);
-            trial.expect(
+            run.expectServed("through step " + step, run.sample(), 0.999);
+            run.await("moves to go on", () -> run.operators().promoted() > promoted);
+            run.expect(
                     admits(site, before) == (step < 3),
                     "after step " + step + " the old secret " + (step < 3 ? "is refused" : "still works"));
         }
     }
 
     /** One process of each site at a time. */
-    private static void restartInTurn(ScenarioRun trial, Role role) {
-        LocalCluster cluster = trial.cluster();
-        for (int turn = 0; turn < cluster.processes(role, trial.lastSite()).size(); turn++) {
+    private static void restartInTurn(ScenarioRun run, Role role) {
+        LocalCluster cluster = run.cluster();
+        for (int turn = 0; turn < cluster.processes(role, run.lastSite()).size(); turn++) {
             int index = turn;
-            List<ClusterProcess> members = trial.sites().stream()
+            List<ClusterProcess> members = run.sites().stream()
                     .map(site -> cluster.processes(role, site).get(index))
                     .toList();
             members.parallelStream().forEach(member -> cluster.terminate(member.name()));
-            trial.stage().revive(members);
-            trial.pass(3, 5);
+            run.stage().revive(members);
+            run.pass(3, 5);
         }
     }
 

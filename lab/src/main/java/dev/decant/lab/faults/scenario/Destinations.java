@@ -16,77 +16,77 @@ public final class Destinations {
 
     private Destinations() {}
 
-    public static void dead(ScenarioRun trial) {
-        Move move = startAndPause(trial);
-        trial.sites().forEach(site -> trial.stage().nodes(site, "cold").forEach(trial.stage()::kill));
-        copyInVain(trial, move);
-        trial.endFaults();
-        deadInOneSite(trial);
+    public static void dead(ScenarioRun run) {
+        Move move = startAndPause(run);
+        run.sites().forEach(site -> run.stage().nodes(site, "cold").forEach(run.stage()::kill));
+        copyInVain(run, move);
+        run.endFaults();
+        deadInOneSite(run);
     }
 
     /**
      * One site's destination is dead for a while after the copy, and the source's writes do not cross between sites.
      * Only that site's own sweep can then bring its latest writes along.
      */
-    private static void deadInOneSite(ScenarioRun trial) {
-        ScenarioTable subject = trial.subject(1);
-        List<ClusterProcess> destination = trial.stage().nodes(trial.lastSite(), "cold");
+    private static void deadInOneSite(ScenarioRun run) {
+        ScenarioTable subject = run.subject(1);
+        List<ClusterProcess> destination = run.stage().nodes(run.lastSite(), "cold");
         // The move goes no further than its copy while the destination lags.
-        trial.cluster().lag("cold", Duration.ofMinutes(10));
-        trial.pass(3, 3);
+        run.cluster().lag("cold", Duration.ofMinutes(10));
+        run.pass(3, 3);
         Move move = subject.await(
                 subject.start("cold", false),
                 "be copied in every site",
-                now -> trial.sites().stream().allMatch(site -> now.isConfirmed("created", site)));
-        trial.cluster().lag("hot", Duration.ofMinutes(10));
-        trial.pass(2, 5);
-        Logs logs = Logs.ofMovers(trial.cluster(), trial.lastSite());
-        destination.forEach(trial.stage()::kill);
-        trial.pass(4, 10);
-        trial.demand(!subject.status(move).reached("mirroring"), "the move was past its copy before the fault");
-        trial.cluster().lag("cold", Duration.ZERO);
-        trial.stage().revive(destination);
+                now -> run.sites().stream().allMatch(site -> now.isConfirmed("created", site)));
+        run.cluster().lag("hot", Duration.ofMinutes(10));
+        run.pass(2, 5);
+        Logs logs = Logs.ofMovers(run.cluster(), run.lastSite());
+        destination.forEach(run.stage()::kill);
+        run.pass(4, 10);
+        run.demand(!subject.status(move).reached("mirroring"), "the move was past its copy before the fault");
+        run.cluster().lag("cold", Duration.ZERO);
+        run.stage().revive(destination);
         subject.await(move, "purged");
         long found = logs.sweepsThatFoundRows(move);
-        trial.note(found + " sweeps in " + trial.lastSite() + " found rows that its destination had missed");
-        trial.demand(found > 0, "no sweep found rows in the site whose destination was dead");
-        trial.load().audit();
+        run.note(found + " sweeps in " + run.lastSite() + " found rows that its destination had missed");
+        run.demand(found > 0, "no sweep found rows in the site whose destination was dead");
+        run.load().audit();
     }
 
-    public static void full(ScenarioRun trial) {
-        ClusterProcess node = trial.stage().nodes(trial.lastSite(), "cold").get(0);
-        Disk disk = trial.stage().smallDisk(node);
-        Move move = startAndPause(trial);
-        Disks.whileFull(trial, node, disk, () -> copyInVain(trial, move));
+    public static void full(ScenarioRun run) {
+        ClusterProcess node = run.stage().nodes(run.lastSite(), "cold").get(0);
+        Disk disk = run.stage().smallDisk(node);
+        Move move = startAndPause(run);
+        Disks.whileFull(run, node, disk, () -> copyInVain(run, move));
     }
 
     /** A site's paused movers hold the move back, so that the copy cannot win the race with the fault. */
-    private static Move startAndPause(ScenarioRun trial) {
-        ScenarioTable subject = trial.subject(0);
+    private static Move startAndPause(ScenarioRun run) {
+        ScenarioTable subject = run.subject(0);
         List<ClusterProcess> movers =
-                trial.cluster().processes(Role.MOVER, trial.sites().get(0));
-        movers.forEach(mover -> trial.cluster().pause(mover.name()));
+                run.cluster().processes(Role.MOVER, run.sites().get(0));
+        movers.forEach(mover -> run.cluster().pause(mover.name()));
         Move move = subject.tell(subject.start("cold", true), "pause");
-        movers.forEach(mover -> trial.cluster().resume(mover.name()));
-        trial.pass(1, 30);
-        trial.expect(!subject.status(move).reached("mirroring"), "a paused move went on");
+        movers.forEach(mover -> run.cluster().resume(mover.name()));
+        run.pass(1, 30);
+        run.expect(!subject.status(move).reached("mirroring"), "a paused move went on");
         return move;
     }
 
-    private static void copyInVain(ScenarioRun trial, Move move) {
-        ScenarioTable subject = trial.subject(0);
-        Stats normal = trial.sample();
+    private static void copyInVain(ScenarioRun run, Move move) {
+        ScenarioTable subject = run.subject(0);
+        Stats normal = run.sample();
         subject.tell(move, "resume");
-        trial.pass(8, 60);
+        run.pass(8, 60);
         Move stuck = subject.await(
                 move, "say what it waits for", now -> !now.waitingFor().isEmpty());
-        trial.note("the move is " + stuck.state() + ", and waits for: " + stuck.waitingFor());
-        trial.expect(!stuck.reached("mirroring"), "the move came to depend on a destination that takes no writes");
+        run.note("the move is " + stuck.state() + ", and waits for: " + stuck.waitingFor());
+        run.expect(!stuck.reached("mirroring"), "the move came to depend on a destination that takes no writes");
         Move cancel = subject.await(subject.cancel(move), "promoted");
-        trial.note("its cancel is " + cancel.state());
-        Stats stats = trial.sample();
-        trial.expectServed("while the destination was out", stats, 1);
-        trial.demand(
+        run.note("its cancel is " + cancel.state());
+        Stats stats = run.sample();
+        run.expectServed("while the destination was out", stats, 1);
+        run.demand(
                 stats.writes().millisAt(99) <= 3 * normal.writes().millisAt(99),
                 "writes slowed down: " + stats + " against " + normal);
     }

@@ -40,7 +40,7 @@ final class DiskFault {
     private static final int SPARE_MIB_WHEN_FILLING = 16;
     private static final int SPARE_MIB_AFTERWARDS = 2048;
 
-    private final ScenarioRun trial;
+    private final ScenarioRun run;
     private final LocalCluster cluster;
     private final RandomGenerator random;
     private final ClusterProcess node;
@@ -49,9 +49,9 @@ final class DiskFault {
     private Path copy;
     private Path damaged;
 
-    private DiskFault(ScenarioRun trial, RandomGenerator random, Kind kind, ClusterProcess node) {
-        this.trial = trial;
-        this.cluster = trial.cluster();
+    private DiskFault(ScenarioRun run, RandomGenerator random, Kind kind, ClusterProcess node) {
+        this.run = run;
+        this.cluster = run.cluster();
         this.random = random;
         this.node = node;
         this.disk = new Disk(node);
@@ -60,13 +60,13 @@ final class DiskFault {
 
     /** Does what must come before, and is no fault yet. */
     static DiskFault prepare(
-            ScenarioRun trial, RandomGenerator random, Kind kind, ClusterProcess node, ClusterProcess neighbour) {
-        DiskFault fault = new DiskFault(trial, random, kind, node);
+            ScenarioRun run, RandomGenerator random, Kind kind, ClusterProcess node, ClusterProcess neighbour) {
+        DiskFault fault = new DiskFault(run, random, kind, node);
         if (fault.kind == Kind.FULL && !Disk.canMount(Path.of(node.dataDir() + ".trial"))) {
             fault.kind = Kind.DATA;
         }
         switch (fault.kind) {
-            case FULL -> trial.stage().smallDisk(node);
+            case FULL -> run.stage().smallDisk(node);
             case OLD -> fault.copy(node);
             case FOREIGN -> fault.copy(neighbour);
             default -> {}
@@ -93,14 +93,14 @@ final class DiskFault {
         switch (kind) {
             case FULL -> {
                 disk.resize(SPARE_MIB_WHEN_FILLING);
-                trial.expect(disk.fill() < 1 << 20, "the disk did not fill");
+                run.expect(disk.fill() < 1 << 20, "the disk did not fill");
             }
             case OLD, FOREIGN -> {
-                trial.stage().kill(node);
+                run.stage().kill(node);
                 disk.putBack(copy);
             }
             case EMPTY -> {
-                trial.stage().kill(node);
+                run.stage().kill(node);
                 disk.empty();
             }
             default -> {
@@ -124,7 +124,7 @@ final class DiskFault {
             if (Disk.flip(damaged, offset, random.nextInt(1, 256))) {
                 // The commit log is read only at a start, so its damage would otherwise show in a later round.
                 if (kind == Kind.COMMIT_LOG || random.nextBoolean()) {
-                    trial.stage().kill(node);
+                    run.stage().kill(node);
                 }
                 return "byte %d of %s%s"
                         .formatted(
@@ -162,28 +162,28 @@ final class DiskFault {
     /** A node whose damage came while it ran gets no help, and must not end. */
     void restart() {
         if (kind == Kind.FULL) {
-            trial.pass(4, 8);
-            trial.stage().kill(node);
+            run.pass(4, 8);
+            run.stage().kill(node);
             disk.makeRoom();
             disk.resize(SPARE_MIB_AFTERWARDS);
         } else if (kind == Kind.FOREIGN) {
             Logs logs = new Logs(cluster, List.of(node));
             cluster.start(node.name());
-            trial.await(node.name() + " to refuse its neighbour's disk", () -> logs.contain("is the disk of"));
-            trial.stage().kill(node);
+            run.await(node.name() + " to refuse its neighbour's disk", () -> logs.contain("is the disk of"));
+            run.stage().kill(node);
             disk.empty();
         }
-        if (trial.stage().wasKilled(node)) {
+        if (run.stage().wasKilled(node)) {
             cluster.start(node.name());
         }
     }
 
     void awaitMended() {
         if (isOfATable()) {
-            trial.await(damaged + " to be set aside or compacted", () -> Files.notExists(damaged));
+            run.await(damaged + " to be set aside or compacted", () -> Files.notExists(damaged));
         }
         // A node sets a file aside just before it closes its ports.
-        trial.pass(1, 1);
+        run.pass(1, 1);
         cluster.awaitReady(node.name());
     }
 }

@@ -37,44 +37,44 @@ public final class GhostPromotion {
 
     private GhostPromotion() {}
 
-    public static void run(ScenarioRun trial) {
-        ScenarioTable early = trial.subject(0);
-        ScenarioTable late = trial.subject(1);
+    public static void run(ScenarioRun run) {
+        ScenarioTable early = run.subject(0);
+        ScenarioTable late = run.subject(1);
         Move first = early.start("cold", true);
         Move second = late.start("cold", true);
         early.await(first, "consistent");
         late.await(second, "consistent");
 
-        List<ClusterProcess> nodes = trial.stage().nodes(trial.sites().get(0), "hot");
+        List<ClusterProcess> nodes = run.stage().nodes(run.sites().get(0), "hot");
         ClusterProcess haunted = nodes.get(2);
         MetadataRow ghost;
-        try (Cql cql = new Cql(trial.stage(), nodes.get(0))) {
+        try (Cql cql = new Cql(run.stage(), nodes.get(0))) {
             ghost = promotionOf(cql, first);
-            plant(trial, cql, haunted, Map.of(first, ghost, second, promotionOf(cql, second)));
+            plant(run, cql, haunted, Map.of(first, ghost, second, promotionOf(cql, second)));
         }
         late.await(late.cancel(second), "purged");
         Move further = late.await(late.start("cold", true), "consistent");
 
         // Another site's movers are paused, so that the cancel cannot finish before the ghost comes out.
-        List<ClusterProcess> movers = trial.cluster().processes(Role.MOVER, trial.lastSite());
-        movers.forEach(mover -> trial.cluster().pause(mover.name()));
+        List<ClusterProcess> movers = run.cluster().processes(Role.MOVER, run.lastSite());
+        movers.forEach(mover -> run.cluster().pause(mover.name()));
         Move cancel = early.cancel(first);
-        trial.expect(!isIn(trial, nodes.get(0), first, ghost), "the promotion came out before its replica was back");
-        trial.stage().revive(List.of(haunted));
-        trial.await("the promotion to come out", () -> isIn(trial, nodes.get(0), first, ghost));
-        trial.load().repair();
-        trial.expect(
-                isIn(trial, trial.stage().nodes(trial.lastSite(), "hot").get(0), first, ghost),
+        run.expect(!isIn(run, nodes.get(0), first, ghost), "the promotion came out before its replica was back");
+        run.stage().revive(List.of(haunted));
+        run.await("the promotion to come out", () -> isIn(run, nodes.get(0), first, ghost));
+        run.load().repair();
+        run.expect(
+                isIn(run, run.stage().nodes(run.lastSite(), "hot").get(0), first, ghost),
                 "the promotion did not reach the other sites");
-        trial.expect(!early.status(cancel).reached("promoted"), "the cancel did not wait for every site");
-        trial.note("the promotion is out in every site, under a cancel that is "
+        run.expect(!early.status(cancel).reached("promoted"), "the cancel did not wait for every site");
+        run.note("the promotion is out in every site, under a cancel that is "
                 + early.status(cancel).state());
 
         // Long enough for every server to serve from the storage that the ghost promoted.
-        trial.pass(3, 25);
-        movers.forEach(mover -> trial.cluster().resume(mover.name()));
+        run.pass(3, 25);
+        movers.forEach(mover -> run.cluster().resume(mover.name()));
         late.tell(further, "promote");
-        trial.expect(early.await(cancel, "purged").to().equals(first.from()), "the cancel did not go back");
+        run.expect(early.await(cancel, "purged").to().equals(first.from()), "the cancel did not go back");
         late.await(further, "purged");
     }
 
@@ -88,7 +88,7 @@ public final class GhostPromotion {
                 .orElseThrow();
     }
 
-    private static void plant(ScenarioRun trial, Cql cql, ClusterProcess node, Map<Move, MetadataRow> ghosts) {
+    private static void plant(ScenarioRun run, Cql cql, ClusterProcess node, Map<Move, MetadataRow> ghosts) {
         cql.define("CREATE KEYSPACE %s WITH replication = {'class': 'NetworkTopologyStrategy', '%s': 3}"
                 .formatted(SCRATCH, node.site()));
         cql.define("CREATE TABLE " + SCRATCH
@@ -103,22 +103,22 @@ public final class GhostPromotion {
                                 ByteUtils.toHexString(line.value()),
                                 partition(move),
                                 line.key())));
-        trial.await("the promotions to be in a file", () -> {
+        run.await("the promotions to be in a file", () -> {
             cql.run("BEGIN UNLOGGED BATCH " + String.join(" ", updates) + " APPLY BATCH");
             RetryingCalls.sleep(Duration.ofSeconds(2));
             return files(node, SCRATCH).stream()
                     .anyMatch(file -> file.toString().endsWith("TOC.txt"));
         });
-        trial.stage().kill(node);
+        run.stage().kill(node);
         Path catalog = tableFolder(node, CATALOG);
         for (Path file : files(node, SCRATCH)) {
             copy(file, catalog.resolve(file.getFileName()));
         }
-        trial.note("two promotions lie on " + node.name() + " alone");
+        run.note("two promotions lie on " + node.name() + " alone");
     }
 
-    private static boolean isIn(ScenarioRun trial, ClusterProcess node, Move move, MetadataRow ghost) {
-        try (Cql cql = new Cql(trial.stage(), node)) {
+    private static boolean isIn(ScenarioRun run, ClusterProcess node, Move move, MetadataRow ghost) {
+        try (Cql cql = new Cql(run.stage(), node)) {
             return lines(cql, move).stream().anyMatch(line -> line.key().equals(ghost.key()));
         }
     }

@@ -11,16 +11,12 @@ final class MoverPauses {
 
     private MoverPauses() {}
 
-    static void pause(ScenarioRun trial, String site) {
-        trial.cluster()
-                .processes(Role.MOVER, site)
-                .forEach(mover -> trial.cluster().pause(mover.name()));
+    static void pause(ScenarioRun run, String site) {
+        run.cluster().processes(Role.MOVER, site).forEach(mover -> run.cluster().pause(mover.name()));
     }
 
-    static void resume(ScenarioRun trial, String site) {
-        trial.cluster()
-                .processes(Role.MOVER, site)
-                .forEach(mover -> trial.cluster().resume(mover.name()));
+    static void resume(ScenarioRun run, String site) {
+        run.cluster().processes(Role.MOVER, site).forEach(mover -> run.cluster().resume(mover.name()));
     }
 
     /**
@@ -28,15 +24,15 @@ final class MoverPauses {
      *
      * @param start orders the moves in the last site, whose movers then let them out of the queue
      */
-    static void holdLastSiteAfterCreated(ScenarioRun trial, Runnable start, Supplier<List<Move>> statuses) {
-        String last = trial.lastSite();
-        List<String> others = trial.sites().subList(0, trial.sites().size() - 1);
-        others.forEach(site -> pause(trial, site));
+    static void holdLastSiteAfterCreated(ScenarioRun run, Runnable start, Supplier<List<Move>> statuses) {
+        String last = run.lastSite();
+        List<String> others = run.sites().subList(0, run.sites().size() - 1);
+        others.forEach(site -> pause(run, site));
         start.run();
-        trial.await(
+        run.await(
                 last + " to confirm created",
                 () -> statuses.get().stream().allMatch(move -> move.isConfirmed("created", last)));
-        pause(trial, last);
-        others.forEach(site -> resume(trial, site));
+        pause(run, last);
+        others.forEach(site -> resume(run, site));
     }
 }

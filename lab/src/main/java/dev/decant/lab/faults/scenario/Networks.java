@@ -18,19 +18,19 @@ public final class Networks {
 
     private Networks() {}
 
-    public static void lag(ScenarioRun trial) {
-        lag(trial, Duration.ofSeconds(trial.form().of(8, 30)), trial.form().of(1, 3));
-        if (trial.form() == ScenarioLength.LONG) {
-            trial.endFaults();
-            trial.sample();
-            trial.cluster().delay(Duration.ofSeconds(60));
-            trial.pass(0, 100);
-            trial.expectServed("with the catalog 30 s behind as well", trial.sample(), 0.999);
+    public static void lag(ScenarioRun run) {
+        lag(run, Duration.ofSeconds(run.form().of(8, 30)), run.form().of(1, 3));
+        if (run.form() == ScenarioLength.LONG) {
+            run.endFaults();
+            run.sample();
+            run.cluster().delay(Duration.ofSeconds(60));
+            run.pass(0, 100);
+            run.expectServed("with the catalog 30 s behind as well", run.sample(), 0.999);
         }
     }
 
-    public static void longLag(ScenarioRun trial) {
-        lag(trial, Duration.ofMinutes(10), 1);
+    public static void longLag(ScenarioRun run) {
+        lag(run, Duration.ofMinutes(10), 1);
     }
 
     /**
@@ -38,122 +38,122 @@ public final class Networks {
      * is ordered during the lag. The destination's lag ends first, so the caught move, which retains nothing, purges its
      * source before other sites' writes to it have arrived.
      */
-    private static void lag(ScenarioRun trial, Duration lag, int times) {
-        ScenarioTable caught = trial.subject(0);
-        ScenarioTable later = trial.subject(1);
-        Move mirroring = startAndHoldAtMirroring(trial, caught);
-        trial.sample();
-        trial.cluster().lag("hot", lag);
-        trial.cluster().lag("cold", lag);
+    private static void lag(ScenarioRun run, Duration lag, int times) {
+        ScenarioTable caught = run.subject(0);
+        ScenarioTable later = run.subject(1);
+        Move mirroring = startAndHoldAtMirroring(run, caught);
+        run.sample();
+        run.cluster().lag("hot", lag);
+        run.cluster().lag("cold", lag);
         long began = System.nanoTime();
-        trial.pass(2, 5);
-        Logs logs = Logs.ofMovers(trial.cluster(), trial.lastSite());
-        MoverPauses.resume(trial, trial.lastSite());
+        run.pass(2, 5);
+        Logs logs = Logs.ofMovers(run.cluster(), run.lastSite());
+        MoverPauses.resume(run, run.lastSite());
         Move ordered = later.start("cold", false);
         caught.await(mirroring, "copied");
         long found = logs.sweepsThatFoundRows(mirroring);
-        trial.note(found + " sweeps carried rows to a lagging destination");
-        trial.demand(found > 0, "no sweep carried rows to a lagging destination");
+        run.note(found + " sweeps carried rows to a lagging destination");
+        run.demand(found > 0, "no sweep carried rows to a lagging destination");
 
         RetryingCalls.sleep(lag.multipliedBy(times).plus(lag.dividedBy(10)).minusNanos(System.nanoTime() - began));
         for (Move move : List.of(caught.status(mirroring), later.status(ordered))) {
-            trial.note("a move is " + move.state() + ", and waits for: " + move.waitingFor());
-            trial.expect(move.isOver() || !move.waitingFor().isEmpty(), "a move does not say what it waits for");
+            run.note("a move is " + move.state() + ", and waits for: " + move.waitingFor());
+            run.expect(move.isOver() || !move.waitingFor().isEmpty(), "a move does not say what it waits for");
         }
-        trial.expectServed("during the lag", trial.sample(), 1);
+        run.expectServed("during the lag", run.sample(), 1);
 
-        trial.cluster().lag("cold", Duration.ZERO);
+        run.cluster().lag("cold", Duration.ZERO);
         caught.await(mirroring, "purged");
-        trial.cluster().lag("hot", Duration.ZERO);
+        run.cluster().lag("hot", Duration.ZERO);
         long ended = System.nanoTime();
-        trial.rest();
+        run.rest();
         later.await(ordered, "purged");
         Duration took = Duration.ofNanos(System.nanoTime() - ended);
-        trial.note("every move had ended %.1f s after the lag".formatted(took.toMillis() / 1e3));
-        trial.demand(took.compareTo(Duration.ofMinutes(2)) < 0, "moves took over 2 minutes after the lag");
-        trial.expectServed("after the lag", trial.sample(), 1);
-        trial.resume();
+        run.note("every move had ended %.1f s after the lag".formatted(took.toMillis() / 1e3));
+        run.demand(took.compareTo(Duration.ofMinutes(2)) < 0, "moves took over 2 minutes after the lag");
+        run.expectServed("after the lag", run.sample(), 1);
+        run.resume();
     }
 
-    private static Move startAndHoldAtMirroring(ScenarioRun trial, ScenarioTable subject) {
+    private static Move startAndHoldAtMirroring(ScenarioRun run, ScenarioTable subject) {
         List<Move> started = new ArrayList<>();
         MoverPauses.holdLastSiteAfterCreated(
-                trial,
-                () -> started.add(subject.in(trial.lastSite()).start("cold", false)),
+                run,
+                () -> started.add(subject.in(run.lastSite()).start("cold", false)),
                 () -> List.of(subject.status(started.get(0))));
         return subject.await(started.get(0), "mirroring");
     }
 
     /** A site is cut off. It serves on, and moves wait for it and say so. */
-    public static void cut(ScenarioRun trial) {
-        String site = trial.lastSite();
-        trial.pass(0, 30);
-        trial.sample();
-        trial.cluster().cut(site);
-        ScenarioTable subject = trial.subject(0);
+    public static void cut(ScenarioRun run) {
+        String site = run.lastSite();
+        run.pass(0, 30);
+        run.sample();
+        run.cluster().cut(site);
+        ScenarioTable subject = run.subject(0);
         Move move = subject.start("cold", false);
-        trial.pass(10, 600);
+        run.pass(10, 600);
         Move waiting = subject.await(
                 move, "name the site that it waits for", now -> now.waitingFor().contains(site));
-        trial.note("a move is " + waiting.state() + ", and waits for: " + waiting.waitingFor());
-        trial.expect(!waiting.reached("mirroring"), "a move went on without " + site);
-        Stats during = trial.sample();
-        trial.expectServed("in the site that was cut off", during.in(site), 0.999);
-        trial.expectServed("in all sites", during, 0.999);
+        run.note("a move is " + waiting.state() + ", and waits for: " + waiting.waitingFor());
+        run.expect(!waiting.reached("mirroring"), "a move went on without " + site);
+        Stats during = run.sample();
+        run.expectServed("in the site that was cut off", during.in(site), 0.999);
+        run.expectServed("in all sites", during, 0.999);
 
-        trial.cluster().heal();
+        run.cluster().heal();
         long healed = System.nanoTime();
         subject.await(move, "purged");
-        trial.note("it was purged %.1f s after healing".formatted((System.nanoTime() - healed) / 1e9));
-        trial.pass(0, 30);
-        trial.expectServed("after healing", trial.sample(), 0.999);
+        run.note("it was purged %.1f s after healing".formatted((System.nanoTime() - healed) / 1e9));
+        run.pass(0, 30);
+        run.expectServed("after healing", run.sample(), 0.999);
     }
 
     /** Cuts come and go, some of them one-way, some too brief for Cassandra to notice and some long enough to lose bytes. */
-    public static void flapping(ScenarioRun trial) {
-        for (int round = 0; round < trial.form().of(6, 24); round++) {
-            String cut = cutSomething(trial, round % 2 == 0);
+    public static void flapping(ScenarioRun run) {
+        for (int round = 0; round < run.form().of(6, 24); round++) {
+            String cut = cutSomething(run, round % 2 == 0);
             int seconds = round % 12 == 10 || round % 12 == 11
                     ? 35
-                    : trial.random().nextInt(1, trial.form().of(3, 8));
+                    : run.random().nextInt(1, run.form().of(3, 8));
             RetryingCalls.sleep(Duration.ofSeconds(seconds));
-            trial.cluster().heal();
-            trial.note(cut + " for " + seconds + " s");
+            run.cluster().heal();
+            run.note(cut + " for " + seconds + " s");
             RetryingCalls.sleep(
-                    Duration.ofMillis(trial.random().nextInt(200, trial.form().of(1500, 4000))));
+                    Duration.ofMillis(run.random().nextInt(200, run.form().of(1500, 4000))));
         }
-        trial.expectServed("while links flapped", trial.sample(), 0.999);
+        run.expectServed("while links flapped", run.sample(), 0.999);
     }
 
-    static String cutSomething(ScenarioRun trial, boolean oneWay) {
-        String site = trial.sites().get(trial.random().nextInt(trial.sites().size()));
+    static String cutSomething(ScenarioRun run, boolean oneWay) {
+        String site = run.sites().get(run.random().nextInt(run.sites().size()));
         if (!oneWay) {
-            trial.cluster().cut(site);
+            run.cluster().cut(site);
             return site + " was cut off";
         }
-        boolean mute = trial.random().nextBoolean();
-        for (String other : trial.sites()) {
-            trial.cluster().cutOneWay(mute ? site : other, mute ? other : site);
+        boolean mute = run.random().nextBoolean();
+        for (String other : run.sites()) {
+            run.cluster().cutOneWay(mute ? site : other, mute ? other : site);
         }
         return site + (mute ? " could not be heard" : " could not hear");
     }
 
     /** Every server's and mover's clock is off by minutes, each differently, and jumps again and again. */
-    public static void clocks(ScenarioRun trial) {
-        int before = trial.operators().promoted();
-        for (int round = trial.form().of(3, 10); round > 0; round--) {
-            skewAll(trial);
-            trial.pass(3, 12);
+    public static void clocks(ScenarioRun run) {
+        int before = run.operators().promoted();
+        for (int round = run.form().of(3, 10); round > 0; round--) {
+            skewAll(run);
+            run.pass(3, 12);
         }
-        trial.note((trial.operators().promoted() - before) + " moves were promoted meanwhile");
-        trial.expectServed("with clocks off by up to 10 minutes", trial.sample(), 0.999);
+        run.note((run.operators().promoted() - before) + " moves were promoted meanwhile");
+        run.expectServed("with clocks off by up to 10 minutes", run.sample(), 0.999);
     }
 
-    static void skewAll(ScenarioRun trial) {
-        for (ClusterProcess member : trial.cluster().processes()) {
+    static void skewAll(ScenarioRun run) {
+        for (ClusterProcess member : run.cluster().processes()) {
             if (member.role() != Role.STORAGE) {
-                trial.cluster()
-                        .skew(member.name(), Duration.ofSeconds(trial.random().nextInt(-600, 600)));
+                run.cluster()
+                        .skew(member.name(), Duration.ofSeconds(run.random().nextInt(-600, 600)));
             }
         }
     }

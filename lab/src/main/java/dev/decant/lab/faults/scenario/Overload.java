@@ -10,50 +10,50 @@ public final class Overload {
 
     private Overload() {}
 
-    public static void run(ScenarioRun trial) {
-        trial.pass(0, 30);
-        double capacity = findCapacity(trial);
-        int seconds = trial.form().of(5, 45);
-        trial.traffic().rate(3 * capacity);
-        trial.sample();
-        trial.pass(seconds, seconds);
-        Stats crush = trial.sample();
-        trial.traffic().rate(trial.rate());
+    public static void run(ScenarioRun run) {
+        run.pass(0, 30);
+        double capacity = findCapacity(run);
+        int seconds = run.form().of(5, 45);
+        run.traffic().rate(3 * capacity);
+        run.sample();
+        run.pass(seconds, seconds);
+        Stats crush = run.sample();
+        run.traffic().rate(run.rate());
         double served = served(crush) / seconds;
-        trial.note("offered %.0f a second, three times capacity, and served %.0f: %s"
+        run.note("offered %.0f a second, three times capacity, and served %.0f: %s"
                 .formatted(3 * capacity, served, crush));
-        trial.demand(served < 2.5 * capacity, "the cluster was not overloaded");
-        trial.demand(served > 0.3 * capacity, "under overload the cluster served less than a third of what it can");
+        run.demand(served < 2.5 * capacity, "the cluster was not overloaded");
+        run.demand(served > 0.3 * capacity, "under overload the cluster served less than a third of what it can");
 
-        trial.demand(
+        run.demand(
                 crush.failures().containsKey("429 overloaded"),
                 "the excess was left waiting, and never refused with a 429");
 
         long eased = System.nanoTime();
-        trial.await("the cluster to recover", () -> {
-            trial.pass(2, 2);
-            Stats now = trial.sample();
+        run.await("the cluster to recover", () -> {
+            run.pass(2, 2);
+            Stats now = run.sample();
             return now.requests() > 0 && now.failed() == 0 && now.millisAt(50) < 1000;
         });
         double recovery = (System.nanoTime() - eased) / 1e9;
-        trial.note("recovered within %.0f s".formatted(recovery));
-        trial.demand(recovery < 60, "recovery took over a minute");
-        trial.pass(2, 20);
-        trial.expectServed("after recovery", trial.sample(), 0.999);
+        run.note("recovered within %.0f s".formatted(recovery));
+        run.demand(recovery < 60, "recovery took over a minute");
+        run.pass(2, 20);
+        run.expectServed("after recovery", run.sample(), 0.999);
     }
 
     /** Raises the rate until the cluster falls behind, and returns the most that it served in a second. */
-    private static double findCapacity(ScenarioRun trial) {
+    private static double findCapacity(ScenarioRun run) {
         double best = 0;
-        double rate = trial.rate();
+        double rate = run.rate();
         do {
-            rate *= trial.form().of(2.0, 1.3);
-            trial.traffic().rate(rate);
-            trial.sample();
-            trial.pass(STEP_SECONDS, 2 * STEP_SECONDS);
-            best = Math.max(best, served(trial.sample()) / trial.form().of(STEP_SECONDS, 2 * STEP_SECONDS));
+            rate *= run.form().of(2.0, 1.3);
+            run.traffic().rate(rate);
+            run.sample();
+            run.pass(STEP_SECONDS, 2 * STEP_SECONDS);
+            best = Math.max(best, served(run.sample()) / run.form().of(STEP_SECONDS, 2 * STEP_SECONDS));
         } while (best > 0.7 * rate);
-        return Math.max(best, trial.rate());
+        return Math.max(best, run.rate());
     }
 
     private static double served(Stats stats) {

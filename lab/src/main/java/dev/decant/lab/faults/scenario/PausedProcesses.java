@@ -28,67 +28,67 @@ public final class PausedProcesses {
     private PausedProcesses() {}
 
     /** In each site a server is paused or isolated as a move is at some step, and comes back after the purge. */
-    public static void staleServers(ScenarioRun trial) {
-        for (int round = trial.form().of(2, 8); round > 0; round--) {
-            nap(trial, round % 2);
+    public static void staleServers(ScenarioRun run) {
+        for (int round = run.form().of(2, 8); round > 0; round--) {
+            shortPause(run, round % 2);
         }
         int turn = 0;
-        for (String step : trial.form().of(List.of("created", "promoted"), STEPS)) {
-            List<ClusterProcess> sleepers = new ArrayList<>();
-            Logs logs = new Logs(trial.cluster());
-            trial.demand(trial.catchMoveIn(step), "no move was seen at " + step);
-            List<String> states = trial.operators().latest().stream()
+        for (String step : run.form().of(List.of("created", "promoted"), STEPS)) {
+            List<ClusterProcess> pausedOnes = new ArrayList<>();
+            Logs logs = new Logs(run.cluster());
+            run.demand(run.catchMoveIn(step), "no move was seen at " + step);
+            List<String> states = run.operators().latest().stream()
                     .map(Move::state)
                     .distinct()
                     .toList();
-            for (String site : trial.sites()) {
+            for (String site : run.sites()) {
                 ClusterProcess server =
-                        trial.cluster().processes(Role.SERVER, site).get(turn % 2);
+                        run.cluster().processes(Role.SERVER, site).get(turn % 2);
                 Consumer<String> silence =
-                        (turn + sleepers.size()) % 2 == 0 ? trial.cluster()::pause : trial.cluster()::isolate;
+                        (turn + pausedOnes.size()) % 2 == 0 ? run.cluster()::pause : run.cluster()::isolate;
                 silence.accept(server.name());
-                sleepers.add(server);
+                pausedOnes.add(server);
             }
-            ScenarioTable subject = trial.subject(turn++ % 2);
+            ScenarioTable subject = run.subject(turn++ % 2);
             subject.await(subject.start(turn % 4 < 2 ? "cold" : "hot", false), "purged");
-            trial.expect(!logs.events("handshake-outwaited").isEmpty(), "no handshake had to outwait a lease");
-            wake(trial, sleepers);
-            trial.note("servers slept from moves at %s until after a purge; %s".formatted(states, trial.sample()));
+            run.expect(!logs.events("handshake-outwaited").isEmpty(), "no handshake had to outwait a lease");
+            wake(run, pausedOnes);
+            run.note("servers slept from moves at %s until after a purge; %s".formatted(states, run.sample()));
         }
     }
 
     /** Long enough for a move, but not for a lease to lapse: only the handshake keeps these servers from being stale. */
-    private static void nap(ScenarioRun trial, int which) {
-        List<ClusterProcess> nappers = trial.sites().stream()
-                .map(site -> trial.cluster().processes(Role.SERVER, site).get(which))
+    private static void shortPause(ScenarioRun run, int which) {
+        List<ClusterProcess> nappers = run.sites().stream()
+                .map(site -> run.cluster().processes(Role.SERVER, site).get(which))
                 .toList();
-        Duration nap = trial.stage().lease().multipliedBy(2).dividedBy(3);
-        ScenarioTable subject = trial.subject(which);
-        Logs logs = new Logs(trial.cluster());
+        Duration shortPause = run.stage().lease().multipliedBy(2).dividedBy(3);
+        ScenarioTable subject = run.subject(which);
+        Logs logs = new Logs(run.cluster());
         Move move = subject.start("hot", false);
-        nappers.forEach(server -> trial.cluster().pause(server.name()));
-        RetryingCalls.sleep(nap);
-        wake(trial, nappers);
-        trial.pass(1, 2);
+        nappers.forEach(server -> run.cluster().pause(server.name()));
+        RetryingCalls.sleep(shortPause);
+        wake(run, nappers);
+        run.pass(1, 2);
         Duration waited = logs.longestHandshake();
-        trial.note("in a nap of %d ms, a handshake waited %d ms".formatted(nap.toMillis(), waited.toMillis()));
-        trial.demand(waited.compareTo(nap.dividedBy(2)) >= 0, "no handshake waited for a napping server");
+        run.note("in a nap of %d ms, a handshake waited %d ms".formatted(shortPause.toMillis(), waited.toMillis()));
+        run.demand(waited.compareTo(shortPause.dividedBy(2)) >= 0, "no handshake waited for a napping server");
         subject.await(move, "purged");
     }
 
     /** Requests wait in the sleepers' sockets, and are the first that they see on waking. */
-    private static void wake(ScenarioRun trial, List<ClusterProcess> sleepers) {
+    private static void wake(ScenarioRun run, List<ClusterProcess> pausedOnes) {
         List<CompletableFuture<?>> waiting = new ArrayList<>();
-        sleepers.forEach(server -> waiting.addAll(askOfEveryTable(trial, server)));
+        pausedOnes.forEach(server -> waiting.addAll(askOfEveryTable(run, server)));
         RetryingCalls.sleep(Duration.ofMillis(200));
-        trial.endFaults();
+        run.endFaults();
         waiting.forEach(CompletableFuture::join);
     }
 
-    private static List<CompletableFuture<?>> askOfEveryTable(ScenarioRun trial, ClusterProcess server) {
-        Client client = trial.load().clients().get(trial.sites().indexOf(server.site()));
+    private static List<CompletableFuture<?>> askOfEveryTable(ScenarioRun run, ClusterProcess server) {
+        Client client = run.load().clients().get(run.sites().indexOf(server.site()));
         List<CompletableFuture<?>> answers = new ArrayList<>();
-        for (int table = 0; table < trial.load().tables().size(); table++) {
+        for (int table = 0; table < run.load().tables().size(); table++) {
             // The first keys are always changing. The others are not, so that no later write hides a lost one.
             for (int key : List.of(0, 1, 18, 19)) {
                 answers.add(client.send(
@@ -99,21 +99,21 @@ public final class PausedProcesses {
     }
 
     /** A mover of each site stops in the middle of its work, and wakes when that move is long cancelled and purged. */
-    public static void wokenMover(ScenarioRun trial) {
+    public static void wokenMover(ScenarioRun run) {
         int turn = 0;
-        for (String step : trial.form()
+        for (String step : run.form()
                 .of(
                         List.of("created"),
                         List.of("created", "created", "mirroring", "mirroring", "copied", "consistent"))) {
             int which = turn++ % 2;
-            List<ScenarioTable> subjects = List.of(trial.subject(0), trial.subject(1));
+            List<ScenarioTable> subjects = List.of(run.subject(0), run.subject(1));
             List<Move> moves = subjects.stream()
                     .map(subject -> subject.start("cold", true))
                     .toList();
             Move caught = subjects.get(0).await(moves.get(0), step);
-            trial.sites()
-                    .forEach(site -> trial.cluster()
-                            .pause(trial.cluster()
+            run.sites()
+                    .forEach(site -> run.cluster()
+                            .pause(run.cluster()
                                     .processes(Role.MOVER, site)
                                     .get(which)
                                     .name()));
@@ -122,10 +122,10 @@ public final class PausedProcesses {
             subjects.get(0).await(cancels.get(0), "purged");
             subjects.get(1).await(cancels.get(1), "purged");
             Move later = subjects.get(0).await(subjects.get(0).start("hot", false), "purged");
-            trial.endFaults();
-            trial.note("movers slept from " + caught.state() + " through a cancel, its purge and a further move");
-            trial.pass(3, 8);
-            trial.expect(subjects.get(0).status(later).isOver(), "a woken mover disturbed a finished move");
+            run.endFaults();
+            run.note("movers slept from " + caught.state() + " through a cancel, its purge and a further move");
+            run.pass(3, 8);
+            run.expect(subjects.get(0).status(later).isOver(), "a woken mover disturbed a finished move");
         }
     }
 }

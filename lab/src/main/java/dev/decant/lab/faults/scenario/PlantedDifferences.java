@@ -27,79 +27,77 @@ public final class PlantedDifferences {
 
     private PlantedDifferences() {}
 
-    public static void run(ScenarioRun trial) {
-        trial.rest();
-        Logs logs = new Logs(trial.cluster());
-        List<ClusterProcess> movers = trial.cluster().processes(Role.MOVER);
+    public static void run(ScenarioRun run) {
+        run.rest();
+        Logs logs = new Logs(run.cluster());
+        List<ClusterProcess> movers = run.cluster().processes(Role.MOVER);
         List<Table> tables = PLACEMENTS.stream()
                 .map(placement -> new Table("planted-" + placement, placement, 16, DOCUMENTS))
                 .toList();
-        ClusterProcess forgetful =
-                trial.stage().nodes(trial.sites().get(0), "cold").get(0);
-        try (Load planted = trial.besides("planted", tables)) {
+        ClusterProcess forgetful = run.stage().nodes(run.sites().get(0), "cold").get(0);
+        try (Load planted = run.besides("planted", tables)) {
             planted.createTables();
-            movers.forEach(mover -> trial.cluster().pause(mover.name()));
-            plant(trial, planted);
-            restartInTurn(trial, forgetful);
-            tables.forEach(table -> expectMissing(trial, table));
+            movers.forEach(mover -> run.cluster().pause(mover.name()));
+            plant(run, planted);
+            restartInTurn(run, forgetful);
+            tables.forEach(table -> expectMissing(run, table));
 
             Instant resumed = Instant.now();
-            movers.forEach(mover -> trial.cluster().resume(mover.name()));
+            movers.forEach(mover -> run.cluster().resume(mover.name()));
             for (String placement : PLACEMENTS) {
-                trial.await(
+                run.await(
                         "the sites to agree",
                         () -> planted.agreedUpTo(placement).isAfter(resumed));
             }
             // With no second try, so that the figure is held to its word.
             planted.settle(Duration.ZERO);
-            trial.note("%d s after the movers woke, the rows were read back: %s"
-                    .formatted(Duration.between(resumed, Instant.now()).toSeconds(), trial.expectKept(planted)));
+            run.note("%d s after the movers woke, the rows were read back: %s"
+                    .formatted(Duration.between(resumed, Instant.now()).toSeconds(), run.expectKept(planted)));
         }
         List<String> gaps = logs.events("log-gap-found");
-        trial.expect(!gaps.isEmpty(), "the lost change log was not noticed");
-        trial.expect(
+        run.expect(!gaps.isEmpty(), "the lost change log was not noticed");
+        run.expect(
                 gaps.stream().allMatch(gap -> gap.contains(" on " + forgetful.address() + ":")),
                 "a restart cost a full repair: " + gaps);
-        trial.resume();
+        run.resume();
     }
 
-    private static void plant(ScenarioRun trial, Load planted) {
-        trial.cluster().cut(trial.sites().get(0));
+    private static void plant(ScenarioRun run, Load planted) {
+        run.cluster().cut(run.sites().get(0));
         for (String ring : PLACEMENTS) {
             try (Cql cql = new Cql(
-                    trial.stage(),
-                    trial.stage().nodes(trial.sites().get(0), ring).get(0))) {
-                trial.await("ring " + ring + " to take the other sites for down", cql::seesOtherSitesDown);
+                    run.stage(), run.stage().nodes(run.sites().get(0), ring).get(0))) {
+                run.await("ring " + ring + " to take the other sites for down", cql::seesOtherSitesDown);
             }
         }
         planted.preloadPart(planted.clients().subList(0, 1), batch -> true);
-        trial.cluster().heal();
+        run.cluster().heal();
     }
 
     /** The first site's nodes are killed, and the others are asked to stop. */
-    private static void restartInTurn(ScenarioRun trial, ClusterProcess forgetful) {
-        List<ClusterProcess> nodes = trial.cluster().processes(Role.STORAGE).stream()
+    private static void restartInTurn(ScenarioRun run, ClusterProcess forgetful) {
+        List<ClusterProcess> nodes = run.cluster().processes(Role.STORAGE).stream()
                 .filter(node -> PLACEMENTS.contains(node.ring()))
                 .toList();
         for (ClusterProcess node : nodes) {
             if (node.site().equals(forgetful.site())) {
-                trial.stage().kill(node);
+                run.stage().kill(node);
             } else {
-                trial.cluster().terminate(node.name());
+                run.cluster().terminate(node.name());
             }
             if (node.name().equals(forgetful.name())) {
                 Disk.delete(new Disk(node).path().resolve("changes"));
             }
-            trial.stage().revive(List.of(node));
+            run.stage().revive(List.of(node));
         }
-        trial.note("through the restarts: " + trial.sample());
+        run.note("through the restarts: " + run.sample());
     }
 
-    private static void expectMissing(ScenarioRun trial, Table table) {
-        Site site = trial.load().clients().get(trial.sites().size() - 1).site();
+    private static void expectMissing(ScenarioRun run, Table table) {
+        Site site = run.load().clients().get(run.sites().size() - 1).site();
         String path = "/v1/tables/" + table.name() + "/docs/"
                 + URLEncoder.encode(ReviewDocuments.key(0), StandardCharsets.UTF_8);
-        trial.await(
+        run.await(
                 "a planted row to be missing from " + table.name(),
                 () -> site.call("GET", path, "").join().status() == 404);
     }

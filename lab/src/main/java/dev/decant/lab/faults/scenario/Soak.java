@@ -19,56 +19,55 @@ public final class Soak {
 
     private Soak() {}
 
-    public static void run(ScenarioRun trial) {
+    public static void run(ScenarioRun run) {
         Map<String, Integer> faults = new TreeMap<>();
         long lastProgress = System.nanoTime();
-        while (trial.operators().promoted() < trial.programme().soakMoves()) {
-            int before = trial.operators().promoted();
+        while (run.operators().promoted() < run.runner().soakMoves()) {
+            int before = run.operators().promoted();
             List<String> round = new ArrayList<>();
-            for (int count = trial.random().nextInt(1, 4); count > 0; count--) {
-                round.add(inject(trial));
+            for (int count = run.random().nextInt(1, 4); count > 0; count--) {
+                round.add(inject(run));
             }
             round.forEach(fault -> faults.merge(fault, 1, Integer::sum));
-            RetryingCalls.sleep(Duration.ofSeconds(trial.random().nextInt(2, 16)));
-            trial.endFaults();
-            trial.note("%s; %,d moves so far; %s"
-                    .formatted(round, trial.operators().promoted(), trial.sample()));
-            RetryingCalls.sleep(Duration.ofSeconds(trial.random().nextInt(1, 6)));
-            lastProgress = trial.operators().promoted() > before ? System.nanoTime() : lastProgress;
+            RetryingCalls.sleep(Duration.ofSeconds(run.random().nextInt(2, 16)));
+            run.endFaults();
+            run.note("%s; %,d moves so far; %s".formatted(round, run.operators().promoted(), run.sample()));
+            RetryingCalls.sleep(Duration.ofSeconds(run.random().nextInt(1, 6)));
+            lastProgress = run.operators().promoted() > before ? System.nanoTime() : lastProgress;
             if (System.nanoTime() - lastProgress > LONGEST_STANDSTILL.toNanos()) {
                 throw new IllegalStateException(
                         "no move was promoted for " + LONGEST_STANDSTILL.toMinutes() + " minutes");
             }
         }
-        trial.note("faults: " + faults);
+        run.note("faults: " + faults);
     }
 
-    private static String inject(ScenarioRun trial) {
-        LocalCluster cluster = trial.cluster();
+    private static String inject(ScenarioRun run) {
+        LocalCluster cluster = run.cluster();
         List<ClusterProcess> running = cluster.processes().stream()
                 .filter(member -> cluster.isRunning(member.name()))
                 .toList();
-        ClusterProcess victim = running.get(trial.random().nextInt(running.size()));
+        ClusterProcess victim = running.get(run.random().nextInt(running.size()));
         String role = victim.role().name().toLowerCase(Locale.ROOT);
-        switch (trial.random().nextInt(9)) {
+        switch (run.random().nextInt(9)) {
             case 0, 1 -> {
-                trial.stage().kill(victim);
+                run.stage().kill(victim);
                 return "killed " + role;
             }
             case 2, 3 -> {
                 if (victim.role() == Role.STORAGE) {
-                    cluster.lag(victim.ring(), Duration.ofSeconds(trial.random().nextInt(1, 30)));
+                    cluster.lag(victim.ring(), Duration.ofSeconds(run.random().nextInt(1, 30)));
                     return "lag";
                 }
                 cluster.isolate(victim.name());
                 return "isolated " + role;
             }
             case 4 -> {
-                Networks.cutSomething(trial, trial.random().nextBoolean());
+                Networks.cutSomething(run, run.random().nextBoolean());
                 return "cut";
             }
             case 5 -> {
-                Networks.skewAll(trial);
+                Networks.skewAll(run);
                 return "clocks";
             }
             default -> {

@@ -26,69 +26,69 @@ public final class StrandedWrites {
     private static final Duration FOR_LONG = Duration.ofMinutes(10);
     private static final Duration READABLE_WITHIN = Duration.ofSeconds(30);
 
-    private final ScenarioRun trial;
+    private final ScenarioRun run;
     private final boolean hints;
 
-    private StrandedWrites(ScenarioRun trial, boolean hints) {
-        this.trial = trial;
+    private StrandedWrites(ScenarioRun run, boolean hints) {
+        this.run = run;
         this.hints = hints;
     }
 
-    public static void withHints(ScenarioRun trial) {
-        StrandedWrites script = new StrandedWrites(trial, true);
+    public static void withHints(ScenarioRun run) {
+        StrandedWrites script = new StrandedWrites(run, true);
         script.onTwoTables("early", moves -> script.lagBeforeTheMove(moves, false));
-        if (trial.form() == ScenarioLength.LONG) {
+        if (run.form() == ScenarioLength.LONG) {
             script.onTwoTables("paused", moves -> script.lagBeforeTheMove(moves, true));
         }
         script.onTwoTables("late", script::lagDuringTheHandshake);
     }
 
     /** On nodes that keep no hints, which is to lose them all without the restart that would give it away. */
-    public static void withoutHints(ScenarioRun trial) {
-        StrandedWrites script = new StrandedWrites(trial, false);
+    public static void withoutHints(ScenarioRun run) {
+        StrandedWrites script = new StrandedWrites(run, false);
         script.onTwoTables("paused", moves -> script.lagBeforeTheMove(moves, true));
-        if (trial.form() == ScenarioLength.LONG) {
+        if (run.form() == ScenarioLength.LONG) {
             script.onTwoTables("early", moves -> script.lagBeforeTheMove(moves, false));
             script.onTwoTables("late", script::lagDuringTheHandshake);
         }
-        for (ClusterProcess node : trial.stage().nodes(trial.sites().get(0), "hot")) {
-            trial.expect(Disk.list(new Disk(node).path().resolve("hints")).isEmpty(), node.name() + " kept hints");
+        for (ClusterProcess node : run.stage().nodes(run.sites().get(0), "hot")) {
+            run.expect(Disk.list(new Disk(node).path().resolve("hints")).isEmpty(), node.name() + " kept hints");
         }
     }
 
     private void onTwoTables(String name, Consumer<List<WatchedMove>> script) {
         String prefix = (hints ? "stranded-" : "unhinted-") + name;
-        try (WatchedMove purging = new WatchedMove(trial, prefix + "-purging", Optional.of("0s"));
-                WatchedMove retaining = new WatchedMove(trial, prefix + "-retaining", Optional.empty())) {
+        try (WatchedMove purging = new WatchedMove(run, prefix + "-purging", Optional.of("0s"));
+                WatchedMove retaining = new WatchedMove(run, prefix + "-retaining", Optional.empty())) {
             List<WatchedMove> moves = List.of(purging, retaining);
             script.accept(moves);
-            trial.endFaults();
-            moves.forEach(move -> move.settleWithin(trial.limit(READABLE_WITHIN)));
+            run.endFaults();
+            moves.forEach(move -> move.settleWithin(run.limit(READABLE_WITHIN)));
         }
     }
 
     /** The source lags, the first site writes, the tables move, and then the lag ends. */
     private void lagBeforeTheMove(List<WatchedMove> moves, boolean pauseAServer) {
-        String first = trial.sites().get(0);
-        moves.forEach(move -> move.startTrafficIn(trial.sites()));
+        String first = run.sites().get(0);
+        moves.forEach(move -> move.startTrafficIn(run.sites()));
         lag(first, List.of("hot"), hints ? LAG : FOR_LONG);
         moves.forEach(move -> move.writeIn(first));
         moves.forEach(move -> move.start(first, false));
         watch(moves, Duration.ofSeconds(6));
         Move waiting = moves.get(0).status();
-        trial.note("as the lag ends a move is " + waiting.state() + ", and waits for: " + waiting.waitingFor());
+        run.note("as the lag ends a move is " + waiting.state() + ", and waits for: " + waiting.waitingFor());
 
-        Logs logs = new Logs(trial.cluster());
+        Logs logs = new Logs(run.cluster());
         ClusterProcess server =
-                trial.cluster().processes(Role.SERVER, trial.lastSite()).get(0);
+                run.cluster().processes(Role.SERVER, run.lastSite()).get(0);
         if (pauseAServer) {
-            trial.cluster().pause(server.name());
+            run.cluster().pause(server.name());
         }
-        trial.cluster().lag("hot", Duration.ZERO);
+        run.cluster().lag("hot", Duration.ZERO);
         long ended = System.nanoTime();
         // On a thread of its own, so that no wait or audit below gives the writes more time.
         CompletableFuture<Void> due = new CompletableFuture<Void>()
-                .completeOnTimeout(null, trial.limit(READABLE_WITHIN).toNanos(), TimeUnit.NANOSECONDS);
+                .completeOnTimeout(null, run.limit(READABLE_WITHIN).toNanos(), TimeUnit.NANOSECONDS);
         CompletableFuture<Long> read = due.thenApplyAsync(
                 now -> {
                     moves.forEach(WatchedMove::auditBatch);
@@ -97,16 +97,16 @@ public final class StrandedWrites {
                 task -> new Thread(task).start());
         if (pauseAServer) {
             // It is woken before the audits, which would wait for it.
-            trial.await(
+            run.await(
                     "a handshake to outwait the paused server",
                     () -> moves.stream().anyMatch(move -> move.status().isConfirmed("mirroring", server.site())));
-            trial.cluster().resume(server.name());
-            trial.expect(!logs.events("handshake-outwaited").isEmpty(), "no handshake had to outwait a lease");
+            run.cluster().resume(server.name());
+            run.expect(!logs.events("handshake-outwaited").isEmpty(), "no handshake had to outwait a lease");
         }
-        watch(moves, trial.limit(READABLE_WITHIN).minusNanos(System.nanoTime() - ended));
+        watch(moves, run.limit(READABLE_WITHIN).minusNanos(System.nanoTime() - ended));
         due.complete(null);
-        trial.note("read everywhere %.1f s after the lag".formatted((read.join() - ended) / 1e9));
-        moves.forEach(move -> trial.await("a move to be consistent", move::auditIfConsistent));
+        run.note("read everywhere %.1f s after the lag".formatted((read.join() - ended) / 1e9));
+        moves.forEach(move -> run.await("a move to be consistent", move::auditIfConsistent));
         moves.forEach(WatchedMove::awaitEnd);
     }
 
@@ -115,47 +115,47 @@ public final class StrandedWrites {
      * confirmed {@code mirroring}. The source lags to the end, so only comparing the sites' mirrors can carry those writes.
      */
     private void lagDuringTheHandshake(List<WatchedMove> moves) {
-        String last = trial.lastSite();
+        String last = run.lastSite();
         MoverPauses.holdLastSiteAfterCreated(
-                trial,
+                run,
                 () -> moves.forEach(move -> move.start(last, true)),
                 () -> moves.stream().map(WatchedMove::status).toList());
-        moves.forEach(move ->
-                trial.await("a move to be mirroring", () -> move.status().reached("mirroring")));
+        moves.forEach(
+                move -> run.await("a move to be mirroring", () -> move.status().reached("mirroring")));
         lag(last, List.of("hot", "cold"), FOR_LONG);
         moves.forEach(move -> move.startTrafficIn(List.of(last)));
         moves.forEach(move -> move.writeIn(last));
-        trial.expect(
+        run.expect(
                 moves.stream().noneMatch(move -> move.status().isConfirmed("mirroring", last)),
                 "the writes came after their site's handshake");
 
-        ClusterProcess server = trial.cluster().processes(Role.SERVER, last).get(0);
-        trial.cluster().pause(server.name());
-        MoverPauses.resume(trial, last);
+        ClusterProcess server = run.cluster().processes(Role.SERVER, last).get(0);
+        run.cluster().pause(server.name());
+        MoverPauses.resume(run, last);
         moves.forEach(
-                move -> trial.await("a move to be copied", () -> move.status().reached("copied")));
-        trial.cluster().resume(server.name());
-        watch(moves, Duration.ofSeconds(trial.form().of(5, 30)));
+                move -> run.await("a move to be copied", () -> move.status().reached("copied")));
+        run.cluster().resume(server.name());
+        watch(moves, Duration.ofSeconds(run.form().of(5, 30)));
         Move waiting = moves.get(0).status();
-        trial.note("while both rings lag a move is " + waiting.state() + ", and waits for: " + waiting.waitingFor());
-        trial.expect(!waiting.waitingFor().isEmpty(), "the move does not say what it waits for");
+        run.note("while both rings lag a move is " + waiting.state() + ", and waits for: " + waiting.waitingFor());
+        run.expect(!waiting.waitingFor().isEmpty(), "the move does not say what it waits for");
 
-        trial.cluster().lag("cold", Duration.ZERO);
+        run.cluster().lag("cold", Duration.ZERO);
         long ended = System.nanoTime();
-        boolean consistent = watch(moves, trial.limit(READABLE_WITHIN));
-        trial.note("read everywhere %.1f s after the destination's lag".formatted((System.nanoTime() - ended) / 1e9));
-        trial.expect(consistent, "the moves were not consistent in time");
+        boolean consistent = watch(moves, run.limit(READABLE_WITHIN));
+        run.note("read everywhere %.1f s after the destination's lag".formatted((System.nanoTime() - ended) / 1e9));
+        run.expect(consistent, "the moves were not consistent in time");
         moves.forEach(WatchedMove::promote);
         moves.forEach(WatchedMove::awaitEnd);
     }
 
     /** What the link holds arrives in the end. Only what a node does not even send depends on its hints. */
     private void lag(String writingSite, List<String> rings, Duration lag) {
-        rings.forEach(ring -> trial.cluster().lag(ring, lag));
+        rings.forEach(ring -> run.cluster().lag(ring, lag));
         for (String ring : hints ? List.<String>of() : rings) {
-            try (Cql cql = new Cql(
-                    trial.stage(), trial.stage().nodes(writingSite, ring).get(0))) {
-                trial.await("ring " + ring + " to take the other sites for down", cql::seesOtherSitesDown);
+            try (Cql cql =
+                    new Cql(run.stage(), run.stage().nodes(writingSite, ring).get(0))) {
+                run.await("ring " + ring + " to take the other sites for down", cql::seesOtherSitesDown);
             }
         }
     }

@@ -24,7 +24,7 @@ final class WatchedMove implements AutoCloseable {
 
     private static final int KEYS = 200;
 
-    private final ScenarioRun trial;
+    private final ScenarioRun run;
     private final Table table;
     private final Optional<String> retain;
     private final Load load;
@@ -36,19 +36,19 @@ final class WatchedMove implements AutoCloseable {
     private boolean audited;
 
     /** Returns when every site has the table's documents. */
-    WatchedMove(ScenarioRun trial, String name, Optional<String> retain) {
-        this.trial = trial;
-        this.table = new Table(name, "hot", 4, trial.form().of(1_000, 100_000));
+    WatchedMove(ScenarioRun run, String name, Optional<String> retain) {
+        this.run = run;
+        this.table = new Table(name, "hot", 4, run.form().of(1_000, 100_000));
         this.retain = retain;
-        this.load = trial.besides(name, List.of(table));
-        this.subject = trial.subjectOf(load);
+        this.load = run.besides(name, List.of(table));
+        this.subject = run.subjectOf(load);
         load.createTables();
         load.preload();
-        load.settle(trial.limit(ScenarioRun.REPLICATION_SETTLES));
+        load.settle(run.limit(ScenarioRun.REPLICATION_SETTLES));
     }
 
     void startTrafficIn(List<String> sites) {
-        traffic = load.start(sites.stream().map(this::clientIn).toList(), Mix.PLAIN, trial.rate() / 10);
+        traffic = load.start(sites.stream().map(this::clientIn).toList(), Mix.PLAIN, run.rate() / 10);
     }
 
     /** To the keys that traffic touches least, so that no later write or read brings them along by chance. */
@@ -89,14 +89,14 @@ final class WatchedMove implements AutoCloseable {
     /** By key, since a scan of the table would come to these keys only many seconds later. */
     private void readBatch(long acknowledgedBy) {
         load.recorder().add(new Settled(acknowledgedBy, load.recorder().now()));
-        trial.sites().forEach(site -> sendBatch(site, Verb.GET));
+        run.sites().forEach(site -> sendBatch(site, Verb.GET));
     }
 
     private void sendBatch(String site, Verb verb) {
         List<Op> ops = IntStream.range(table.docs() - KEYS, table.docs())
                 .mapToObj(key -> new Op(verb, 0, key))
                 .toList();
-        trial.await(
+        run.await(
                 "a batch to be answered", () -> clientIn(site).send(ops).join().isEmpty());
     }
 
@@ -117,7 +117,7 @@ final class WatchedMove implements AutoCloseable {
     }
 
     private Client clientIn(String site) {
-        return load.clients().get(trial.sites().indexOf(site));
+        return load.clients().get(run.sites().indexOf(site));
     }
 
     @Override
@@ -125,7 +125,7 @@ final class WatchedMove implements AutoCloseable {
         if (traffic != null) {
             traffic.close();
         }
-        trial.note(table.name() + ": " + trial.expectKept(load));
+        run.note(table.name() + ": " + run.expectKept(load));
         load.close();
     }
 }

@@ -1,2 +1,2 @@
-/** The faults themselves. Each fails its trial if what it meant to happen did not. */
+/** The faults themselves. Each fails its run if what it meant to happen did not. */
 package dev.decant.lab.faults.scenario;

@@ -17,14 +17,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What {@link dev.decant.protocol.port.MetadataStore} promises, of any store. */
-abstract class LedgerContract {
+abstract class MetadataStoreContract {
     private static final AtomicInteger PARTITIONS = new AtomicInteger();
 
     private final Subject subject;
     private final MetadataPartition partition =
             MetadataPartition.inGroup("contract", "s" + PARTITIONS.incrementAndGet());
 
-    LedgerContract(Subject subject) {
+    MetadataStoreContract(Subject subject) {
         this.subject = subject;
     }
 
