@@ -12,7 +12,7 @@ a count of hints, and skips a server that has dropped out of ZooKeeper. We may u
 | Must a mirror write succeed? | always; only from COPIED | Only from COPIED. The sweep makes up what was missed |
 | A skewed clock? | bound the skew; read the version first | Read it first, for about 0.4 ms of CPU a write |
 
-**Checked by** `docs/protocol-model.js` (each rule's removal breaks it) and a separate exhaustive search of the order logic at small bounds. Neither covers the roster and bulletin.
+**Checked by** `docs/protocol-model.js` (in commit 3357d35, and since deleted) (each rule's removal breaks it) and a separate exhaustive search of the order logic at small bounds. Neither covers the roster and bulletin.
 
 **Wrong guesses.**
 

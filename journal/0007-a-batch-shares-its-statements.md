@@ -25,8 +25,8 @@ in the same turn. That was wrong for a new order, as a review pointed out: news 
 
 | | moves a second |
 | --- | --- |
-| 5,000 moves, one node a site, on a busy machine (docs/benchmarks.md) | 31, at about 100 ms of CPU each |
-| 5,000 moves, 600 servers on 144 machines (docs/scale.md) | 14 over the batch, and 35 at its best |
+| 5,000 moves, one node a site, on a busy machine (journal 0126) | 31, at about 100 ms of CPU each |
+| 5,000 moves, 600 servers on 144 machines (journal 0127) | 14 over the batch, and 35 at its best |
 
 **What it does not help.** 600 servers that each take a few orders have no crowd. Creating 70,000 tables through them kept the catalog's
 six-core nodes busy, for eight or nine replicated writes a table: the indexes, the fact, the news and four lines of the audit record.

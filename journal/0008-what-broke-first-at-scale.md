@@ -1,6 +1,6 @@
 # What broke first on 144 machines
 
-The figures are in docs/scale.md.
+The figures are in journal 0127.
 
 **We guessed** that leases would break first: 600 heartbeats twice a second, and every server answering every announcement. They did not. A handshake with 150
 servers took 63 ms, and a batch ran through paused servers and power losses. Making the gap between announcements grow with the roster was enough.

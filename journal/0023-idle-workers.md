@@ -1,6 +1,6 @@
 # Cassandra's idle workers
 
-**Problem.** At light load a request cost storage about 3 ms of CPU, where docs/measured.md has 0.4 ms, and an idle node took a tenth of a core. By thread,
+**Problem.** At light load a request cost storage about 3 ms of CPU, where journal 0009 has 0.4 ms, and an idle node took a tenth of a core. By thread,
 three quarters were Cassandra's shared worker pool. After each task a worker polls for the next by sleeping 10 µs at a time, for 10 ms, and on a virtual machine each sleep is dear.
 That is a fixed cost for each node: nothing on a machine of its own, and several cores where 24 nodes share one.
 

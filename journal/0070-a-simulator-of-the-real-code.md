@@ -1,6 +1,6 @@
 # A simulator of the real code
 
-**Problem.** One bad move in a million is one every four years for the customer. `docs/protocol-model.js` has one table, one key and
+**Problem.** One bad move in a million is one every four years for the customer. `docs/protocol-model.js` (in commit 3357d35, and since deleted) has one table, one key and
 no roster, bulletin, cache, pruning or batch, and it is a second program: it can be right while `core/` is wrong.
 
 | question | options | choice |

@@ -24,6 +24,6 @@ figure is printed for each kind of process, where such nonsense shows. Believe i
 | once, to one replica; then SSTables in every site (4799936) | not timed at this size | On a busy machine 860,000 rows took 52 s, against 43 s by the driver. We kept it for needing no replication between sites, and so no hints |
 
 A profile of one node showed no single culprit: applying mutations, then the C2 compiler, then flushes, at roughly 80 µs a row for each
-replica where docs/measured.md has 18. And an unpaced writer is acknowledged by its own site alone, so it floods the other three: their logs
+replica where journal 0009 has 18. And an unpaced writer is acknowledged by its own site alone, so it floods the other three: their logs
 showed dropped mutations, hints and read repairs, each doing the work again. That holds for any plain copy too, and is what the sweep is for.
 The preload now uses the same bulk calls as a move. That is no circle: each row goes on record as acknowledged, and the checker reads it back in every site.

@@ -21,7 +21,7 @@ the same, as it is what the first whole version did.
 checker. It is a quarter of the intended size, since loading 2 GB alone took 207 s (0090). The only whole run of this path was on a busy
 machine with one node a site and 60 MB: 4.1 MB/s against `rawCopy`'s 66, 3.17 bytes between sites for each byte against 3.0, and 0 violations in 580,000 answers.
 
-**Wrong guess.** From docs/measured.md we expected about 375 µs a row: 235 to copy and 140 for four sweeps. It was five times that. Those
+**Wrong guess.** From journal 0009 we expected about 375 µs a row: 235 to copy and 140 for four sweeps. It was five times that. Those
 figures came from a ring with nothing else to do; 0090 has what a profile showed.
 
 Three whole runs of this commit, at 400 MB, are in 0045. `--cql-only` is kept, so any later commit can be set beside this path on the same machine and day.

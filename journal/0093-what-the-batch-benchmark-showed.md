@@ -1,6 +1,6 @@
 # What the batch benchmark showed
 
-The figures, and how noisy the machine was, are in docs/benchmarks.md. Counts, memory and creation time met their targets. Two targets
+The figures, and how noisy the machine was, are in journal 0126. Counts, memory and creation time met their targets. Two targets
 were missed, and they pull one setting in opposite directions: how many moves a batch keeps open.
 
 | 2,000 moves, 400 lease holders | moves a second | p99 ratio, reads / writes |

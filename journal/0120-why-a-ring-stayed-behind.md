@@ -59,4 +59,4 @@ The table above shows that the repair's rate was never the danger. So the floor 
 | patient hedges and spares | **over 120**; we ended it | 21, 24 |
 | and the plain floor | 49; we ended it before its round | 31, 46 |
 
-That other work made "normally" slow in both, so these two passes of `rush` prove little. [Guarantees](../docs/guarantees.md) has the last check.
+That other work made "normally" slow in both, so these two passes of `rush` prove little. [0125](0125-the-checks-of-the-first-release.md) has the last check.

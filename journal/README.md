@@ -1,0 +1,118 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. [The documents](../docs/architecture.md) say what is true now, and these files how it came about.
+
+A file is not rewritten when the code changes. So those before 0305 mostly **use old names** for classes, modules and ideas, and [0305](0305-layout-and-names.md) has the table of old and new ones.
+
+## The design
+
+- [0001](0001-main-job-and-target.md) The main job is a week's batch of moves, and speed counts only while clients do not notice.
+- [0002](0002-cassandra-as-the-quorum-store.md) Cassandra is the quorum store, with one partition a shard.
+- [0003](0003-the-move-protocol.md) A move is a set of facts that only grows, and each site confirms each step. No lock and no timer orders it.
+- [0004](0004-one-ledger-port.md) One port holds the whole catalog, and one thread runs the protocol.
+- [0005](0005-how-movers-hear-of-work.md) Movers and servers are notified of a change, and poll only as a fallback.
+- [0006](0006-repair-during-a-move.md) A repair is a read at every site's quorum. Its rule for moves was replaced in 0200.
+- [0007](0007-a-batch-shares-its-statements.md) All tables' facts share one partition, so that a batch's calls share statements.
+- [0008](0008-what-broke-first-at-scale.md) On 144 machines replication broke first, and leases did not.
+- [0009](0009-figures-to-start-from.md) What Cassandra and EmoDB cost, measured before anything was built.
+
+## Clusters
+
+- [0020](0020-the-network-between-sites.md) A proxy delays and cuts the traffic between sites, without root.
+- [0021](0021-forty-jvms-on-one-machine.md) A cluster that is not timed runs frugal JVMs, so that forty fit on a small machine.
+- [0022](0022-secrets-and-founding.md) Storage takes one secret in place of Cassandra's roles, and a ring keeps its nodes.
+- [0023](0023-idle-workers.md) Timer slack stops Cassandra's idle workers from burning CPU.
+
+## Storage nodes
+
+- [0030](0030-a-node-that-may-have-forgotten.md) A node that may have lost writes takes writes, but answers no read until it has caught up.
+- [0031](0031-a-silent-node.md) A request goes to the node that owes the fewest answers, and to another if that one is silent.
+- [0032](0032-the-rush-after-a-cut.md) Hints and repair are slowed after a cut. Replaced in 0101.
+- [0033](0033-calls-that-travel-together.md) The calls of one turn of the event loop share a statement.
+- [0034](0034-what-each-quorum-leaves-behind.md) Read repair waits for every site, so that a read at `EACH_QUORUM` really repairs.
+
+## Copying
+
+- [0040](0040-a-copy-that-stays-in-its-site.md) Each site copies from its own source, and a target replica writes the SSTable.
+- [0041](0041-comparing-without-moving-rows.md) Storages are compared by digests, and then by versions.
+- [0042](0042-compaction-put-off.md) Loaded files are not compacted at once.
+- [0043](0043-what-clients-feel.md) What clients felt of a copy was not garbage. Files are synced every 256 KiB.
+- [0044](0044-steering-by-slow-requests.md) The copy's rate is steered by the share of slow requests.
+- [0045](0045-the-move-against-its-baseline.md) The first move benchmark against its baseline.
+
+## The API server and its clients
+
+- [0050](0050-one-thread-and-plain-netty.md) A server is one thread on plain Netty.
+- [0051](0051-overload.md) All that a request holds is bounded, and the excess gets `429`.
+- [0052](0052-what-a-request-costs.md) What a request costs beside the bare driver: CPU met its target, p99 did not.
+- [0053](0053-tokens-and-the-audit-record.md) How tokens are checked and revoked, and operators' calls recorded, without consensus.
+- [0060](0060-a-client-that-never-claims-too-much.md) The client keeps to its site, and never reports "refused" for what may have happened.
+- [0061](0061-what-wait-and-dry-run-mean.md) `--wait` ends when every site has promoted, and what `--dry-run` checks.
+- [0062](0062-a-console-without-a-build.md) The console has no build step and no endpoint of its own.
+
+## Testing
+
+- [0070](0070-a-simulator-of-the-real-code.md) The simulator runs the production code, and not a model.
+- [0071](0071-what-the-simulator-found.md) The bugs that the simulator found in the first release.
+- [0072](0072-checks-that-can-fail.md) Each safety rule has a story that breaks a promise without it.
+- [0080](0080-a-checker-that-needs-no-search.md) The history checker sorts by version, and needs no search.
+- [0081](0081-fault-scenarios-that-can-fail.md) Rules were taken out to see whether the fault scenarios notice.
+- [0082](0082-power-loss-and-cuts-on-separate-machines.md) Power loss and cuts on twelve machines.
+- [0083](0083-evidence-that-a-fault-bit.md) A scenario must show that its fault mattered.
+
+## Benchmarks and batches
+
+- [0090](0090-what-the-move-benchmark-counts.md) The move benchmark counts against Decant wherever there is a choice.
+- [0091](0091-the-baseline.md) The baseline: a move through CQL alone.
+- [0092](0092-a-batch-is-a-window-of-ordinary-moves.md) A batch is a stored plan, of which a mover orders a window of ordinary moves.
+- [0093](0093-what-the-batch-benchmark-showed.md) The first batch benchmark missed two targets.
+
+## Hardening the first release
+
+- [0100](0100-witnesses.md) Peers remember a disk's generation, so that an old disk is noticed after a reboot.
+- [0101](0101-settling-after-a-cut.md) Hints pace themselves by their round trip. Its changes to the repair were replaced in 0280.
+- [0102](0102-a-paused-node-measured-again.md) With a node paused, p99 misses its limit from about half of capacity on.
+- [0110](0110-no-mirror-writes.md) Clients do not write to the target during the long copy.
+- [0111](0111-what-else-clients-felt.md) Four things that clients felt of a move, none of them the bytes.
+- [0112](0112-a-rate-of-moves.md) Moves begin at a rate, and pay the same rate limit as their bytes.
+- [0113](0113-the-move-measured-again.md) The move, measured after 0110 to 0112.
+- [0120](0120-why-a-ring-stayed-behind.md) Hedged requests kept a busy ring behind, and now wait longer.
+- [0121](0121-whom-a-request-waits-for.md) Processes ask for short time slices, and the JIT for long ones.
+- [0122](0122-a-convoy.md) No site copies faster than the slowest.
+- [0123](0123-measured-a-third-time.md) The move, measured after 0120 to 0122.
+- [0124](0124-half-written-files.md) Half-written files on an old disk are set aside.
+- [0125](0125-the-checks-of-the-first-release.md) The fault scenarios' and the simulator's runs on the first release, with their failures.
+- [0126](0126-the-benchmarks-of-the-first-release.md) The benchmarks of the first release: table sizes, batches, idle cost, wear and the demo.
+- [0127](0127-a-rehearsal-on-144-machines.md) The figures of the rehearsal on 144 machines.
+
+## Moves on change logs
+
+- [0200](0200-states-that-mean-what-they-say.md) `mirroring` mirrors and `consistent` compares the sites, so a move strands no write.
+- [0201](0201-every-replicas-log.md) A sweep reads the change log of every replica, or else every row.
+- [0202](0202-no-one-clock-ends-a-retention.md) A retention ends only when every site's clock says so, and no later move cuts it short.
+- [0203](0203-a-higher-floor.md) The copy's rate has a floor of 8 MiB/s, so that moves end.
+- [0270](0270-a-change-log-that-outlives-a-kill.md) The change log adds no sync to a write, and still outlives `kill -9`.
+- [0271](0271-comparing-both-ways-and-settling-by-key.md) Digests compare two storages both ways, and rows are settled by key.
+- [0280](0280-repair-what-changed.md) The repair reads what the change logs list, and not every table.
+
+## Disks and memory
+
+- [0210](0210-a-node-that-trusted-its-disk.md) A node checks its indexes and filters too, and sets damaged files aside.
+- [0211](0211-two-lost-disks.md) A pull counts only if the peer did not restart meanwhile.
+- [0230](0230-bytes-counted-where-they-are-read.md) A node counts the bytes of a read as it reads, and refuses what does not fit.
+- [0231](0231-room-for-each-token.md) One token may hold only twice the room that it leaves free.
+
+## Names, records and formats
+
+- [0240](0240-a-storage-names-its-ring.md) A storage records its placement's ring, so no later edit can point it elsewhere.
+- [0241](0241-every-record-that-is-overwritten.md) Every overwritten record was checked for lost updates.
+- [0242](0242-changing-secrets-without-a-stop.md) The storage secret and the authority change in three rolling restarts.
+- [0250](0250-a-name-is-not-a-table.md) A table has an id, so that a late command cannot meet the next table of its name.
+- [0251](0251-refuse-what-would-be-ignored.md) A request with anything that would be ignored is refused.
+- [0252](0252-backup-is-an-export.md) A backup is a scan, cut into parts with checksums.
+- [0260](0260-versions-and-codes.md) All that is stored or sent has a version and explicit codes.
+- [0261](0261-scenarios-for-a-move-that-waits.md) The lag scenarios let a move wait, and check what `consistent` claims.
+
+## The shape of the code
+
+- [0305](0305-layout-and-names.md) The protocol is a module of its own, and classes have plain names. It has the old and new names.
