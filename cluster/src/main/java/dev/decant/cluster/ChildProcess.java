@@ -11,12 +11,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** One JVM of a local cluster, as the operating system sees it. Another command may have started it. */
 record ChildProcess(ClusterFolder folder, String name, long pid) {
     private static final int LAST_WORDS = 15;
     private static final int COMMAND_LINE_BYTES = 16 * 1024;
+    private static final int LOOKS_DURING_EXEC = 500;
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(10);
 
     /**
      * Job control gives the JVM a process group of its own, so that it outlives this command and a Ctrl-C. It stays in
@@ -52,7 +55,13 @@ record ChildProcess(ClusterFolder folder, String name, long pid) {
 
     /** Goes by the command line, so that a pid which the system has given to another process is never signalled. */
     boolean isRunning() {
-        return isOurs(commandLine());
+        String command = commandLine();
+        // A node that restarts in place has none for a moment, and must not be taken for dead.
+        for (int look = 0; command.isEmpty() && !isGone() && look < LOOKS_DURING_EXEC; look++) {
+            LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+            command = commandLine();
+        }
+        return isOurs(command);
     }
 
     /** A killed JVM keeps its sockets until its last thread has gone; a zombie that nobody reaps keeps nothing. */
