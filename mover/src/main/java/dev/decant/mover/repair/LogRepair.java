@@ -102,9 +102,7 @@ final class LogRepair implements RepairScheduler.Task {
         return Async.repeatWhile(
                         () -> pending.size() < MOST_PENDING_KEYS
                                 && logs.stream().anyMatch(NodeLogCursor::hasMore),
-                        () -> Async.map(
-                                logs.stream().filter(NodeLogCursor::hasMore).toList(),
-                                log -> log.read(pending, () -> openGap(log))))
+                        () -> Async.map(NodeLogCursor.nextToRead(logs), log -> log.read(pending, () -> openGap(log))))
                 .thenRun(() -> {
                     if (wasAtEnd) {
                         keys.keepUpWith(pending.size() - before, now - beganAt);

@@ -3,6 +3,7 @@ package dev.decant.mover.repair;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.changes.RepairCursors.Gap;
 import dev.decant.protocol.changes.RepairCursors.Progress;
+import dev.decant.protocol.port.ChangeLog.Change;
 import dev.decant.protocol.port.ChangeLog.Excerpt;
 import dev.decant.protocol.port.ChangeLog.Mark;
 import dev.decant.protocol.port.ChangeLog.Source;
@@ -29,6 +30,9 @@ final class NodeLogCursor {
     private boolean atEnd;
     private boolean isSilent;
 
+    /** Other logs had already given most of the keys in its last excerpt. */
+    private boolean isBehind;
+
     NodeLogCursor(Ports ports, String placement, String node, Progress stored) {
         this.ports = ports;
         this.placement = placement;
@@ -37,6 +41,16 @@ final class NodeLogCursor {
         gap = stored.gap();
         position = gap.map(Gap::followed).orElse(stored.cursor());
         endedMicros = stored.agreedMicros();
+    }
+
+    /**
+     * A write is in three logs, and is settled once only if one round reads it in all of them. Busy nodes log more than
+     * others, so over a backlog of many rounds those that fall behind must catch up before the others go on.
+     */
+    static List<NodeLogCursor> nextToRead(List<NodeLogCursor> logs) {
+        List<NodeLogCursor> unfinished = logs.stream().filter(NodeLogCursor::hasMore).toList();
+        List<NodeLogCursor> behind = unfinished.stream().filter(log -> log.isBehind).toList();
+        return behind.isEmpty() ? unfinished : behind;
     }
 
     String node() {
@@ -70,10 +84,12 @@ final class NodeLogCursor {
                         answer -> answer.map(CompletableFuture::completedFuture).orElseGet(() -> skipToEnd(onGap)))
                 .thenAccept(excerpt -> {
                     // Another site's writes are in that site's logs, and a file holds what some write brought first.
-                    excerpt.changes().stream()
+                    List<Change> writes = excerpt.changes().stream()
                             .filter(change -> change.source() == Source.LOCAL_WRITE)
-                            .forEach(change ->
-                                    pending.add(change.shard(), change.range().from()));
+                            .toList();
+                    int before = pending.size();
+                    writes.forEach(write -> pending.add(write.shard(), write.range().from()));
+                    isBehind = 2 * (pending.size() - before) < writes.size();
                     position = excerpt.next();
                     atEnd = excerpt.atEnd();
                     endedMicros = atEnd ? now : endedMicros;
