@@ -77,7 +77,7 @@ public interface ProtocolLimits {
         return 8192;
     }
 
-    /** The keys that one listing remembers, so as not to visit them once for each replica. */
+    /** The keys that one listing gathers before it visits them, so as not to visit them once for each replica. */
     default int rememberedKeys() {
         return 250_000;
     }
@@ -89,7 +89,7 @@ public interface ProtocolLimits {
 
     /** A target has caught up with its source once a round of that has taken less than this. */
     default Duration shortRound() {
-        return Duration.ofSeconds(2);
+        return Duration.ofSeconds(5);
     }
 
     /** Calls that one process has in flight for facts, so that a batch cannot flood the catalog's ring. */

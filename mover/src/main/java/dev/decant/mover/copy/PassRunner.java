@@ -38,8 +38,6 @@ public final class PassRunner implements Copier {
     /** What a key that is looked up by itself counts as, in the pace. */
     private static final long KEY_BYTES = 1024;
     /** Statements about single keys spend their time on the way, mostly to other sites. */
-    private static final int LOOK_UPS_A_CALL = 16;
-
     private static final int LOOK_UPS_AT_ONCE = 128;
 
     private final Ports ports;
@@ -84,7 +82,7 @@ public final class PassRunner implements Copier {
     private CompletableFuture<Void> paced(List<List<Long>> groups, Function<List<Long>, CompletableFuture<Void>> work) {
         return Async.forEach(
                 groups,
-                LOOK_UPS_A_CALL,
+                LOOK_UPS_AT_ONCE,
                 group -> pace.pay(() -> group.size() * KEY_BYTES)
                         .thenCompose(paid -> lookUps.pass(() -> work.apply(group))));
     }

@@ -13,13 +13,13 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -96,6 +96,7 @@ public final class ChangeReader {
             }
             Listing listing = new Listing(replicas, from, to, wanted, visitor);
             return Async.forEach(List.copyOf(replicas.keySet()), NODES_AT_ONCE, listing::follow)
+                    .thenCompose(listed -> listing.visitGathered())
                     .thenApply(
                             ended -> new Unlisted(HashRange.union(listing.changed), HashRange.union(listing.unmarked)));
         });
@@ -110,7 +111,7 @@ public final class ChangeReader {
         final List<HashRange> changed = new ArrayList<>();
         final List<HashRange> unmarked = new ArrayList<>();
         /** Any visit after the later marks were taken sees all that came before them, so one visit a key is enough. */
-        final Set<Long> visited = new HashSet<>();
+        final SortedSet<Long> gathered = new TreeSet<>();
 
         Listing(
                 Map<String, List<Integer>> replicas,
@@ -137,7 +138,7 @@ public final class ChangeReader {
                     () -> excerpt(node, next[0]).thenCompose(excerpt -> {
                         more[0] = excerpt.isPresent() && !excerpt.get().atEnd();
                         excerpt.ifPresent(it -> next[0] = it.next());
-                        return excerpt.map(it -> visit(it.changes())).orElseGet(() -> giveUp(node, changed));
+                        return excerpt.map(it -> gather(it.changes())).orElseGet(() -> giveUp(node, changed));
                     }));
         }
 
@@ -152,8 +153,7 @@ public final class ChangeReader {
             return Async.done();
         }
 
-        CompletableFuture<Void> visit(List<Change> changes) {
-            List<Long> hashes = new ArrayList<>();
+        CompletableFuture<Void> gather(List<Change> changes) {
             for (Change change : changes) {
                 if (!wanted.test(change.source())) {
                     continue;
@@ -161,14 +161,20 @@ public final class ChangeReader {
                 if (change.source() == Source.FILE) {
                     changed.add(
                             change.range().within(storage.rangeOf(change.shard().index())));
-                } else if (visited.add(change.range().from())) {
-                    hashes.add(change.range().from());
+                } else {
+                    gathered.add(change.range().from());
                 }
             }
-            if (visited.size() > limits.rememberedKeys()) {
-                visited.clear();
-            }
-            return hashes.isEmpty() ? Async.done() : visitor.apply(hashes).thenApply(done -> null);
+            return gathered.size() > limits.rememberedKeys() ? visitGathered() : Async.done();
+        }
+
+        /** In order, so that a shard's keys come together and share statements. One excerpt has few of each shard. */
+        CompletableFuture<Void> visitGathered() {
+            return Async.repeatWhile(() -> !gathered.isEmpty(), () -> {
+                List<Long> hashes = gathered.stream().limit(limits.pageChanges()).toList();
+                hashes.forEach(gathered::remove);
+                return visitor.apply(hashes);
+            });
         }
     }
 

@@ -70,12 +70,15 @@ final class MirrorSynchronizer {
             }
             // The way here was verified in both directions, so a rollback need only carry what changed since.
             Optional<Baseline> wayHere = latest(known, it -> it.verified() && it.leads(to, from));
-            return own(known, from, false)
-                    .map(CompletableFuture::completedFuture)
+            Optional<Baseline> resumed = own(known, from, false);
+            return resumed.map(CompletableFuture::completedFuture)
                     .orElseGet(() -> loadAndMark(from, wayHere))
-                    .thenCompose(loaded ->
-                            verify(loaded, wayHere.map(Baseline::toMarks).orElse(LogMarks.NONE)))
-                    .thenCompose(baseline -> catchUp(baseline, MOST_ROUNDS))
+                    .thenCompose(loaded -> {
+                        long began = ports.loop().nanos();
+                        // The marks of a prefill that is resumed may be old, however little of it is left.
+                        return verify(loaded, wayHere.map(Baseline::toMarks).orElse(LogMarks.NONE))
+                                .thenCompose(baseline -> catchUp(baseline, resumed.isEmpty() && wasShort(began) ? 0 : MOST_ROUNDS));
+                    })
                     .thenCompose(this::saveFirst);
         });
     }
@@ -170,12 +173,12 @@ final class MirrorSynchronizer {
             Round round = earlyRound(reader, baseline.fromMarks(), until, baseline);
             return settleSource(round, baseline)
                     .thenCompose(settled -> sweep(round, baseline.from()))
-                    .thenCompose(swept -> {
-                        boolean wasShort = ports.loop().nanos() - began
-                                < limits.shortRound().toNanos();
-                        return catchUp(baseline.verifiedAt(until), wasShort ? 0 : roundsLeft - 1);
-                    });
+                    .thenCompose(swept -> catchUp(baseline.verifiedAt(until), wasShort(began) ? 0 : roundsLeft - 1));
         });
+    }
+
+    private boolean wasShort(long beganNanos) {
+        return ports.loop().nanos() - beganNanos < limits.shortRound().toNanos();
     }
 
     private CompletableFuture<Void> settleSource(Round round, Baseline baseline) {
