@@ -43,25 +43,29 @@ class RollbackTest {
     };
 
     private final World world = new World(1, List.of("east", "west"), Map.of("hot", true, "cold", true));
-    private final Deployment deployment = new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), LIMITS));
+    private final Deployment deployment =
+            new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), LIMITS));
 
     @Test
     void theChangedKeysOfAShardShareAStatementWhereverTheLogsHaveThem() {
         ask(server -> server.tables().create("t", "hot", 16, Optional.empty(), "test"));
-        MoveRequest request = new MoveRequest(Optional.of("cold"), Optional.of(SHARDS), Order.Terms.retaining(Duration.ofDays(1)), Optional.empty());
-        String move = ask(server -> server.moves().start(TABLE, request, "test")).id();
+        MoveRequest request = new MoveRequest(
+                Optional.of("cold"), Optional.of(SHARDS), Order.Terms.retaining(Duration.ofDays(1)), Optional.empty());
+        String move =
+                ask(server -> server.moves().start(TABLE, request, "test")).id();
         ask(server -> Async.map(
                 IntStream.range(0, PAGES * CHANGES_PER_PAGE).boxed().toList(),
                 key -> server.documents().put(TABLE, Key.of("key" + key), "{}".getBytes(UTF_8))));
         List<Call> settles = new ArrayList<>();
-        world.store().setSaboteur(call -> {
+        world.store().setFaultInjector(call -> {
             if (call.verb() == Call.Verb.SETTLE && call.target() instanceof Storage from && from.shards() == SHARDS) {
                 settles.add(call);
             }
             return Optional.empty();
         });
 
-        String rollback = ask(server -> server.moves().cancel("t", move, "test")).id();
+        String rollback =
+                ask(server -> server.moves().cancel("t", move, "test")).id();
 
         assertThat(ask(server -> server.moves().status("t", rollback)).state()).isEqualTo("promoted");
         assertThat(settles.size()).isBetween(SHARDS, SHARDS + PAGES);

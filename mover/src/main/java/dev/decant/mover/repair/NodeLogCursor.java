@@ -48,8 +48,10 @@ final class NodeLogCursor {
      * others, so over a backlog of many rounds those that fall behind must catch up before the others go on.
      */
     static List<NodeLogCursor> nextToRead(List<NodeLogCursor> logs) {
-        List<NodeLogCursor> unfinished = logs.stream().filter(NodeLogCursor::hasMore).toList();
-        List<NodeLogCursor> behind = unfinished.stream().filter(log -> log.isBehind).toList();
+        List<NodeLogCursor> unfinished =
+                logs.stream().filter(NodeLogCursor::hasMore).toList();
+        List<NodeLogCursor> behind =
+                unfinished.stream().filter(log -> log.isBehind).toList();
         return behind.isEmpty() ? unfinished : behind;
     }
 
@@ -88,7 +90,8 @@ final class NodeLogCursor {
                             .filter(change -> change.source() == Source.LOCAL_WRITE)
                             .toList();
                     int before = pending.size();
-                    writes.forEach(write -> pending.add(write.shard(), write.range().from()));
+                    writes.forEach(
+                            write -> pending.add(write.shard(), write.range().from()));
                     isBehind = 2 * (pending.size() - before) < writes.size();
                     position = excerpt.next();
                     atEnd = excerpt.atEnd();

@@ -44,7 +44,10 @@ class NodeLogCursorTest {
                 null,
                 null,
                 null,
-                fake(ChangeLog.class, (log, method, arguments) -> completedFuture(Optional.of(excerpt((String) arguments[1], (Mark) arguments[3])))),
+                fake(
+                        ChangeLog.class,
+                        (log, method, arguments) ->
+                                completedFuture(Optional.of(excerpt((String) arguments[1], (Mark) arguments[3])))),
                 null,
                 null);
         List<NodeLogCursor> cursors = logs.keySet().stream()
@@ -55,7 +58,8 @@ class NodeLogCursorTest {
         while (cursors.stream().anyMatch(NodeLogCursor::hasMore)) {
             PendingKeys round = new PendingKeys();
             while (round.size() < KEYS_PER_ROUND && cursors.stream().anyMatch(NodeLogCursor::hasMore)) {
-                NodeLogCursor.nextToRead(cursors).forEach(cursor -> cursor.read(round, () -> {}).join());
+                NodeLogCursor.nextToRead(cursors)
+                        .forEach(cursor -> cursor.read(round, () -> {}).join());
             }
             settled += round.size();
         }
@@ -65,9 +69,11 @@ class NodeLogCursorTest {
 
     private void write(int hash) {
         int shard = hash % OWNERS.size();
-        Change change = new Change(new ShardId("hot", "storage", shard), new HashRange(hash, hash + 1L), Source.LOCAL_WRITE);
+        Change change =
+                new Change(new ShardId("hot", "storage", shard), new HashRange(hash, hash + 1L), Source.LOCAL_WRITE);
         for (int replica = 0; replica < 3; replica++) {
-            logs.computeIfAbsent("node" + (OWNERS.get(shard) + replica) % NODES, node -> new ArrayList<>()).add(change);
+            logs.computeIfAbsent("node" + (OWNERS.get(shard) + replica) % NODES, node -> new ArrayList<>())
+                    .add(change);
         }
     }
 

@@ -171,7 +171,8 @@ public final class ChangeReader {
         /** In order, so that a shard's keys come together and share statements. One excerpt has few of each shard. */
         CompletableFuture<Void> visitGathered() {
             return Async.repeatWhile(() -> !gathered.isEmpty(), () -> {
-                List<Long> hashes = gathered.stream().limit(limits.pageChanges()).toList();
+                List<Long> hashes =
+                        gathered.stream().limit(limits.pageChanges()).toList();
                 hashes.forEach(gathered::remove);
                 return visitor.apply(hashes);
             });

@@ -77,7 +77,8 @@ final class MirrorSynchronizer {
                         long began = ports.loop().nanos();
                         // The marks of a prefill that is resumed may be old, however little of it is left.
                         return verify(loaded, wayHere.map(Baseline::toMarks).orElse(LogMarks.NONE))
-                                .thenCompose(baseline -> catchUp(baseline, resumed.isEmpty() && wasShort(began) ? 0 : MOST_ROUNDS));
+                                .thenCompose(baseline ->
+                                        catchUp(baseline, resumed.isEmpty() && wasShort(began) ? 0 : MOST_ROUNDS));
                     })
                     .thenCompose(this::saveFirst);
         });
