@@ -4,6 +4,7 @@ import dev.decant.server.access.AuditLog;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Reply;
+import dev.decant.server.http.Route.Lane;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import java.util.List;
@@ -18,7 +19,7 @@ public record AuditRoutes(AuditLog audit) implements RouteGroup {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/audit", Role.OPERATOR, this::list).withQuery("table", "limit", "cursor");
+        routes.get("/v1/audit", Role.OPERATOR, this::list).withQuery("table", "limit", "cursor").in(Lane.LISTING);
     }
 
     private CompletableFuture<Reply> list(ApiCall call) {

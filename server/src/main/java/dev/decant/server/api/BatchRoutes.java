@@ -78,7 +78,7 @@ public record BatchRoutes(BatchCommands batches, PlanCommands plans) implements 
     @Override
     public void addTo(Routes routes) {
         routes.post("/v1/batches", Role.OPERATOR, this::submit).withBodyUpTo(PLAN_BYTES, "body-too-large");
-        routes.get("/v1/batches", Role.READER, this::list);
+        routes.get("/v1/batches", Role.READER, this::list).in(Route.Lane.LISTING);
         routes.get("/v1/batches/{name}", Role.READER, answer(200, batches::status));
         routes.post("/v1/batches/{name}/pause", Role.OPERATOR, answer(202, batches::pause))
                 .withoutBody();

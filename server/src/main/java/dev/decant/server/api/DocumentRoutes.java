@@ -50,7 +50,6 @@ public record DocumentRoutes(Documents documents, BodyParser parser) implements 
         if (call.header("If-None-Match").filter(known -> lists(known, tag)).isPresent()) {
             return Reply.notModified().with(HttpHeaderNames.ETAG, tag);
         }
-        call.hold(row.bytes());
         return Reply.ok(Unpooled.wrappedBuffer(row.document())).with(HttpHeaderNames.ETAG, tag);
     }
 

@@ -12,6 +12,7 @@ import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.Route;
+import dev.decant.server.http.Route.Lane;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import java.time.Duration;
@@ -35,7 +36,7 @@ public record MoveRoutes(MoveCommands moves) implements RouteGroup {
     @Override
     public void addTo(Routes routes) {
         routes.get("/v1/moves", Role.READER, this::list)
-                .withQuery("state", "prefix", "limit", "cursor")
+                .withQuery("state", "prefix", "limit", "cursor").in(Lane.LISTING)
                 .checkingPrefixItself();
         routes.post("/v1/tables/{table}/moves", Role.OPERATOR, answer(202, this::start))
                 .withQuery(InputValidation.TABLE_ID);

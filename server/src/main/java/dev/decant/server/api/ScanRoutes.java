@@ -51,7 +51,6 @@ public final class ScanRoutes implements RouteGroup {
                     : new Position(scanned.table(), start.range().startingAt(page.end()), "");
             DocumentJsonWriter answer =
                     render(shown, exact, next.range().isEmpty() ? null : cursors.seal(next.toString()));
-            call.hold(answer.size());
             return Reply.ok(answer.take());
         });
     }

@@ -9,6 +9,7 @@ import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Reply;
+import dev.decant.server.http.Route.Lane;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import java.time.Duration;
@@ -54,7 +55,7 @@ public record TableRoutes(TableCommands tables) implements RouteGroup {
     @Override
     public void addTo(Routes routes) {
         routes.get("/v1/tables", Role.READER, this::list)
-                .withQuery("prefix", "limit", "cursor")
+                .withQuery("prefix", "limit", "cursor").in(Lane.LISTING)
                 .checkingPrefixItself();
         routes.get("/v1/tables/{table}", Role.READER, this::describe);
         routes.put("/v1/tables/{table}", Role.OPERATOR, this::create);

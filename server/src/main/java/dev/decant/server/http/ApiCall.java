@@ -85,13 +85,7 @@ public final class ApiCall {
         }
     }
 
-    /** Counts bytes that were read for the answer until they are sent. Throws a 429 if there is no room for them. */
-    public void hold(int bytes) {
-        if (!tryHold(bytes)) {
-            throw Problem.overloaded(RequestAdmission.ANSWERS);
-        }
-    }
-
+    /** Counts bytes that were read for a part of the answer until they are sent. False if there is no room. */
     public boolean tryHold(int bytes) {
         return exchange.share().holdAnswer(bytes);
     }

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -15,16 +16,39 @@ import java.util.Queue;
 final class ClientConnection extends ChannelInboundHandlerAdapter {
     private final HttpListener listener;
     private final Channel channel;
+    private final RequestDecoder decoder = new RequestDecoder(this);
     private final Queue<HttpObject> unread = new ArrayDeque<>(4);
     private HttpExchange exchange;
     private boolean delivering;
     private boolean closing;
     private long idleSince;
+    private int headHeap;
 
     ClientConnection(HttpListener listener, Channel channel) {
         this.listener = listener;
         this.channel = channel;
         this.idleSince = listener.now();
+    }
+
+    void attach() {
+        channel.pipeline().addLast(decoder, new HttpResponseEncoder(), this);
+    }
+
+    boolean wantsInput() {
+        return unread.isEmpty() && !closing;
+    }
+
+    /** A connection counts for its largest head, since the parser keeps a buffer of that size. */
+    void headTakes(int heapBytes) {
+        int more = heapBytes - headHeap;
+        if (more > 0 && !closing) {
+            headHeap = heapBytes;
+            listener.headsGrew(more);
+        }
+    }
+
+    int headHeap() {
+        return headHeap;
     }
 
     @Override
@@ -50,6 +74,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             delivering = false;
         }
         channel.config().setAutoRead(unread.isEmpty());
+        if (wantsInput()) {
+            decoder.resume();
+        }
     }
 
     private void deliver(HttpObject object) {
@@ -88,6 +115,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private void dropUnread() {
         closing = true;
+        listener.headsShrank(headHeap);
+        headHeap = 0;
         unread.forEach(ReferenceCountUtil::release);
         unread.clear();
     }
@@ -125,7 +154,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     /** Closing it loses no work. */
     boolean isExpendable() {
-        return !closing && (exchange == null || exchange.isRefused());
+        return !closing && (exchange == null || exchange.isExpendable());
     }
 
     long idleSince() {

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -156,7 +157,7 @@ final class HttpExchange {
         body = NO_BODY;
         ResourceBudget.GRANTED.thenCompose(now -> answer(call)).whenComplete((reply, failure) -> {
             share.worked(listener.now() - phaseBeganAt);
-            send(failure == null ? reply : replyTo(failure));
+            send(failure == null ? withRoom(reply) : replyTo(failure));
         });
     }
 
@@ -168,6 +169,14 @@ final class HttpExchange {
         return route.isOperatorAction()
                 ? listener.gate().answerOnRecord(this, call)
                 : route.handler().answer(call);
+    }
+
+    /** A large answer counts until it is sent. Only a read's can be refused, since a write has had its effect. */
+    private Reply withRoom(Reply reply) {
+        int bytes = reply.body().readableBytes();
+        return bytes <= RequestAdmission.SMALL_BYTES || !head.method().equals(HttpMethod.GET) || share.holdAnswer(bytes)
+                ? reply
+                : Problem.overloaded(RequestAdmission.ANSWERS).reply();
     }
 
     Reply replyTo(Throwable failure) {
@@ -239,7 +248,7 @@ final class HttpExchange {
         return connection.send(new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1,
                 HttpResponseStatus.valueOf(reply.status()),
-                reply.body(),
+                head.method().equals(HttpMethod.HEAD) ? Unpooled.EMPTY_BUFFER : reply.body(),
                 headers,
                 EmptyHttpHeaders.INSTANCE));
     }
@@ -265,9 +274,9 @@ final class HttpExchange {
         }
     }
 
-    /** It has been refused, and is only being heard out. */
-    boolean isRefused() {
-        return phase == Phase.DISCARDING;
+    /** It has been refused and is only being heard out, or anybody could have sent it. */
+    boolean isExpendable() {
+        return phase == Phase.DISCARDING || route.role() == null;
     }
 
     boolean hasWaitedForClientSince(long nanos) {

@@ -3,6 +3,7 @@ package dev.decant.server.http;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.monitoring.RequestMetrics;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -14,6 +15,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -25,9 +27,6 @@ import java.util.concurrent.CompletableFuture;
 /** A process's HTTP port, from the first connection to the last answer. */
 public final class HttpListener {
     private static final int MOST_CONNECTIONS = 8192;
-    private static final int LINE_BYTES = 8 << 10;
-    private static final int HEADER_BYTES = 8 << 10;
-    private static final int PIECE_BYTES = 64 << 10;
     private static final Duration CLIENT_PATIENCE = Duration.ofMinutes(1);
     private static final Duration SWEEP_EVERY = Duration.ofSeconds(5);
     private static final Duration LAST_REQUESTS_TAKE = Duration.ofSeconds(20);
@@ -41,18 +40,21 @@ public final class HttpListener {
     private final RequestAdmission capacity;
     private final Set<ClientConnection> connections = new HashSet<>();
     private final String run;
+    private final long mostHeadHeap;
+    private long headHeap;
     private long requests;
     private long lastRequestAt;
     private Channel port;
     private boolean draining;
 
-    public HttpListener(Routes routes, Authorizer gate, RequestMetrics traffic) {
+    public HttpListener(Routes routes, Authorizer gate, RequestMetrics traffic, long heapBytes) {
         this.loop = gate.loop();
         this.lastRequestAt = loop.nanos();
         this.routes = routes;
         this.gate = gate;
         this.traffic = traffic;
-        this.capacity = new RequestAdmission(loop, Runtime.getRuntime().maxMemory());
+        this.capacity = new RequestAdmission(loop, heapBytes);
+        this.mostHeadHeap = heapBytes / 8;
         this.run = HexFormat.of().toHexDigits(loop.random().nextLong(), 10) + "-";
         traffic.watchConnections(connections);
     }
@@ -65,6 +67,9 @@ public final class HttpListener {
                 .group(thread)
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(
+                        ChannelOption.RCVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator(64, 2048, RequestDecoder.READ_BYTES))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -92,21 +97,32 @@ public final class HttpListener {
         ClientConnection connection = new ClientConnection(this, channel);
         connections.add(connection);
         tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
-        HttpDecoderConfig limits = new HttpDecoderConfig()
-                .setMaxInitialLineLength(LINE_BYTES)
-                .setMaxHeaderSize(HEADER_BYTES)
-                .setMaxChunkSize(PIECE_BYTES);
-        channel.pipeline().addLast(new HttpServerCodec(limits), connection);
+        connection.attach();
     }
 
-    /** Idle connections have no timeout, which could cross a request on its way. They go only to make room,
-     * as do those that still send a request which has been refused. */
+    /**
+     * Idle connections have no timeout, which could cross a request on its way. They go only to make room, as do those
+     * whose request has been refused or needs no token.
+     */
     private boolean closeLongestIdle() {
         Optional<ClientConnection> longest = connections.stream()
                 .filter(ClientConnection::isExpendable)
                 .min(Comparator.comparingLong(ClientConnection::idleSince));
         longest.ifPresent(ClientConnection::close);
         return longest.isPresent();
+    }
+
+    /** Ordinary heads fit on every connection at once, so those that go are far from ordinary. */
+    void headsGrew(int heapBytes) {
+        headHeap += heapBytes;
+        while (headHeap > mostHeadHeap) {
+            Collections.max(connections, Comparator.comparingInt(ClientConnection::headHeap))
+                    .close();
+        }
+    }
+
+    void headsShrank(int heapBytes) {
+        headHeap -= heapBytes;
     }
 
     private void sweep() {

@@ -14,9 +14,12 @@ final class RequestAdmission {
     private static final int HEAP_PER_SCAN = 16 << 20;
 
     /** Bodies and answers this small are bounded by the number of requests alone. */
-    private static final int SMALL_BYTES = 8 << 10;
+    static final int SMALL_BYTES = 8 << 10;
 
     private static final int CONTROL_CALLS = 512;
+
+    /** Each reads up to a thousand tables or lines at once. */
+    private static final int LISTINGS = 8;
 
     private static final int FEWEST_DOCUMENT_CALLS = 256;
     private static final int MOST_DOCUMENT_CALLS = 2048;
@@ -27,6 +30,7 @@ final class RequestAdmission {
 
     private final ProtocolLoop loop;
     private final ResourceBudget control;
+    private final ResourceBudget listings;
     private final ResourceBudget documents;
     private final ResourceBudget scansAndBatches;
     private final ResourceBudget bodies;
@@ -38,6 +42,7 @@ final class RequestAdmission {
         this.loop = loop;
         long bytes = Math.min(heapBytes / 8, 256 << 20);
         control = new ResourceBudget(loop, "calls on tables and moves", CONTROL_CALLS, LONG_WAIT);
+        listings = new ResourceBudget(loop, "listings", LISTINGS, LONG_WAIT);
         documents = new ResourceBudget(loop, "calls on documents", MOST_DOCUMENT_CALLS, SHORT_WAIT);
         scansAndBatches = new ResourceBudget(loop, "scans and batches", scansAndBatches(heapBytes), LONG_WAIT);
         bodies = new ResourceBudget(loop, "large requests", bytes, LONG_WAIT);
@@ -65,7 +70,9 @@ final class RequestAdmission {
 
     /** What one request holds. */
     final class Share {
-        private String token;
+        /** Requests that need no token share one room. */
+        private String token = "";
+
         private ResourceBudget lane;
         private long bodyBytes;
         private long answerBytes;
@@ -76,6 +83,7 @@ final class RequestAdmission {
             ResourceBudget wanted =
                     switch (which) {
                         case CONTROL -> control;
+                        case LISTING -> listings;
                         case DOCUMENT -> documents;
                         case MANY_DOCUMENTS -> scansAndBatches;
                     };
@@ -99,9 +107,6 @@ final class RequestAdmission {
         }
 
         boolean holdAnswer(long bytes) {
-            if (bytes <= SMALL_BYTES && lane == documents) {
-                return true;
-            }
             boolean fits = answers.tryTake(token, bytes);
             answerBytes += fits ? bytes : 0;
             return fits;

@@ -15,6 +15,9 @@ import java.util.stream.Stream;
  * {@code %2F} does not end a segment, and {@code +} is a plus.
  */
 record RequestTarget(String path, List<String> segments, String query) {
+    /** More than any route has. The last one keeps the rest, with its slashes. */
+    private static final int MOST_SEGMENTS = 8;
+
     static RequestTarget of(String uri) {
         int start = 0;
         if (uri.startsWith("http://") || uri.startsWith("https://")) {
@@ -23,7 +26,7 @@ record RequestTarget(String path, List<String> segments, String query) {
         int mark = uri.indexOf('?', start);
         String path = uri.substring(start, mark < 0 ? uri.length() : mark);
         List<String> segments =
-                path.startsWith("/") ? Arrays.asList(path.substring(1).split("/", -1)) : List.of();
+                path.startsWith("/") ? Arrays.asList(path.substring(1).split("/", MOST_SEGMENTS)) : List.of();
         return new RequestTarget(path, segments, mark < 0 ? "" : uri.substring(mark + 1));
     }
 

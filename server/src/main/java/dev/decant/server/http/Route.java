@@ -21,6 +21,7 @@ public final class Route {
     /** Each lane has its own room, so that operators get in while clients queue, and the reverse. */
     public enum Lane {
         CONTROL,
+        LISTING,
         DOCUMENT,
         MANY_DOCUMENTS
     }

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class HttpListenerTest {
     private static final String TOKEN = "Authorization: Bearer secret\r\n";
+    private static final int HEAP_BYTES = 32 << 20;
 
     private final NettyLoop loop = new NettyLoop(Clock.systemUTC());
     private final CompletableFuture<Void> release = new CompletableFuture<>();
@@ -39,7 +40,7 @@ class HttpListenerTest {
     private final HttpListener listener = new HttpListener(
             new Routes(List.of(this::addRoutes)),
             new Authorizer(loop, "here", "one", new Tokens(loop, null, loop.random(), Tokens.digestOf("secret")), null),
-            new RequestMetrics(meters));
+            new RequestMetrics(meters), HEAP_BYTES);
     private final InetSocketAddress address = listener.listen(
                     loop.netty(), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty())
             .join();
@@ -54,6 +55,7 @@ class HttpListenerTest {
                     return release.thenApplyAsync(released -> Reply.json(200, "done"), loop);
                 })
                 .in(Route.Lane.MANY_DOCUMENTS);
+        routes.getWithoutToken("/page", call -> completedFuture(Reply.of(200, "text/plain", new byte[HEAP_BYTES / 2])));
         routes.get("/bug", Role.READER, call -> {
             throw new IllegalStateException("private detail");
         });
@@ -68,6 +70,7 @@ class HttpListenerTest {
     void pathsAreDecodedButNeverNormalized() throws IOException {
         assertThat(ask(get("/name/a%2Fb+c%20d")).body()).isEqualTo("\"a/b+c d\"");
         assertThat(ask(get("/name/../x//")).body()).isEqualTo("\"../x//\"");
+        assertThat(ask(get("/name/" + "a//".repeat(20))).body()).isEqualTo("\"" + "a//".repeat(20) + "\"");
         assertThat(ask(get("http://host/name/%2525?q")).body()).isEqualTo("\"%25\"");
         for (String bad : List.of("%", "%2", "%zz", "%+1", "%ff", "%c0%af", "%ed%a0%80")) {
             assertThat(ask(get("/name/" + bad)).body()).contains("invalid-key");
@@ -125,6 +128,45 @@ class HttpListenerTest {
         assertThat(ask(get("/name/" + "k".repeat(9000))).status()).isEqualTo(414);
         assertThat(ask("GET / HTTP/1.1\r\nX: " + "y".repeat(9000) + "\r\n\r\n").status())
                 .isEqualTo(431);
+        assertThat(ask("GET / HTTP/1.1\r\n" + "a:\r\n".repeat(1000) + "\r\n").status()).isEqualTo(431);
+    }
+
+    @Test
+    void anAnswerToHeadHasNoBody() throws IOException {
+        try (RawClient client = new RawClient(address)) {
+            assertThat(client.send("HEAD /echo HTTP/1.1\r\n\r\n" + put("next")).receiveHead().status()).isEqualTo(401);
+            assertThat(client.receive().body()).isEqualTo("next");
+        }
+    }
+
+    @Test
+    void whenHeadsFillTheirRoomTheLargestGoesAndOrdinaryOnesStay() throws IOException {
+        String large = "PUT /" + "a/".repeat(3000) + " HTTP/1.1\r\nX: " + "y".repeat(8000);
+        List<RawClient> others = new ArrayList<>();
+        try (RawClient ordinary = new RawClient(address);
+                RawClient largest = new RawClient(address)) {
+            assertThat(ordinary.send(put("before")).receive().body()).isEqualTo("before");
+            assertThat(largest.send(large + "y".repeat(100) + "\r\n\r\n").receive().status()).isEqualTo(401);
+            while (others.size() < HEAP_BYTES / 16 / large.length()) {
+                others.add(new RawClient(address).send(large + "\r\nContent-Length: 5\r\n\r\n"));
+            }
+            assertThat(largest.isClosedByServer()).isTrue();
+            assertThat(ordinary.send(put("after")).receive().body()).isEqualTo("after");
+        } finally {
+            for (RawClient other : others) {
+                other.close();
+            }
+        }
+    }
+
+    @Test
+    void answersThatStrangersDoNotReadTakeOnlyTheirOwnRoom() throws IOException {
+        String page = "GET /page HTTP/1.1\r\n\r\n";
+        try (RawClient slow = new RawClient(address)) {
+            assertThat(slow.send(page).receiveHead().status()).isEqualTo(200);
+            assertThat(ask(page).status()).isEqualTo(429);
+            assertThat(ask(get("/name/x")).status()).isEqualTo(200);
+        }
     }
 
     @Test
@@ -154,7 +196,7 @@ class HttpListenerTest {
     void anOverloadIsRefusedWhileOtherLanesServeAndThenRecovers() throws Exception {
         List<RawClient> held = new ArrayList<>();
         while (held.size()
-                < RequestAdmission.scansAndBatches(Runtime.getRuntime().maxMemory())) {
+                < RequestAdmission.scansAndBatches(HEAP_BYTES)) {
             held.add(new RawClient(address).send(get("/wait")));
             waiting.acquire();
         }

@@ -30,13 +30,18 @@ final class RawClient implements AutoCloseable {
     }
 
     Response receive() throws IOException {
+        Response head = receiveHead();
+        byte[] body = in.readNBytes(Integer.parseInt(head.headers().getOrDefault("content-length", "0")));
+        return new Response(head.status(), head.headers(), new String(body, ISO_8859_1));
+    }
+
+    Response receiveHead() throws IOException {
         int status = Integer.parseInt(line().split(" ")[1]);
         Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         for (String line = line(); !line.isEmpty(); line = line()) {
             headers.put(line.split(": ", 2)[0], line.split(": ", 2)[1]);
         }
-        byte[] body = in.readNBytes(Integer.parseInt(headers.getOrDefault("content-length", "0")));
-        return new Response(status, headers, new String(body, ISO_8859_1));
+        return new Response(status, headers, "");
     }
 
     boolean isClosedByServer() throws IOException {
