@@ -31,9 +31,9 @@ public final class Moves {
         return new Listing<>(transport, Request.get("moves").query("state", state), "moves", Move.class);
     }
 
-    /** Gives a new move, back to where the table was: a cancel before promotion, a rollback after it. */
+    /** Gives a new move, back to where the table was: a cancel before promotion, a rollback after it. A move is undone only once. */
     public Call<Move> cancel(String table, String id) {
-        return steer(table, id, "cancel");
+        return transport.call(Request.post("tables", table, "moves", id, "cancel").idempotencyKey(id), Move.class);
     }
 
     /** Lets a held move go on. */

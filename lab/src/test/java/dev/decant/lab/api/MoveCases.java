@@ -91,6 +91,25 @@ abstract class MoveCases {
     }
 
     @Test
+    void aMoveCanBeRolledBackAgainUnlessTheCallMayBeALateRepeat() {
+        String table = sites.create("twice", 2);
+        Map<String, String> versions = sites.fill(table, 50);
+        JsonNode move = api.post("/v1/tables/twice/moves", "{'shards':4}").expect(202);
+        JsonNode latest = move;
+        for (int undone = 0; undone < 2; undone++) {
+            sites.awaitState(latest, "promoted");
+            latest = api.post(Sites.pathOf(latest) + "/cancel", "").expect(202);
+        }
+        sites.awaitState(latest, "promoted");
+
+        api.post(Sites.pathOf(move) + "/cancel", "", "Idempotency-Key", "late").expect(409, "already-cancelled");
+        JsonNode again = api.post(Sites.pathOf(move) + "/cancel", "").expect(202);
+        assertThat(again.get("to")).isEqualTo(move.get("from"));
+        sites.awaitState(again, "promoted");
+        assertThat(Sites.scan(api, table)).isEqualTo(versions);
+    }
+
+    @Test
     void aCancelPurgesTheAbandonedCopyAtOnce() {
         String table = sites.create("cancelled", 2);
         Map<String, String> versions = sites.fill(table, 50);

@@ -50,7 +50,7 @@ record BatchItemExecutor(Settings settings, Catalog catalog, MoveCommands moves,
             return ended(item.at(BatchItem.Stage.CANCELLED));
         }
         if (newDesired.filter(DesiredState::isCancel).isPresent()) {
-            return moves.cancel(move.table(), move.id(), header.origin().by())
+            return moves.cancel(move.table(), move.id(), true, header.origin().by())
                     .thenCompose(back -> ended(item.at(BatchItem.Stage.CANCELLED)));
         }
         CompletableFuture<MoveStatus> steered = newDesired

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 
 /** Orders, shows and steers moves. {@code by} names the operator, for the record. */
@@ -63,8 +64,12 @@ public final class MoveCommands {
         return commandQueue.look(table).thenCompose(facts -> withMove(facts, id, statuses::ofMove));
     }
 
-    /** A new move, back to the storage that was primary before that one. It skips the queue. */
-    public CompletableFuture<MoveStatus> cancel(String table, String id, String by) {
+    /**
+     * A new move, back to the storage that was primary before that one. It skips the queue.
+     *
+     * @param onlyOnce refuses if the move has been undone before, so that a late repeat cannot undo what came since
+     */
+    public CompletableFuture<MoveStatus> cancel(String table, String id, boolean onlyOnce, String by) {
         return commandQueue.change(
                 table,
                 known -> withMove(known, id, (facts, move) -> {
@@ -76,8 +81,7 @@ public final class MoveCommands {
                     if (!StatusReporter.isUndoable(facts, move, back)) {
                         throw conflict("old-copy-expired", "the old copy has expired; start a new move instead");
                     }
-                    // A repeat that comes late must not undo a move that was ordered after the first cancel.
-                    if (incarnation.orders().stream()
+                    if (onlyOnce && incarnation.orders().stream()
                             .anyMatch(it ->
                                     it.rank().isAbove(move.rank()) && it.order().targets(back))) {
                         throw conflict(
@@ -107,7 +111,7 @@ public final class MoveCommands {
 
     /** Ends the wait for a rollback, and no more: the expiry still takes every site's confirmation. */
     public CompletableFuture<MoveStatus> expire(String table, String id) {
-        return steer(table, id, move -> {
+        return steer(table, id, this::isRetaining, move -> {
             if (!move.reached(Step.PROMOTED)) {
                 throw notPromoted(move);
             }
@@ -184,10 +188,14 @@ public final class MoveCommands {
     }
 
     private CompletableFuture<MoveStatus> steer(String table, String id, Function<OrderState, Optional<Fact>> change) {
+        return steer(table, id, (facts, move) -> false, change);
+    }
+
+    private CompletableFuture<MoveStatus> steer(String table, String id, BiPredicate<TableFacts, OrderState> evenIfSuperseded, Function<OrderState, Optional<Fact>> change) {
         return commandQueue.change(
                 table,
                 known -> withMove(known, id, (facts, move) -> {
-                    if (!facts.isDriven(move.rank()) && !isRetaining(facts, move)) {
+                    if (!facts.isDriven(move.rank()) && !evenIfSuperseded.test(facts, move)) {
                         throw conflict("move-superseded", "a later order has taken over from move " + id);
                     }
                     return change.apply(move)

@@ -74,7 +74,7 @@ public record MoveRoutes(MoveCommands moves) implements RouteGroup {
     }
 
     private CompletableFuture<MoveStatus> cancel(ApiCall call) {
-        return moves.cancel(call.table(), call.path("id"), call.grant().actor());
+        return moves.cancel(call.table(), call.path("id"), call.idempotencyKey().isPresent(), call.grant().actor());
     }
 
     private CompletableFuture<Reply> list(ApiCall call) {

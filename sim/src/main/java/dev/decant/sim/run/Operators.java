@@ -97,7 +97,7 @@ final class Operators {
                 table,
                 "cancel",
                 random.chance(0.8) ? 0 : random.nextInt(3),
-                (role, id) -> role.moves().cancel(table, id, BY));
+                (role, id) -> role.moves().cancel(table, id, true, BY));
     }
 
     void move(String table) {
