@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.decant.server.api.HealthRoutes;
 import dev.decant.server.api.PageRoutes;
+import dev.decant.server.http.Route;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import dev.decant.server.port.NettyLoop;
@@ -51,6 +52,11 @@ class OpenApiTest {
                     .extracting(route -> describe(
                             route.method().name(), route.pattern(), route.queryParameters(), route.takesBody()))
                     .containsExactlyInAnyOrderElementsOf(described);
+            assertThat(new Routes(groups).all())
+                    .filteredOn(route -> route.queryParameters().contains("limit"))
+                    .as("a page is too large for the lane that lets hundreds in")
+                    .isNotEmpty()
+                    .noneMatch(route -> route.lane() == Route.Lane.CONTROL);
             loop.execute(parts.store()::close);
         }
     }

@@ -10,8 +10,10 @@ import dev.decant.lab.api.OpenApi.Operation;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -51,6 +53,32 @@ abstract class AccessCases {
         }
         api.as("decant_" + "A".repeat(43)).get("/v1/tables").expect(401, "token-invalid");
         api.send("GET", "/v1/tables", new byte[0], "Decant-Site", "elsewhere").expect(421, "wrong-site");
+    }
+
+    @Test
+    void handshakesThatNeverEndDoNotFillAServer() throws IOException {
+        URI server = URI.create(sites.last().url());
+        // Two whole records of a hello that claims 32,752 bytes, and most of a third.
+        ByteBuffer hello = ByteBuffer.allocate(44_000)
+                .put(0, HexFormat.of().parseHex("160301400001007ff0"))
+                .put(0x4005, HexFormat.of().parseHex("1603013000"))
+                .put(0x700a, HexFormat.of().parseHex("1603014000"));
+        List<Socket> strangers = new ArrayList<>();
+        try {
+            while (strangers.size() < 8000) {
+                strangers.add(new Socket(server.getHost(), server.getPort()));
+                strangers.get(strangers.size() - 1).getOutputStream().write(hello.array());
+            }
+            try (Socket client = api.http().sslContext().getSocketFactory().createSocket(server.getHost(), server.getPort())) {
+                client.setSoTimeout(60_000);
+                client.getOutputStream().write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+                assertThat(client.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+            }
+        } finally {
+            for (Socket stranger : strangers) {
+                stranger.close();
+            }
+        }
     }
 
     @Test

@@ -153,8 +153,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** Closing it loses no work. */
-    boolean isExpendable() {
-        return !closing && (exchange == null || exchange.isExpendable());
+    boolean isExpendable(long stuckSince) {
+        return !closing && (exchange == null || exchange.isExpendable(stuckSince));
     }
 
     long idleSince() {

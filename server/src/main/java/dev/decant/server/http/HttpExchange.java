@@ -71,6 +71,7 @@ final class HttpExchange {
         this.share = listener.capacity().new Share();
         this.id = listener.nextRequestId();
         this.beganAt = listener.now();
+        this.phaseBeganAt = beganAt;
         this.keepAlive = HttpUtil.isKeepAlive(head) && head.protocolVersion().isKeepAliveDefault();
     }
 
@@ -274,9 +275,9 @@ final class HttpExchange {
         }
     }
 
-    /** It has been refused and is only being heard out, or anybody could have sent it. */
-    boolean isExpendable() {
-        return phase == Phase.DISCARDING || route.role() == null;
+    /** It is only being heard out, or anybody could have sent it, or it has long waited for room or for its client. */
+    boolean isExpendable(long stuckSince) {
+        return phase == Phase.DISCARDING || route.role() == null || (phase != Phase.WORKING && phaseBeganAt - stuckSince < 0);
     }
 
     boolean hasWaitedForClientSince(long nanos) {

@@ -27,6 +27,11 @@ import java.util.concurrent.CompletableFuture;
 /** A process's HTTP port, from the first connection to the last answer. */
 public final class HttpListener {
     private static final int MOST_CONNECTIONS = 8192;
+
+    /** The JDK keeps some 50 KiB for a handshake that never ends, and anybody can begin one. */
+    private static final int HEAP_PER_TLS_CONNECTION = 128 << 10;
+
+    private static final Duration PATIENCE_WHEN_FULL = Duration.ofSeconds(1);
     private static final Duration CLIENT_PATIENCE = Duration.ofMinutes(1);
     private static final Duration SWEEP_EVERY = Duration.ofSeconds(5);
     private static final Duration LAST_REQUESTS_TAKE = Duration.ofSeconds(20);
@@ -40,7 +45,7 @@ public final class HttpListener {
     private final RequestAdmission capacity;
     private final Set<ClientConnection> connections = new HashSet<>();
     private final String run;
-    private final long mostHeadHeap;
+    private final long heapBytes;
     private long headHeap;
     private long requests;
     private long lastRequestAt;
@@ -54,7 +59,7 @@ public final class HttpListener {
         this.gate = gate;
         this.traffic = traffic;
         this.capacity = new RequestAdmission(loop, heapBytes);
-        this.mostHeadHeap = heapBytes / 8;
+        this.heapBytes = heapBytes;
         this.run = HexFormat.of().toHexDigits(loop.random().nextLong(), 10) + "-";
         traffic.watchConnections(connections);
     }
@@ -90,7 +95,8 @@ public final class HttpListener {
     }
 
     private void accept(Channel channel, Optional<SslContext> tls) {
-        if (connections.size() >= MOST_CONNECTIONS && !closeLongestIdle()) {
+        long most = tls.isPresent() ? Math.min(MOST_CONNECTIONS, heapBytes / HEAP_PER_TLS_CONNECTION) : MOST_CONNECTIONS;
+        if (connections.size() >= most && !closeLongestIdle()) {
             channel.close();
             return;
         }
@@ -102,27 +108,28 @@ public final class HttpListener {
 
     /**
      * Idle connections have no timeout, which could cross a request on its way. They go only to make room, as do those
-     * whose request has been refused or needs no token.
+     * whose request has been refused, needs no token or is stuck: so no token can take them all.
      */
     private boolean closeLongestIdle() {
+        long since = now() - PATIENCE_WHEN_FULL.toNanos();
         Optional<ClientConnection> longest = connections.stream()
-                .filter(ClientConnection::isExpendable)
+                .filter(connection -> connection.isExpendable(since))
                 .min(Comparator.comparingLong(ClientConnection::idleSince));
         longest.ifPresent(ClientConnection::close);
         return longest.isPresent();
     }
 
     /** Ordinary heads fit on every connection at once, so those that go are far from ordinary. */
-    void headsGrew(int heapBytes) {
-        headHeap += heapBytes;
-        while (headHeap > mostHeadHeap) {
+    void headsGrew(int bytes) {
+        headHeap += bytes;
+        while (headHeap > heapBytes / 8) {
             Collections.max(connections, Comparator.comparingInt(ClientConnection::headHeap))
                     .close();
         }
     }
 
-    void headsShrank(int heapBytes) {
-        headHeap -= heapBytes;
+    void headsShrank(int bytes) {
+        headHeap -= bytes;
     }
 
     private void sweep() {

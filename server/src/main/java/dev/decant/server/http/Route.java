@@ -143,7 +143,7 @@ public final class Route {
         return checksPrefixItself;
     }
 
-    Lane lane() {
+    public Lane lane() {
         return lane;
     }
 
