@@ -33,7 +33,8 @@ public final class Moves {
 
     /** Gives a new move, back to where the table was: a cancel before promotion, a rollback after it. A move is undone only once. */
     public Call<Move> cancel(String table, String id) {
-        return transport.call(Request.post("tables", table, "moves", id, "cancel").idempotencyKey(id), Move.class);
+        return transport.call(
+                Request.post("tables", table, "moves", id, "cancel").idempotencyKey(id), Move.class);
     }
 
     /** Lets a held move go on. */

@@ -79,7 +79,8 @@ public final class ServerProcess {
         RequestMetrics traffic = new RequestMetrics(parts.meters());
         List<RouteGroup> groups = new ArrayList<>(duty.routes());
         groups.add(new HealthRoutes(this::isReady, parts.meters()));
-        this.listener = new HttpListener(new Routes(groups), parts.gate(), traffic, Runtime.getRuntime().maxMemory());
+        this.listener = new HttpListener(
+                new Routes(groups), parts.gate(), traffic, Runtime.getRuntime().maxMemory());
         ProcessHealth.Who who = new ProcessHealth.Who(
                 parts.config().name(), role.toString(), parts.config().url());
         this.pulse = new ProcessHealth(parts.ports(), who, this::isReady, traffic, duty::copiedBytes, parts.meters());

@@ -69,7 +69,8 @@ abstract class AccessCases {
                 strangers.add(new Socket(server.getHost(), server.getPort()));
                 strangers.get(strangers.size() - 1).getOutputStream().write(hello.array());
             }
-            try (Socket client = api.http().sslContext().getSocketFactory().createSocket(server.getHost(), server.getPort())) {
+            try (Socket client =
+                    api.http().sslContext().getSocketFactory().createSocket(server.getHost(), server.getPort())) {
                 client.setSoTimeout(60_000);
                 client.getOutputStream().write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
                 assertThat(client.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");

@@ -163,10 +163,6 @@ public interface Limits extends ProtocolLimits {
 
     // Plans and batches
 
-    default int movesPerBatch() {
-        return 100_000;
-    }
-
     /** For a plan. Each takes a small scan, on the server that clients are using. */
     default int tablesMeasuredAtOnce() {
         return 32;

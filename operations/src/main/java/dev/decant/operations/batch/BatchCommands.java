@@ -119,11 +119,8 @@ public final class BatchCommands {
     }
 
     private CompletableFuture<PlanValidator> review(MovePlan plan) {
-        int most = settings.limits().movesPerBatch();
-        if (plan.moves().size() > most
-                || (plan.moves().isEmpty() && plan.problems().isEmpty())) {
-            throw new RequestRefused(
-                    RequestRefused.Kind.INVALID, "bad-plan", "a plan must have from 1 to " + most + " moves");
+        if (plan.moves().isEmpty() && plan.problems().isEmpty()) {
+            throw new RequestRefused(RequestRefused.Kind.INVALID, "bad-plan", "a plan must have a move");
         }
         return PlanValidator.of(plan, settings, catalog, gauge).thenApply(review -> {
             if (!review.problems().isEmpty()) {

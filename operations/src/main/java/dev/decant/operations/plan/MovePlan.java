@@ -3,6 +3,7 @@ package dev.decant.operations.plan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.mover.config.Durations;
+import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.support.RecordCodec;
@@ -27,6 +28,10 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
 
     private static final Duration USUAL_RETAIN = Duration.ofHours(24);
     private static final int MOST_SHARDS = 1 << 16;
+
+    // Parsed, a line or a word takes a hundred times the bytes of a short one, so the size of the text is no bound.
+    private static final int MOST_LINES = 100_000;
+    private static final int MOST_WORDS = 8;
 
     /** One line. What is absent stays as it is. */
     public record Move(
@@ -107,10 +112,14 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
             String content = (comment < 0 ? text : text.substring(0, comment)).strip();
             try {
                 if (!content.isEmpty()) {
-                    take(List.of(content.split("\\s+")));
+                    take(List.of(content.split("\\s+", MOST_WORDS)));
                 }
             } catch (IllegalArgumentException e) {
                 problems.add(new Problem(line, e.getMessage()));
+            }
+            if (moves.size() + problems.size() > MOST_LINES) {
+                throw new RequestRefused(
+                        RequestRefused.Kind.INVALID, "bad-plan", "a plan may have at most " + MOST_LINES + " moves");
             }
         }
 

@@ -81,9 +81,10 @@ public final class MoveCommands {
                     if (!StatusReporter.isUndoable(facts, move, back)) {
                         throw conflict("old-copy-expired", "the old copy has expired; start a new move instead");
                     }
-                    if (onlyOnce && incarnation.orders().stream()
-                            .anyMatch(it ->
-                                    it.rank().isAbove(move.rank()) && it.order().targets(back))) {
+                    if (onlyOnce
+                            && incarnation.orders().stream()
+                                    .anyMatch(it -> it.rank().isAbove(move.rank())
+                                            && it.order().targets(back))) {
                         throw conflict(
                                 "already-cancelled", "move " + id + " has been undone; cancel the latest move instead");
                     }
@@ -191,7 +192,11 @@ public final class MoveCommands {
         return steer(table, id, (facts, move) -> false, change);
     }
 
-    private CompletableFuture<MoveStatus> steer(String table, String id, BiPredicate<TableFacts, OrderState> evenIfSuperseded, Function<OrderState, Optional<Fact>> change) {
+    private CompletableFuture<MoveStatus> steer(
+            String table,
+            String id,
+            BiPredicate<TableFacts, OrderState> evenIfSuperseded,
+            Function<OrderState, Optional<Fact>> change) {
         return commandQueue.change(
                 table,
                 known -> withMove(known, id, (facts, move) -> {

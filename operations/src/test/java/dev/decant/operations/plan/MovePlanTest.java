@@ -1,6 +1,7 @@
 package dev.decant.operations.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.support.RecordCodec;
@@ -74,6 +75,14 @@ class MovePlanTest {
                         .name())
                 .isEqualTo(name);
         assertThat(MovePlan.parse("a shards=8").name()).isNotEqualTo(name);
+    }
+
+    @Test
+    void stopsAtTooManyLinesWhetherGoodOrBad() {
+        assertThatThrownBy(() -> MovePlan.parse("x\n".repeat(100_001))).hasMessageContaining("at most");
+        assertThat(MovePlan.parse("# note\n".repeat(200_000) + "a shards=2").moves())
+                .hasSize(1);
+        assertThat(MovePlan.parse("a shards=2" + " x".repeat(100)).problems()).hasSize(1);
     }
 
     @Property

@@ -19,7 +19,9 @@ public record AuditRoutes(AuditLog audit) implements RouteGroup {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/audit", Role.OPERATOR, this::list).withQuery("table", "limit", "cursor").in(Lane.LISTING);
+        routes.get("/v1/audit", Role.OPERATOR, this::list)
+                .withQuery("table", "limit", "cursor")
+                .in(Lane.LISTING);
     }
 
     private CompletableFuture<Reply> list(ApiCall call) {

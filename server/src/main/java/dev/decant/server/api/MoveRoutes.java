@@ -36,7 +36,8 @@ public record MoveRoutes(MoveCommands moves) implements RouteGroup {
     @Override
     public void addTo(Routes routes) {
         routes.get("/v1/moves", Role.READER, this::list)
-                .withQuery("state", "prefix", "limit", "cursor").in(Lane.LISTING)
+                .withQuery("state", "prefix", "limit", "cursor")
+                .in(Lane.LISTING)
                 .checkingPrefixItself();
         routes.post("/v1/tables/{table}/moves", Role.OPERATOR, answer(202, this::start))
                 .withQuery(InputValidation.TABLE_ID);
@@ -74,7 +75,11 @@ public record MoveRoutes(MoveCommands moves) implements RouteGroup {
     }
 
     private CompletableFuture<MoveStatus> cancel(ApiCall call) {
-        return moves.cancel(call.table(), call.path("id"), call.idempotencyKey().isPresent(), call.grant().actor());
+        return moves.cancel(
+                call.table(),
+                call.path("id"),
+                call.idempotencyKey().isPresent(),
+                call.grant().actor());
     }
 
     private CompletableFuture<Reply> list(ApiCall call) {

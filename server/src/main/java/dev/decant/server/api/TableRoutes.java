@@ -55,7 +55,8 @@ public record TableRoutes(TableCommands tables) implements RouteGroup {
     @Override
     public void addTo(Routes routes) {
         routes.get("/v1/tables", Role.READER, this::list)
-                .withQuery("prefix", "limit", "cursor").in(Lane.LISTING)
+                .withQuery("prefix", "limit", "cursor")
+                .in(Lane.LISTING)
                 .checkingPrefixItself();
         routes.get("/v1/tables/{table}", Role.READER, this::describe);
         routes.put("/v1/tables/{table}", Role.OPERATOR, this::create);

@@ -277,7 +277,9 @@ final class HttpExchange {
 
     /** It is only being heard out, or anybody could have sent it, or it has long waited for room or for its client. */
     boolean isExpendable(long stuckSince) {
-        return phase == Phase.DISCARDING || route.role() == null || (phase != Phase.WORKING && phaseBeganAt - stuckSince < 0);
+        return phase == Phase.DISCARDING
+                || route.role() == null
+                || (phase != Phase.WORKING && phaseBeganAt - stuckSince < 0);
     }
 
     boolean hasWaitedForClientSince(long nanos) {

@@ -9,9 +9,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -95,7 +93,8 @@ public final class HttpListener {
     }
 
     private void accept(Channel channel, Optional<SslContext> tls) {
-        long most = tls.isPresent() ? Math.min(MOST_CONNECTIONS, heapBytes / HEAP_PER_TLS_CONNECTION) : MOST_CONNECTIONS;
+        long most =
+                tls.isPresent() ? Math.min(MOST_CONNECTIONS, heapBytes / HEAP_PER_TLS_CONNECTION) : MOST_CONNECTIONS;
         if (connections.size() >= most && !closeLongestIdle()) {
             channel.close();
             return;

@@ -40,7 +40,8 @@ class HttpListenerTest {
     private final HttpListener listener = new HttpListener(
             new Routes(List.of(this::addRoutes)),
             new Authorizer(loop, "here", "one", new Tokens(loop, null, loop.random(), Tokens.digestOf("secret")), null),
-            new RequestMetrics(meters), HEAP_BYTES);
+            new RequestMetrics(meters),
+            HEAP_BYTES);
     private final InetSocketAddress address = listener.listen(
                     loop.netty(), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty())
             .join();
@@ -128,13 +129,17 @@ class HttpListenerTest {
         assertThat(ask(get("/name/" + "k".repeat(9000))).status()).isEqualTo(414);
         assertThat(ask("GET / HTTP/1.1\r\nX: " + "y".repeat(9000) + "\r\n\r\n").status())
                 .isEqualTo(431);
-        assertThat(ask("GET / HTTP/1.1\r\n" + "a:\r\n".repeat(1000) + "\r\n").status()).isEqualTo(431);
+        assertThat(ask("GET / HTTP/1.1\r\n" + "a:\r\n".repeat(1000) + "\r\n").status())
+                .isEqualTo(431);
     }
 
     @Test
     void anAnswerToHeadHasNoBody() throws IOException {
         try (RawClient client = new RawClient(address)) {
-            assertThat(client.send("HEAD /echo HTTP/1.1\r\n\r\n" + put("next")).receiveHead().status()).isEqualTo(401);
+            assertThat(client.send("HEAD /echo HTTP/1.1\r\n\r\n" + put("next"))
+                            .receiveHead()
+                            .status())
+                    .isEqualTo(401);
             assertThat(client.receive().body()).isEqualTo("next");
         }
     }
@@ -146,7 +151,10 @@ class HttpListenerTest {
         try (RawClient ordinary = new RawClient(address);
                 RawClient largest = new RawClient(address)) {
             assertThat(ordinary.send(put("before")).receive().body()).isEqualTo("before");
-            assertThat(largest.send(large + "y".repeat(100) + "\r\n\r\n").receive().status()).isEqualTo(401);
+            assertThat(largest.send(large + "y".repeat(100) + "\r\n\r\n")
+                            .receive()
+                            .status())
+                    .isEqualTo(401);
             while (others.size() < HEAP_BYTES / 16 / large.length()) {
                 others.add(new RawClient(address).send(large + "\r\nContent-Length: 5\r\n\r\n"));
             }
@@ -195,8 +203,7 @@ class HttpListenerTest {
     @Test
     void anOverloadIsRefusedWhileOtherLanesServeAndThenRecovers() throws Exception {
         List<RawClient> held = new ArrayList<>();
-        while (held.size()
-                < RequestAdmission.scansAndBatches(HEAP_BYTES)) {
+        while (held.size() < RequestAdmission.scansAndBatches(HEAP_BYTES)) {
             held.add(new RawClient(address).send(get("/wait")));
             waiting.acquire();
         }

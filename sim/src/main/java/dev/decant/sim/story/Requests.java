@@ -83,7 +83,8 @@ final class Requests {
                         Optional.of(placementIn(words)), Optional.of(shardsIn(words)), terms, words.option("key"));
                 yield named(words, role.moves().start(tableIn(words), request, BY));
             }
-            case "cancel" -> named(words, role.moves().cancel(TABLE, moveIds.get(words.word(1)), !words.has("again"), BY));
+            case "cancel" ->
+                named(words, role.moves().cancel(TABLE, moveIds.get(words.word(1)), !words.has("again"), BY));
             case "promote" -> ok(role.moves().promote(TABLE, moveIds.get(words.word(1))));
             case "expire" -> ok(role.moves().expire(TABLE, moveIds.get(words.word(1))));
             default -> ok(role.moves().pause(TABLE, moveIds.get(words.word(1))));
