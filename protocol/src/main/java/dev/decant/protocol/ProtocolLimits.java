@@ -19,7 +19,7 @@ public interface ProtocolLimits {
         return Duration.ofMinutes(10);
     }
 
-    /** A server further behind one log than this flushes its cache instead of reading on. */
+    /** A server further behind one invalidation log than this flushes its cache instead of reading on. */
     default int logBacklog() {
         return 256;
     }
@@ -82,7 +82,7 @@ public interface ProtocolLimits {
         return 250_000;
     }
 
-    /** How long to wait for a silent node's log: about as long as it takes to read a table of that size instead. */
+    /** How long to wait for a silent node's change log: about as long as it takes to read a table of that size instead. */
     default Duration logPatience(long tableBytes) {
         return Duration.ofSeconds(Math.min(90, tableBytes / (8 << 20)));
     }

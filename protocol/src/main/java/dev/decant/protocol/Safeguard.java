@@ -1,50 +1,89 @@
 package dev.decant.protocol;
 
 /**
- * The rules that the promises rest on, by their names in docs/design.md. Search for one to find where it is kept.
+ * The rules that the promises rest on, by their names in docs/design.md. Each names the class that keeps it.
  *
  * <p>There is no way to turn one off. To show that each is needed, the simulator loads a copy of this package in which
  * it has rewritten {@link #holds}.
  */
 public enum Safeguard {
+    /** A write goes above the key's present version, whatever its server's clock says. {@code Documents} */
     VERSION_READ,
+    /** A mirroring order's target stays live under a higher order, as it may have been promoted. {@code TableIncarnation} */
     KEEP_SUPERSEDED_LIVE,
+    /** A write goes to every live storage. {@code LiveSet} */
     WRITE_BOTH,
+    /** A read asks every live storage. {@code LiveSet} */
     READ_BOTH,
+    /** What a read returns, it first gives to every live storage. {@code LiveSet} */
     READ_REPAIR,
+    /** Each site sweeps for itself. {@code StepExecutor} */
     SWEEP_EVERY_SITE,
+    /** A step waits for every site's confirmation of the last. {@code MoveStateMachine} */
     EVERY_SITE_CONFIRMS,
+    /** A change of the live set is confirmed only when no server can act on the old one. {@code StepExecutor} */
     HANDSHAKE,
+    /** A mover reads the facts again after it has written a step. {@code StepExecutor} */
     LOOK_AGAIN,
+    /** An order back to a storage that has expired is not carried out. {@code StepExecutor} */
     VOID_CHECK,
+    /** The order that stands in for it outranks no later one. {@code StepExecutor} */
     REPLACEMENT_RANK,
+    /** A request checks the lease after its storage calls. {@code LeaseGuard} */
     CHECK_LEASE_AFTER,
+    /** And that the table has not been announced meanwhile. {@code LeaseGuard} */
     CHECK_VIEW_AFTER,
+    /** A write checks both after its version read too. {@code Documents} */
     CHECK_AFTER_VERSION_READ,
+    /** A load of facts that overlaps an announcement is stale. {@code ViewCache} */
     STALE_LOAD,
+    /** A server that was away for long distrusts its whole cache. {@code ServerLease} */
     FLUSH_AFTER_LAPSE,
+    /** So does one that has missed an announcement. {@code ServerLease} */
     FLUSH_AT_GAP,
+    /** A process that was taken for dead shows again as soon as it writes. {@code HeartbeatTable} */
     ERASE_AT_LAST_COUNTER,
+    /** A lease ends when either clock says so. {@code ServerLease} */
     WALL_CLOCK_LEASE,
+    /** An order is listed as pending before it is written. {@code FactWriter} */
     INDEX_BEFORE_ORDER,
+    /** Movers also scan all tables, for facts that surface unlisted. {@code WorkDiscovery} */
     CATALOG_SCAN,
+    /** A mover announces any change of a live set that it sees, whoever made it. {@code ViewChangeAnnouncer} */
     ANNOUNCE_ANY_CHANGE,
+    /** A creation sweeps too, since a rival creation may hold writes. {@code TableCommands} */
     CREATION_CONFIRMS_MIRRORING,
+    /** A deletion outranks every order of its table. {@code TableCommands} */
     DELETION_OUTRANKS,
+    /** The repair's cursor passes a key only once every site has it. {@code KeyRepair} */
     SETTLE_BEFORE_CURSOR,
+    /** The sites are said to agree only as far as every node's change log has been read. {@code NodeLogCursor} */
     EVERY_LOG,
+    /** Where a change log has a gap, all that its node holds is repaired. {@code NodeLogCursor} */
     REPAIR_GAPS,
+    /** Retained copies are repaired too, as a rollback counts on them. {@code FullRepair} */
     REPAIR_RETAINED,
+    /** A page that fails is asked for again at half the size. {@code AdaptivePageSize} */
     HALVE_PAGES,
+    /** Deletion markers are copied like documents. {@code KeyCopier} */
     KEEP_DELETION_MARKERS,
+    /** What digests leave in doubt is read at quorum and written again. {@code RangeCopier} */
     SWEEP_DOUBTS,
+    /** Rows that reached a node in a file count as changed. {@code MirrorSynchronizer} */
     SWEEP_FILES,
+    /** A sweep also gives the old storage what only the new one has. {@code KeyCopier} */
     SWEEP_BOTH_WAYS,
+    /** If one replica cannot tell what changed, its whole shard counts as changed. {@code ChangeReader} */
     EVERY_REPLICAS_LOG,
+    /** A site's earlier writes are in every site's source before any site sweeps. {@code MirrorSynchronizer} */
     SETTLE_BEFORE_MIRRORING,
+    /** Its later ones are in every site's target before the move is consistent. {@code StepExecutor} */
     COMPARE_SITES,
+    /** The sites exchange all facts before a purge, so that none overlooks a storage. {@code StepExecutor} */
     SETTLE_BEFORE_PURGE,
+    /** A storage is purged once more, for writes that were on their way. {@code TwoPassPurger} */
     PURGE_AGAIN,
+    /** A storage's own record says on which ring it lies. {@code Storage} */
     STORAGE_NAMES_RING;
 
     public boolean holds() {

@@ -10,7 +10,8 @@ import java.util.Optional;
 /**
  * "This table should live in that storage."
  *
- * @param from the primary as the order's writer knew it, for display: the protocol asks the facts
+ * @param from the primary as the order's writer knew it. It only helps to list old storages, whose own orders
+ *     may be unknown or pruned: which one is the primary, the facts say
  * @param target absent for a deletion
  * @param spared the old copies that earlier orders still retain, and that this one therefore does not retire
  */

@@ -6,6 +6,9 @@ import java.util.Locale;
 /**
  * How far an order has come. A step implies those before it, and the work of each may be repeated at any time. The codes
  * ascend, since facts sort by them, and leave room for steps in between.
+ *
+ * <p>Each comment says first what is true once the step is written, and then what a site does before it confirms it. The
+ * next step is written when all have confirmed. So the sweep is the work of MIRRORING, and COPIED says that it is done.
  */
 public enum Step implements Coded {
     /** The order outranks those before it, and nothing else has changed. */

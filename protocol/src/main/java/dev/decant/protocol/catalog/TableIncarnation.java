@@ -14,6 +14,11 @@ import java.util.stream.Stream;
  * live set = the primary, and the target of every order above it that reached MIRRORING, superseded or not
  * </pre>
  *
+ * <p>A <em>ghost</em> promotion, whose write failed but shows later, is harmless. Its target was consistent before it
+ * was written, and a later order keeps that target live, so servers that have seen the ghost and those that have not
+ * always share a storage. The later order sweeps from whichever primary its site sees after its handshake. Once that
+ * order is promoted, the ghost is below it for good: ranks are fixed, so nothing wins by arriving late.
+ *
  * @param orders at least one, the highest-ranked first
  */
 public record TableIncarnation(List<OrderState> orders) {
@@ -87,7 +92,8 @@ public record TableIncarnation(List<OrderState> orders) {
     /** Whether it is too late to order the table back to this storage: it may be purged at any moment. */
     public boolean hasExpired(Storage storage) {
         for (OrderState it : orders) {
-            // No site found this order void, so no expiry below it can have been confirmed by all.
+            // A lower expiry was overtaken: some site had seen this order first, so it never confirmed the expiry, and
+            // without every site nothing is purged.
             if (it.reached(Step.PROMOTED) && it.order().targets(storage)) {
                 return false;
             }
@@ -108,14 +114,15 @@ public record TableIncarnation(List<OrderState> orders) {
                 .filter(it -> !primary().equals(Optional.of(it.storage())) && !hasExpired(it.storage()))
                 .filter(it -> find(it.by())
                         .map(by -> !by.retainedBy(sites).isEmpty())
-                        // Before a purge the sites exchange all facts, so after one an unknown order is a pruned one.
+                        // The retaining order may not have reached this site yet. But the sites exchange all facts
+                        // before a purge, so after one it can only be missing because it is over and pruned.
                         .orElse(!top.isPurgedIn(sites)))
                 .toList();
     }
 
     /**
-     * The latest order that operators see. Under an expiry that is the finished one which it follows: a rival replacement
-     * may surface between the two, and will never be driven.
+     * The latest order that operators see. They never see an expiry, but the finished order that it follows. Other
+     * orders may rank between those two: replacements whose writes failed, and that will never be driven.
      */
     public OrderState latestMove(List<String> sites) {
         if (top().order().kind() != Order.Kind.EXPIRY) {
@@ -134,7 +141,7 @@ public record TableIncarnation(List<OrderState> orders) {
         return orders.stream().filter(it -> it.rank().equals(rank)).findFirst();
     }
 
-    /** Whether the order came too late. */
+    /** Whether the order is a cancel or rollback that came too late, as its target had already expired. */
     public boolean isVoid(Order order) {
         return order.target().isPresent()
                 && below(order.rank())

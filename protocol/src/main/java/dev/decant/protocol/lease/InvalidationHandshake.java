@@ -64,11 +64,11 @@ public final class InvalidationHandshake {
     }
 
     /** Done when no server of this site can answer by facts of the table that it loaded before this call. */
-    public CompletableFuture<Void> flush(String table) {
-        CompletableFuture<Void> flushed = asked.computeIfAbsent(table, it -> new CompletableFuture<>());
+    public CompletableFuture<Void> announceAndWait(String table) {
+        CompletableFuture<Void> heard = asked.computeIfAbsent(table, it -> new CompletableFuture<>());
         // Not at once: other tables may be about to ask too.
         ports.loop().execute(announcing::hurry);
-        return flushed;
+        return heard;
     }
 
     /** The servers that hold up the oldest handshake. */

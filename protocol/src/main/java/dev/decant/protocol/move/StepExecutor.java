@@ -62,7 +62,7 @@ public final class StepExecutor {
                 .thenCompose(written -> shakeHands(task, step, known))
                 // After the write, never before: a cancel and an expiry each write and then read, so one sees the
                 // other. And after the handshake, so that the sweep starts from a primary as new as any server's.
-                .thenCompose(flushed -> lookAgain(task, step, known))
+                .thenCompose(heard -> lookAgain(task, step, known))
                 .thenCompose(facts -> finish(task, step, facts));
     }
 
@@ -95,8 +95,8 @@ public final class StepExecutor {
             return Async.done();
         }
         task.mayWaitFor(announcer::obstacle);
-        CompletableFuture<Void> flushed = announcer.flush(known);
-        return Safeguard.HANDSHAKE.holds() ? flushed : Async.done();
+        CompletableFuture<Void> heard = announcer.announceAndWait(known);
+        return Safeguard.HANDSHAKE.holds() ? heard : Async.done();
     }
 
     private CompletableFuture<TableFacts> lookAgain(MoveTask task, Step step, TableFacts known) {

@@ -27,9 +27,9 @@ public final class ViewChangeAnnouncer {
         this.events = events;
     }
 
-    CompletableFuture<Void> flush(TableFacts facts) {
+    CompletableFuture<Void> announceAndWait(TableFacts facts) {
         announced.put(facts.table(), digest(facts));
-        return handshake.flush(facts.table());
+        return handshake.announceAndWait(facts.table());
     }
 
     /** A mover that has just started knows that a finished order's view has been announced, and nothing else. */
@@ -43,7 +43,7 @@ public final class ViewChangeAnnouncer {
                         facts.table(),
                         facts.view().live().toString());
             }
-            handshake.flush(facts.table());
+            handshake.announceAndWait(facts.table());
         }
     }
 

@@ -9,7 +9,7 @@ public interface ProtocolLoop extends Executor {
     /** Ticks at nearly the same rate on every machine, but may stand still while the machine is suspended. */
     long nanos();
 
-    /** May show any time, and may step either way. */
+    /** May show any time, and may step either way. But leases need one of the two clocks to count a suspension. */
     long wallMicros();
 
     /** Runs the task on the loop after at least this long. */
