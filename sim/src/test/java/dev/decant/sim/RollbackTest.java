@@ -65,7 +65,7 @@ class RollbackTest {
         });
 
         String rollback =
-                ask(server -> server.moves().cancel("t", move, "test")).id();
+                ask(server -> server.moves().cancel("t", move, false, "test")).id();
 
         assertThat(ask(server -> server.moves().status("t", rollback)).state()).isEqualTo("promoted");
         assertThat(settles.size()).isBetween(SHARDS, SHARDS + PAGES);
