@@ -29,6 +29,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <werror>-Werror</werror>
 
     <!-- The first tier of tests: one real cluster from start to finish, and none that is tagged as slow. -->
     <tests.onClusters>**/ReleaseIT.java</tests.onClusters>
@@ -60,6 +61,13 @@
   </dependencyManagement>
 
   <dependencies>
+    <dependency>
+      <!-- @Nullable, for NullAway. Nothing needs it at run time. -->
+      <groupId>org.jspecify</groupId>
+      <artifactId>jspecify</artifactId>
+      <version>1.0.0</version>
+      <scope>provided</scope>
+    </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
@@ -199,6 +207,18 @@
           <name>!quick</name>
         </property>
       </activation>
+      <properties>
+        <!-- Every warning fails the build, except these:
+             FutureReturnValueIgnored      a chain ends in whenComplete, or in Netty's close, and that result is of no use
+             ArrayRecordComponent          documents are bytes, which records carry uncopied
+             StaticAssignmentOfThrowable   common refusals are constants, with no stack trace
+             MissingSummary                a comment may have something to say of just one parameter
+             StringSplitter                its remedy is Guava
+             AnnotateFormatMethod          its remedy is Error Prone's annotations on the class path -->
+        <errorprone>-Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:StaticAssignmentOfThrowable:OFF -Xep:MissingSummary:OFF -Xep:StringSplitter:OFF -Xep:AnnotateFormatMethod:OFF</errorprone>
+        <!-- Main code only. Picocli sets the fields that it annotates. -->
+        <nullaway>-XepOpt:NullAway:AnnotatedPackages=dev.decant -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*</nullaway>
+      </properties>
       <build>
         <plugins>
           <plugin>
@@ -207,7 +227,8 @@
               <compilerArgs>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -XepDisableAllWarnings</arg>
+                <arg>${werror}</arg>
+                <arg>-Xplugin:ErrorProne ${errorprone} ${nullaway}</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>
@@ -215,8 +236,26 @@
                   <artifactId>error_prone_core</artifactId>
                   <version>2.42.0</version>
                 </path>
+                <path>
+                  <groupId>com.uber.nullaway</groupId>
+                  <artifactId>nullaway</artifactId>
+                  <version>0.12.10</version>
+                </path>
               </annotationProcessorPaths>
             </configuration>
+            <executions>
+              <execution>
+                <id>default-testCompile</id>
+                <configuration>
+                  <compilerArgs>
+                    <arg>-XDcompilePolicy=simple</arg>
+                    <arg>--should-stop=ifError=FLOW</arg>
+                    <arg>${werror}</arg>
+                    <arg>-Xplugin:ErrorProne ${errorprone} -Xep:NullAway:OFF</arg>
+                  </compilerArgs>
+                </configuration>
+              </execution>
+            </executions>
           </plugin>
           <plugin>
             <groupId>com.diffplug.spotless</groupId>

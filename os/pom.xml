@@ -12,6 +12,11 @@
   <artifactId>decant-os</artifactId>
   <description>What every process asks of Linux, and Java cannot.</description>
 
+  <properties>
+    <!-- Warnings cannot fail this one module: sun.misc.Signal draws one that cannot be suppressed. -->
+    <werror>-Xlint:all</werror>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>net.java.dev.jna</groupId>

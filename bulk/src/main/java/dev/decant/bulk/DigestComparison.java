@@ -1,5 +1,6 @@
 package dev.decant.bulk;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
@@ -166,7 +167,7 @@ final class DigestComparison {
             Map<Key, Version> missing = new HashMap<>(due);
             missing.keySet()
                     .removeIf(key -> latestOn(holders.lastingQuorum(), key)
-                            .filter(held -> held.compareTo(due.get(key)) >= 0)
+                            .filter(held -> held.compareTo(requireNonNull(due.get(key))) >= 0)
                             .isPresent());
             return missing;
         }

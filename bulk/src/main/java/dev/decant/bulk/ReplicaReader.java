@@ -1,5 +1,6 @@
 package dev.decant.bulk;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import dev.decant.bulk.BulkNode.StorageRef;
@@ -88,7 +89,7 @@ record ReplicaReader(StorageRef ref, RangeOwnership layout, NodeConnections node
         });
         for (RpcAddress address : round.keySet()) {
             try {
-                List<T> answers = RpcThreads.await(calls.get(address));
+                List<T> answers = RpcThreads.await(requireNonNull(calls.get(address)));
                 List<QuorumCall<T>> quorumCalls = round.get(address);
                 for (int i = 0; i < quorumCalls.size(); i++) {
                     quorumCalls.get(i).answers.add(answers.get(i));

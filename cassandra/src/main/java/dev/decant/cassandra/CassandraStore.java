@@ -1,5 +1,7 @@
 package dev.decant.cassandra;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.bulk.BulkRingConfig;
 import dev.decant.bulk.wire.RpcCredentials;
 import dev.decant.protocol.port.MetadataStore;
@@ -36,7 +38,7 @@ public final class CassandraStore {
                                 Optional.ofNullable(ring.tls()).map(DriverSettings::context)));
             }
         });
-        RingSession catalog = rings.get(config.catalogRing());
+        RingSession catalog = requireNonNull(rings.get(config.catalogRing()));
         CatalogFormat format = new CatalogFormat(catalog);
         metadata = new CqlMetadataStore(
                 loop,
@@ -63,7 +65,7 @@ public final class CassandraStore {
         String ring = PlacementName.parse(placement).ring();
         return Optional.ofNullable(bulkAccess.get(ring))
                 .map(access -> new BulkRingConfig(
-                        Schema.keyspaceOf(placement), config.rings().get(ring).bulkAddresses(), access));
+                        Schema.keyspaceOf(placement), config.ring(ring).bulkAddresses(), access));
     }
 
     public StoreConfig config() {

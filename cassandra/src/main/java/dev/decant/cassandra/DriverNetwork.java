@@ -3,6 +3,7 @@ package dev.decant.cassandra;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a process lends its network to the driver.
@@ -11,6 +12,6 @@ import java.util.function.Consumer;
  *     thread, a statement and its answer cross no thread
  * @param onChannel sees each new connection
  */
-public record DriverNetwork(EventLoopGroup io, Consumer<Channel> onChannel) {
+public record DriverNetwork(@Nullable EventLoopGroup io, Consumer<Channel> onChannel) {
     public static final DriverNetwork OWN = new DriverNetwork(null, channel -> {});
 }

@@ -1,6 +1,7 @@
 package dev.decant.cassandra;
 
 import static com.datastax.oss.driver.api.core.config.DefaultDriverOption.*;
+import static java.util.Objects.requireNonNull;
 
 import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** The driver's settings, all in one place. A session connects to its own site's nodes and to no others. */
 public final class DriverSettings {
@@ -84,7 +86,7 @@ public final class DriverSettings {
                     .sslProvider(SslProvider.JDK)
                     .trustManager(new File(tls.trustedCertificates()));
             if (tls.certificate() != null) {
-                builder.keyManager(new File(tls.certificate()), new File(tls.key()));
+                builder.keyManager(new File(tls.certificate()), new File(requireNonNull(tls.key())));
             }
             return ((JdkSslContext) builder.build()).context();
         } catch (SSLException e) {
@@ -122,7 +124,7 @@ public final class DriverSettings {
     }
 
     /** For an operator: the driver wraps the one message that matters in a report on all the nodes that it tried. */
-    static String reason(Throwable failure) {
+    static @Nullable String reason(Throwable failure) {
         if (failure instanceof AllNodesFailedException all
                 && !all.getAllErrors().isEmpty()) {
             var first = all.getAllErrors().entrySet().iterator().next();
@@ -135,7 +137,7 @@ public final class DriverSettings {
 
     /** For tools that may block. */
     static CqlSession connect(StoreConfig config, String ring) {
-        RingConfig reach = config.rings().get(ring);
+        RingConfig reach = config.ring(ring);
         CqlSession session;
         try {
             session = builder(config.site(), reach, DriverNetwork.OWN).build();

@@ -5,6 +5,7 @@ import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node refuses a read of documents that is too large, or that it has no room for just now. Either way it is well, and
@@ -21,7 +22,7 @@ final class ReadRefusals {
 
     private ReadRefusals() {}
 
-    static boolean isRefusal(Throwable failure) {
+    static boolean isRefusal(@Nullable Throwable failure) {
         return failure instanceof ReadFailureException failed
                 ? failed.getReasonMap().containsValue(REASON)
                 : failure != null && isRefusal(failure.getCause());

@@ -1,5 +1,7 @@
 package dev.decant.cassandra;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Picks the node for each call, and asks another if it fails or falls silent. Every call must be safe to repeat.
@@ -144,7 +147,7 @@ final class RequestHedger<N, R> {
         }
 
         long cost(long now) {
-            long load = owed + (now - sparedUntil < 0 ? SPARED_HANDICAP : 0);
+            long load = owed + (now - sparedUntil < 0 ? SPARED_HANDICAP : 0L);
             return (now - shunnedUntil < 0 ? 1L << 40 : 0) + (load << 10) + preference;
         }
     }
@@ -158,7 +161,7 @@ final class RequestHedger<N, R> {
         Attempt(Call call, N node) {
             this.call = call;
             this.node = node;
-            this.peer = peers.get(node);
+            this.peer = requireNonNull(peers.get(node));
         }
 
         void ended(R answer, Throwable failure) {
@@ -224,7 +227,7 @@ final class RequestHedger<N, R> {
             return true;
         }
 
-        private N cheapestUntried(long now) {
+        private @Nullable N cheapestUntried(long now) {
             N best = null;
             long least = Long.MAX_VALUE;
             for (N node : nodes) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A setting of Cassandra that Decant depends on. One that is unset is never at fault. */
 record RequiredSetting(Severity severity, String setting, Predicate<String> isBad, String advice) {
@@ -28,8 +29,11 @@ record RequiredSetting(Severity severity, String setting, Predicate<String> isBa
                     is("ignore", "best_effort"),
                     "A node that cannot read a file answers without it (P2). Set die"),
             breaks("user_timestamps_enabled", is("false"), "Versions are timestamps: no write succeeds. Set true"),
-            breaks("minimum_timestamp_fail_threshold", isSet(), "Old rows cannot be copied. Unset it"),
-            breaks("maximum_timestamp_fail_threshold", isSet(), "Writes fail when a clock is ahead. Unset it"),
+            breaks("minimum_timestamp_fail_threshold", RequiredSetting::isSet, "Old rows cannot be copied. Unset it"),
+            breaks(
+                    "maximum_timestamp_fail_threshold",
+                    RequiredSetting::isSet,
+                    "Writes fail when a clock is ahead. Unset it"),
             breaks("read_consistency_levels_disallowed", has("_QUORUM"), "Allow LOCAL_QUORUM and EACH_QUORUM"),
             breaks("write_consistency_levels_disallowed", has("LOCAL_QUORUM"), "Allow LOCAL_QUORUM"),
             breaks(
@@ -129,8 +133,8 @@ record RequiredSetting(Severity severity, String setting, Predicate<String> isBa
         return List.of(values)::contains;
     }
 
-    private static Predicate<String> isSet() {
-        return value -> true;
+    private static boolean isSet(@Nullable String value) {
+        return value != null;
     }
 
     private static Predicate<String> has(String part) {

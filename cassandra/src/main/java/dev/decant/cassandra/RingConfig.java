@@ -1,8 +1,11 @@
 package dev.decant.cassandra;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.bulk.wire.RpcAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How to reach a ring.
@@ -11,7 +14,12 @@ import java.util.List;
  * @param username null, like the password and {@code tls}, where the ring asks for none
  * @param bulk null where the nodes are not Decant's own: moves from or to the ring then go through CQL
  */
-public record RingConfig(List<String> contactPoints, String username, String password, Tls tls, BulkPort bulk) {
+public record RingConfig(
+        List<String> contactPoints,
+        @Nullable String username,
+        @Nullable String password,
+        @Nullable Tls tls,
+        @Nullable BulkPort bulk) {
     /** Where the nodes take bulk calls, and the secret for that, which is the same on every ring. */
     public record BulkPort(int port, String secret) {}
 
@@ -20,7 +28,10 @@ public record RingConfig(List<String> contactPoints, String username, String pas
      *
      * @param certificate null, like the key, unless the nodes ask clients for one
      */
-    public record Tls(String trustedCertificates, String certificate, String key) {}
+    public record Tls(
+            String trustedCertificates,
+            @Nullable String certificate,
+            @Nullable String key) {}
 
     public RingConfig {
         if (contactPoints == null || contactPoints.isEmpty()) {
@@ -46,7 +57,9 @@ public record RingConfig(List<String> contactPoints, String username, String pas
 
     public List<RpcAddress> bulkAddresses() {
         return contactPoints.stream()
-                .map(point -> new RpcAddress(point.substring(0, point.lastIndexOf(':')), bulk.port()))
+                .map(point -> new RpcAddress(
+                        point.substring(0, point.lastIndexOf(':')),
+                        requireNonNull(bulk).port()))
                 .toList();
     }
 

@@ -9,12 +9,13 @@ import com.datastax.oss.driver.api.core.metadata.Metadata;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,17 +34,19 @@ final class RingSession {
     /** The attempt to connect that is under way, or the last one. */
     private CompletableFuture<CqlSession> connection = new CompletableFuture<>();
 
+    @SuppressWarnings("NullAway.Init") // no call goes out until it is connected
     private CqlSession session;
+
     private boolean warned;
     private boolean closed;
-    private Metadata known;
+    private @Nullable Metadata known;
     private List<Node> nodes = List.of();
 
     RingSession(String name, StoreConfig config, ProtocolLoop loop, DriverNetwork wiring) {
         this.name = name;
         this.site = config.site();
         this.loop = loop;
-        this.builder = () -> DriverSettings.builder(site, config.rings().get(name), wiring);
+        this.builder = () -> DriverSettings.builder(site, config.ring(name), wiring);
         this.hedging = new RequestHedger<>(loop, ReadRefusals::isRefusal);
         connect();
     }
@@ -131,7 +134,7 @@ final class RingSession {
     }
 
     Unavailable unavailable(Throwable failure) {
-        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        Throwable cause = Async.cause(failure);
         return cause instanceof Unavailable already
                 ? already
                 : new Unavailable("ring " + name + " in " + site + ": " + DriverSettings.reason(cause), cause);

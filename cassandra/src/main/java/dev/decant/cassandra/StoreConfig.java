@@ -1,5 +1,7 @@
 package dev.decant.cassandra;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.protocol.row.PlacementName;
 import java.util.Map;
 
@@ -29,7 +31,9 @@ public record StoreConfig(
 
     /** The {@linkplain PlacementName full name} of one of the placements. */
     public String fullName(String placement) {
-        return new PlacementName(placement, placements.get(placement).ring()).fullName();
+        return new PlacementName(
+                        placement, requireNonNull(placements.get(placement)).ring())
+                .fullName();
     }
 
     private static void requireName(String kind, String name, String pattern) {
@@ -42,5 +46,9 @@ public record StoreConfig(
         if (!rings.containsKey(name)) {
             throw new IllegalArgumentException("no ring is named \"" + name + "\"; there are " + rings.keySet());
         }
+    }
+
+    public RingConfig ring(String name) {
+        return requireNonNull(rings.get(name), name);
     }
 }

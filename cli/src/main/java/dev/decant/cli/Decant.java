@@ -1,6 +1,7 @@
 package dev.decant.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.decant.cli.terminal.Exit;
 import dev.decant.cli.terminal.Failures;
@@ -96,7 +97,7 @@ public final class Decant {
 
     static CommandLine commandLine() {
         var root = new CommandLine(new Decant());
-        Lab.addWhatIsInstalled(root.getSubcommands().get("lab"));
+        Lab.addWhatIsInstalled(requireNonNull(root.getSubcommands().get("lab")));
         root.registerConverter(Duration.class, Units::parseDuration)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

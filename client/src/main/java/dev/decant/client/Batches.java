@@ -2,6 +2,7 @@ package dev.decant.client;
 
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Many moves at once: a plan is a text that lists them, and applying it makes a batch. */
 public final class Batches {
@@ -16,9 +17,13 @@ public final class Batches {
     public record PlannedMove(int line, String table, Shape from, Shape to, long bytes) {}
 
     /** The operator's cap on all copying in each site; null for none. */
-    public record Pace(Long maxBytesPerSecond) {}
+    public record Pace(@Nullable Long maxBytesPerSecond) {}
 
-    private record Goal(String kind, String placement, String to, String idle) {}
+    private record Goal(
+            String kind,
+            @Nullable String placement,
+            @Nullable String to,
+            @Nullable String idle) {}
 
     private record Submission(String plan, boolean dryRun) {}
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to the API servers of one site. It is safe to share among threads, and meant to be.
@@ -89,8 +90,8 @@ public final class DecantClient {
         private final HttpClient.Builder http =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(2));
         private List<URI> servers = List.of();
-        private String token;
-        private String site;
+        private @Nullable String token;
+        private @Nullable String site;
         private int attempts = 8;
         private Duration timeout = Duration.ofSeconds(15);
 
@@ -102,13 +103,13 @@ public final class DecantClient {
             return this;
         }
 
-        public Builder token(String token) {
+        public Builder token(@Nullable String token) {
             this.token = token;
             return this;
         }
 
         /** The site to keep to. By default, that of the first server to answer. */
-        public Builder site(String site) {
+        public Builder site(@Nullable String site) {
             this.site = site;
             return this;
         }

@@ -1,12 +1,13 @@
 package dev.decant.client;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A call failed, in one of the two ways that a caller must tell apart. */
 public abstract sealed class DecantException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
-    private DecantException(String message, Throwable cause) {
+    private DecantException(String message, @Nullable Throwable cause) {
         super(message, cause);
     }
 
@@ -46,7 +47,7 @@ public abstract sealed class DecantException extends RuntimeException {
 
         private final boolean mayTakeEffect;
 
-        Unanswered(String message, boolean mayTakeEffect, Throwable cause) {
+        Unanswered(String message, boolean mayTakeEffect, @Nullable Throwable cause) {
             super(message, cause);
             this.mayTakeEffect = mayTakeEffect;
         }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One document of a table.
@@ -13,8 +14,8 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
  * @param json the document's text
  */
 public record Document(
-        String key,
-        String version,
+        @Nullable String key,
+        @Nullable String version,
 
         @JsonProperty("doc") @JsonRawValue @JsonDeserialize(using = Json.Verbatim.class)
         String json) {

@@ -6,17 +6,18 @@ import dev.decant.client.DecantException.Refused;
 import java.net.http.HttpResponse;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The documents of one table. */
 public final class Documents {
     private final Transport transport;
     private final String table;
-    private final String tableId;
+    private final @Nullable String tableId;
 
     private record Written(String version) {}
 
     /** The id is null for whichever table has the name. */
-    Documents(Transport transport, String table, String tableId) {
+    Documents(Transport transport, String table, @Nullable String tableId) {
         this.tableId = tableId;
         this.transport = transport;
         this.table = table;

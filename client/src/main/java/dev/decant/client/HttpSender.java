@@ -11,6 +11,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** One request to one server. */
 final class HttpSender {
@@ -25,7 +26,7 @@ final class HttpSender {
     private final AtomicReference<String> site;
     private final Duration timeout;
 
-    HttpSender(HttpClient http, String token, String site, Duration timeout) {
+    HttpSender(HttpClient http, String token, @Nullable String site, Duration timeout) {
         this.http = http;
         this.authorization = "Bearer " + token;
         this.site = new AtomicReference<>(site);

@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /** The client's JSON: tolerant of fields that a newer server adds, and exact with documents. */
 final class Json {
@@ -68,7 +69,7 @@ final class Json {
     }
 
     /** The text of an object's own field, if that is a string or a whole number. Otherwise null. */
-    static String keyIn(String json, String field) {
+    static @Nullable String keyIn(String json, String field) {
         try (JsonParser parser = MAPPER.createParser(json)) {
             String key = null;
             boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;

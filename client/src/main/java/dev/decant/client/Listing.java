@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 
 /** A result of any length, fetched a page at a time: iterate it, stream it, or follow its cursors by hand. */
 public final class Listing<T> implements Iterable<T> {
@@ -25,7 +26,7 @@ public final class Listing<T> implements Iterable<T> {
      *
      * @param cursor where the next page starts, or null after the last one
      */
-    public record Page<T>(List<T> items, String cursor) {}
+    public record Page<T>(List<T> items, @Nullable String cursor) {}
 
     Listing(Transport transport, Request request, String field, Class<T> type) {
         this(transport, request, field, type, 1_000);
@@ -45,7 +46,7 @@ public final class Listing<T> implements Iterable<T> {
     }
 
     /** The page at a cursor; the first for null. */
-    public Call<Page<T>> page(String cursor) {
+    public Call<Page<T>> page(@Nullable String cursor) {
         return transport
                 .call(request.query("limit", pageSize).query("cursor", cursor))
                 .map(response -> parse(response.body()));
@@ -65,7 +66,7 @@ public final class Listing<T> implements Iterable<T> {
     @Override
     public Iterator<T> iterator() {
         return new Iterator<>() {
-            private Page<T> page;
+            private @Nullable Page<T> page;
             private Iterator<T> items = Collections.emptyIterator();
 
             @Override
@@ -88,7 +89,7 @@ public final class Listing<T> implements Iterable<T> {
     }
 
     /** Composing each page onto the last would keep a future for every page until the end. */
-    private void visit(String cursor, Consumer<? super T> action, CompletableFuture<Void> done) {
+    private void visit(@Nullable String cursor, Consumer<? super T> action, CompletableFuture<Void> done) {
         page(cursor)
                 .async()
                 .thenAccept(page -> {

@@ -1,6 +1,7 @@
 package dev.decant.client;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a table should go. A null leaves the placement or shard count as it is, and takes the default otherwise.
@@ -8,8 +9,12 @@ import java.time.Duration;
  * @param retain how long the old copy is kept for a rollback
  * @param hold whether to stop at {@code consistent} until promoted by hand
  */
-public record MoveRequest(String placement, Integer shards, Duration retain, boolean hold) {
-    public static MoveRequest to(String placement, Integer shards) {
+public record MoveRequest(
+        String placement,
+        @Nullable Integer shards,
+        @Nullable Duration retain,
+        boolean hold) {
+    public static MoveRequest to(String placement, @Nullable Integer shards) {
         return new MoveRequest(placement, shards, null, false);
     }
 

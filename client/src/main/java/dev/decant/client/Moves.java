@@ -1,6 +1,7 @@
 package dev.decant.client;
 
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Ordering and steering moves. Each call returns once its order is stored, and the move goes on by itself. */
 public final class Moves {
@@ -60,7 +61,11 @@ public final class Moves {
     }
 
     private static Request order(Table table, MoveRequest move) {
-        record Order(String placement, Integer shards, String retain, boolean hold) {}
+        record Order(
+                String placement,
+                @Nullable Integer shards,
+                @Nullable String retain,
+                boolean hold) {}
         return Request.post("tables", table.name(), "moves")
                 .query("tableId", table.id())
                 .body(new Order(move.placement(), move.shards(), Request.spell(move.retain()), move.hold()));

@@ -3,15 +3,16 @@ package dev.decant.client;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import org.jspecify.annotations.Nullable;
 
 /** One step of {@link DecantClient#batch}. */
 public record Op(
         String op,
         String table,
-        String tableId,
-        String key,
-        String version,
-        @JsonProperty("doc") @JsonRawValue String json) {
+        @Nullable String tableId,
+        @Nullable String key,
+        @Nullable String version,
+        @JsonProperty("doc") @JsonRawValue @Nullable String json) {
     public Op {
         if (json != null) {
             Json.requireOneValue(json);
@@ -22,7 +23,7 @@ public record Op(
         return new Op("get", table, null, key, null, null);
     }
 
-    public static Op put(String table, String key, String json) {
+    public static Op put(String table, @Nullable String key, String json) {
         return new Op("put", table, null, key, null, json);
     }
 

@@ -3,6 +3,7 @@ package dev.decant.client;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Repairs on demand. When one is done, what any site acknowledged before it began is readable in every site. */
 public final class Repairs {
@@ -20,7 +21,7 @@ public final class Repairs {
         }
     }
 
-    private record Scope(List<String> tables) {}
+    private record Scope(@Nullable List<String> tables) {}
 
     private record Repair(String id, State state) {}
 
@@ -29,7 +30,7 @@ public final class Repairs {
     }
 
     /** Starts a repair of these tables, and gives its id. */
-    public Call<String> start(List<String> tables) {
+    public Call<String> start(@Nullable List<String> tables) {
         return transport
                 .call(Request.post("repairs").body(new Scope(tables)), Repair.class)
                 .map(Repair::id);

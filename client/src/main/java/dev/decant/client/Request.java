@@ -6,13 +6,18 @@ import static java.util.stream.Collectors.joining;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What to send, to whichever server.
  *
  * @param idempotencyKey lets a server know a request that is sent again; otherwise null
  */
-record Request(String method, String target, byte[] content, String idempotencyKey) {
+record Request(
+        String method,
+        String target,
+        byte @Nullable [] content,
+        @Nullable String idempotencyKey) {
     static Request get(String... path) {
         return of("GET", path);
     }
@@ -30,7 +35,7 @@ record Request(String method, String target, byte[] content, String idempotencyK
     }
 
     /** Adds a query parameter, unless its value is null. */
-    Request query(String name, Object value) {
+    Request query(String name, @Nullable Object value) {
         if (value == null) {
             return this;
         }
@@ -62,7 +67,7 @@ record Request(String method, String target, byte[] content, String idempotencyK
     }
 
     /** A duration as the API spells it, or null for null. */
-    static String spell(Duration duration) {
+    static @Nullable String spell(@Nullable Duration duration) {
         return duration == null ? null : duration.toMillis() + "ms";
     }
 

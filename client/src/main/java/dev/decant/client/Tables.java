@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Creating, finding and deleting tables. */
 public final class Tables {
@@ -37,7 +38,7 @@ public final class Tables {
     }
 
     /** The tables whose names start with the prefix. */
-    public Listing<Table> list(String prefix) {
+    public Listing<Table> list(@Nullable String prefix) {
         return new Listing<>(transport, Request.get("tables").query("prefix", prefix), "tables", Table.class);
     }
 

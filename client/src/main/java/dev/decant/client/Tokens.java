@@ -2,6 +2,7 @@ package dev.decant.client;
 
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Who may call, and the record of what operators did. */
 public final class Tokens {
@@ -45,7 +46,11 @@ public final class Tokens {
 
     /** The prefix may be null for all tables, and the lifetime for ever. */
     public Call<Token> create(String name, String role, String prefix, Duration lifetime) {
-        record Rights(String name, String role, String prefix, String expiresIn) {}
+        record Rights(
+                String name,
+                String role,
+                String prefix,
+                @Nullable String expiresIn) {}
         return transport.call(
                 Request.post("tokens").body(new Rights(name, role, prefix, Request.spell(lifetime))), Token.class);
     }

@@ -20,6 +20,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a request until some server gives a final answer, or the attempts are used up. */
 final class Transport {
@@ -100,7 +101,7 @@ final class Transport {
         }
 
         private CompletableFuture<HttpResponse<byte[]>> failOver(
-                URI server, String why, boolean delivered, Throwable cause) {
+                URI server, @Nullable String why, boolean delivered, @Nullable Throwable cause) {
             rotation.failed(server);
             mayTakeEffect |= delivered && request.changesSomething();
             return made < attempts
@@ -133,7 +134,10 @@ final class Transport {
                 requireNonNullElse(problem.problems(), List.of()));
     }
 
-    private record Problem(String code, String detail, List<LineProblem> problems) {
+    private record Problem(
+            @Nullable String code,
+            @Nullable String detail,
+            @Nullable List<LineProblem> problems) {
         static Problem in(byte[] body) {
             try {
                 return Json.read(body, Problem.class);
@@ -145,6 +149,6 @@ final class Transport {
     }
 
     private static Throwable unwrap(Throwable failure) {
-        return failure instanceof CompletionException ? failure.getCause() : failure;
+        return failure instanceof CompletionException ? requireNonNullElse(failure.getCause(), failure) : failure;
     }
 }

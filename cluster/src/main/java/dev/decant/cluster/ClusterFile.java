@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code cluster.json}, on which outside checkers rely: see docs/api.md.
@@ -33,10 +34,10 @@ import javax.net.ssl.SSLContext;
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ClusterFile(
         String token,
-        String ca,
+        @Nullable String ca,
         List<String> placements,
         List<String> sites,
-        String delay,
+        @Nullable String delay,
         String lease,
         String catalogRing,
         Map<String, String> rings,

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.Service;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process of a local cluster, as {@code cluster.json} lists it. Only servers have a {@code url}; only storage nodes
@@ -17,10 +18,10 @@ public record ClusterProcess(
         String site,
         long pid,
         String address,
-        String url,
-        String ring,
-        String dataDir,
-        String cql) {
+        @Nullable String url,
+        @Nullable String ring,
+        @Nullable String dataDir,
+        @Nullable String cql) {
 
     public enum Role {
         @JsonProperty("storage")

@@ -1,5 +1,7 @@
 package dev.decant.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.cassandra.Schema;
 import dev.decant.cassandra.StoreConfig;
 import dev.decant.cluster.faults.WanProxy;
@@ -37,8 +39,8 @@ final class ClusterStarter {
     void found(StoreConfig storage, Consumer<String> progress) {
         Map<Boolean, List<ClusterProcess>> members = ClusterFile.read(folder.clusterFile()).processes().stream()
                 .collect(Collectors.partitioningBy(member -> member.role() == ClusterProcess.Role.STORAGE));
-        List<ClusterProcess> nodes = members.get(true);
-        List<ClusterProcess> services = members.get(false);
+        List<ClusterProcess> nodes = requireNonNull(members.get(true));
+        List<ClusterProcess> services = requireNonNull(members.get(false));
 
         progress.accept("starting " + nodes.size() + " storage nodes");
         launchLink(nodes.get(nodes.size() - 1));

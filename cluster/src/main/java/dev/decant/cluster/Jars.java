@@ -1,5 +1,7 @@
 package dev.decant.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
@@ -25,11 +27,11 @@ public final class Jars {
 
     /** Cassandra's jars, then the few of ours that run beside them. */
     static List<Path> ofNode() throws IOException {
-        Path beside = ofCluster().getParent();
+        Path beside = requireNonNull(ofCluster().getParent());
         if (Files.isDirectory(beside.resolve("node"))) {
             return in(beside.resolve("node"));
         }
-        Path project = beside.getParent().getParent();
+        Path project = requireNonNull(requireNonNull(beside.getParent()).getParent());
         List<Path> jars = new ArrayList<>(in(project.resolve("node/target/lib")));
         for (String module : NODE_MODULES) {
             // The jar of an earlier version lies beside it until the next clean build.

@@ -1,5 +1,7 @@
 package dev.decant.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.cassandra.StoreConfig;
 import dev.decant.client.DecantClient;
 import dev.decant.cluster.ClusterProcess.Role;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A whole cluster of real processes on this machine, and the faults that can befall it. All of its state is in its
@@ -29,7 +32,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Thread downOnExit = new Thread(this::down);
 
     /** Null in a process that has only attached. */
-    private LocalClusterFiles clusterFiles;
+    private @Nullable LocalClusterFiles clusterFiles;
 
     private LocalCluster(ClusterFolder folder) {
         this.folder = folder;
@@ -173,7 +176,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Takes one step of a rotation, which each process follows at its next start. Only for a cluster that this process brought up. */
     public void rotateCredentials() {
         try {
-            clusterFiles.rotateCredentials();
+            requireNonNull(clusterFiles).rotateCredentials();
             startup.readAuthorities();
         } catch (IOException e) {
             throw new ClusterException("cannot write the cluster's files", e);
@@ -271,7 +274,7 @@ public final class LocalCluster implements AutoCloseable {
             throw new ClusterException("there is no ring " + ring + "; the rings are " + String.join(", ", rings));
         }
         processes(Role.STORAGE).stream()
-                .filter(node -> node.ring().equals(ring))
+                .filter(node -> ring.equals(node.ring()))
                 .forEach(node -> switches.lag(Addresses.process(node.address()), oneWay));
     }
 

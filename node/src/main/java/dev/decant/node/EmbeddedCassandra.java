@@ -1,5 +1,7 @@
 package dev.decant.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.node.bulk.ChangeRecorder;
 import dev.decant.node.bulk.CommitLogSmoother;
 import dev.decant.node.bulk.WriteHook;
@@ -28,6 +30,7 @@ import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.service.CassandraDaemon;
 import org.apache.cassandra.service.StorageProxy;
 import org.apache.cassandra.utils.FBUtilities;
+import org.jspecify.annotations.Nullable;
 
 /** Stock Cassandra inside this process. No JMX port is named, so none is opened. */
 final class EmbeddedCassandra extends CassandraDaemon {
@@ -37,8 +40,8 @@ final class EmbeddedCassandra extends CassandraDaemon {
     private final DiskErrorHandler errors;
     private final ChangeLogFolder changeLog;
     private final ReadGate gate = new ReadGate();
-    private StaleDiskDetector witnesses;
-    private ChangeRecorder changes;
+    private @Nullable StaleDiskDetector witnesses;
+    private @Nullable ChangeRecorder changes;
 
     private EmbeddedCassandra(NodeConfig config, DiskErrorHandler errors, ChangeLogFolder changeLog) {
         super(true);
@@ -85,7 +88,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
     }
 
     ChangeRecorder changes() {
-        return changes;
+        return requireNonNull(changes);
     }
 
     private void markRemoteWrites() {
@@ -108,7 +111,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
     }
 
     StaleDiskDetector witnesses() {
-        return witnesses;
+        return requireNonNull(witnesses);
     }
 
     void awaitAlive(List<InetAddressAndPort> peers, Duration atMost) throws InterruptedException {

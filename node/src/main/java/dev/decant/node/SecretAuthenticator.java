@@ -1,5 +1,7 @@
 package dev.decant.node;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hashing;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +15,7 @@ import org.apache.cassandra.auth.AuthenticatedUser;
 import org.apache.cassandra.auth.IAuthenticator;
 import org.apache.cassandra.auth.IResource;
 import org.apache.cassandra.exceptions.AuthenticationException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits whoever gives the deployment's random secret as the password. Cassandra's own authenticator keeps passwords in
@@ -23,7 +26,7 @@ public final class SecretAuthenticator implements IAuthenticator {
 
     /** Takes digests, because Cassandra logs its configuration. There are two while the secret is being changed. */
     public SecretAuthenticator(Map<String, String> parameters) {
-        digests = Stream.of(parameters.get("sha256").split(",", -1))
+        digests = Stream.of(requireNonNull(parameters.get("sha256")).split(",", -1))
                 .map(HexFormat.of()::parseHex)
                 .toList();
     }
@@ -66,10 +69,10 @@ public final class SecretAuthenticator implements IAuthenticator {
 
     /** SASL PLAIN is one message, whose last field is the password. */
     private final class PlainNegotiator implements SaslNegotiator {
-        private String password;
+        private @Nullable String password;
 
         @Override
-        public byte[] evaluateResponse(byte[] response) {
+        public byte @Nullable [] evaluateResponse(byte[] response) {
             String fields = new String(response, StandardCharsets.UTF_8);
             password = fields.substring(fields.lastIndexOf('\0') + 1);
             return null;
@@ -82,7 +85,7 @@ public final class SecretAuthenticator implements IAuthenticator {
 
         @Override
         public AuthenticatedUser getAuthenticatedUser() {
-            return admit(password);
+            return admit(requireNonNull(password));
         }
     }
 }

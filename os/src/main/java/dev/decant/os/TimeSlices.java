@@ -1,5 +1,7 @@
 package dev.decant.os;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
 import java.io.IOException;
@@ -55,7 +57,7 @@ public final class TimeSlices {
 
     /** Keeps the thread's class and niceness. */
     private static void set(long thread, Duration slice) {
-        long setAttributes = SET_ATTRIBUTES.get(Platform.ARCH);
+        long setAttributes = requireNonNull(SET_ATTRIBUTES.get(Platform.ARCH));
         ByteBuffer attributes = ByteBuffer.allocateDirect(ATTRIBUTES_BYTES).order(ByteOrder.nativeOrder());
         if (call(setAttributes + 1, thread, attributes, (long) ATTRIBUTES_BYTES, 0L) == 0) {
             call(setAttributes, thread, attributes.putLong(SLICE_OFFSET, slice.toNanos()), 0L);

@@ -6,6 +6,7 @@ import dev.decant.cassandra.DriverNetwork;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
+import dev.decant.os.StopSignal;
 import dev.decant.os.TimeSlices;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.Async;
@@ -46,7 +47,6 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import sun.misc.Signal;
 
 /** An API server or a mover as a process: wired by hand, started, and stopped in good order on SIGTERM. */
 public final class ServerProcess {
@@ -95,8 +95,7 @@ public final class ServerProcess {
         config.requireRunnable();
         TimeSlices.favourRequests();
         Optional<SslContext> tls = Optional.ofNullable(config.tls()).map(ServerProcess::loadTls);
-        CompletableFuture<Signal> signalled = new CompletableFuture<>();
-        List.of("TERM", "INT").forEach(name -> Signal.handle(new Signal(name), signalled::complete));
+        CompletableFuture<String> signalled = StopSignal.listen();
 
         try (JsonLogs logs = new JsonLogs(config.name(), config.site());
                 NettyLoop loop = new NettyLoop(surroundings.wall())) {

@@ -128,6 +128,7 @@ public final class Deployment {
         });
     }
 
+    @SuppressWarnings("EnumOrdinal") // an index that is never stored or sent
     public static String nameOf(Event event) {
         return EVENT_NAMES.get(event.ordinal());
     }

@@ -6,16 +6,17 @@ import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.run.Run;
 import dev.decant.sim.story.Story;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The way into the simulator, for a campaign that may have loaded it with an altered protocol. */
 public final class Simulation implements Simulator {
     @Override
-    public Outcome run(long seed, Reader reader) {
+    public Outcome run(long seed, @Nullable Reader reader) {
         return new Run(seed).play(reader);
     }
 
     @Override
-    public String tell(String story, long seed, Reader reader) {
+    public String tell(String story, long seed, @Nullable Reader reader) {
         return new Story(seed, reader).tell(story);
     }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Sites, their store and their processes, on the calling thread. Time passes only inside the methods that run it. */
 public final class World {
@@ -26,7 +27,7 @@ public final class World {
     private final SeededRandom random;
     private final Store store;
     private final SimulatedWakeups wakeups;
-    private Error halt;
+    private @Nullable Error halt;
 
     /** @param placements each one's name, and whether its ring offers the bulk calls */
     public World(long seed, List<String> sites, Map<String, Boolean> placements) {

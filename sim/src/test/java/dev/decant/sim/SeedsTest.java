@@ -1,5 +1,6 @@
 package dev.decant.sim;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.sim.campaign.Campaign;
@@ -54,7 +55,7 @@ class SeedsTest {
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         String fingerprint = run(new Seeds(1, 30)).fingerprint();
-        assertThat(new String(other.getInputStream().readAllBytes())).contains(fingerprint);
+        assertThat(new String(other.getInputStream().readAllBytes(), UTF_8)).contains(fingerprint);
         assertThat(other.waitFor()).isZero();
     }
 

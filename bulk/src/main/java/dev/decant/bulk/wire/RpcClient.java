@@ -1,5 +1,7 @@
 package dev.decant.bulk.wire;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.bulk.wire.RpcConnection.Signal;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
@@ -18,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingDeque;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
 
 /** Makes calls to {@link RpcServer}s. Every call must be safe to repeat, and fails with {@link Unavailable}. */
 public final class RpcClient implements AutoCloseable {
@@ -49,7 +52,7 @@ public final class RpcClient implements AutoCloseable {
                 }));
     }
 
-    private Object call(RpcAddress address, Method method, Object[] arguments)
+    private @Nullable Object call(RpcAddress address, Method method, Object[] arguments)
             throws IOException, ReflectiveOperationException {
         beforeCall.run();
         RpcConnection used = idleTo(address).pollFirst();
@@ -65,7 +68,7 @@ public final class RpcClient implements AutoCloseable {
         return exchange(address, connect(address), method, arguments);
     }
 
-    private Object exchange(RpcAddress address, RpcConnection connection, Method method, Object[] arguments)
+    private @Nullable Object exchange(RpcAddress address, RpcConnection connection, Method method, Object[] arguments)
             throws IOException, ReflectiveOperationException {
         boolean inStep = false;
         try {
@@ -83,8 +86,8 @@ public final class RpcClient implements AutoCloseable {
             return switch (outcome) {
                 case DONE -> RpcCodec.read(method.getGenericReturnType(), answer);
                 case CORRUPT ->
-                    throw new BadChecksum(
-                            (Storage) RpcCodec.read(Storage.class, answer), (Key) RpcCodec.read(Key.class, answer));
+                    throw new BadChecksum((Storage) requireNonNull(RpcCodec.read(Storage.class, answer)), (Key)
+                            requireNonNull(RpcCodec.read(Key.class, answer)));
                 default ->
                     throw new Unavailable("storage node " + address + ": " + RpcCodec.read(String.class, answer));
             };

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers, strings, and lists and records of those, as bytes. The declared type decides, never the bytes. */
 final class RpcCodec {
@@ -59,7 +60,7 @@ final class RpcCodec {
     }
 
     /** Gives null for {@code void} and for a buffer, which travels apart. */
-    static Object read(Type type, ByteBuffer in) throws ReflectiveOperationException {
+    static @Nullable Object read(Type type, ByteBuffer in) throws ReflectiveOperationException {
         if (type == void.class || type == ReusableBuffer.class) {
             return null;
         } else if (type == long.class) {

@@ -2,6 +2,7 @@ package dev.decant.bulk.wire;
 
 import static java.lang.System.Logger.Level.DEBUG;
 import static java.lang.System.Logger.Level.WARNING;
+import static java.util.Objects.requireNonNull;
 
 import dev.decant.bulk.wire.RpcConnection.Signal;
 import dev.decant.protocol.port.Unavailable;
@@ -86,7 +87,10 @@ public final class RpcServer implements AutoCloseable {
     private final class Session {
         private final Socket socket;
         private final ReusableBuffer buffer = new ReusableBuffer();
+
+        @SuppressWarnings("NullAway.Init") // serve() sets it before anything is sent
         private RpcConnection connection;
+
         private boolean working;
         private long deadline = System.nanoTime() + TO_PROVE_THE_SECRET.toNanos();
 
@@ -100,6 +104,9 @@ public final class RpcServer implements AutoCloseable {
                 setWorking(false);
                 while (true) {
                     Method method = methods.get((String) RpcCodec.read(String.class, connection.receiveValues()));
+                    if (method == null) {
+                        throw new NoSuchMethodException("the caller asked for a call that this node lacks");
+                    }
                     answer(method, RpcCodec.readAll(method.getGenericParameterTypes(), connection.receiveValues()));
                     connection.flush();
                 }
@@ -124,7 +131,7 @@ public final class RpcServer implements AutoCloseable {
                     connection.send(buffer);
                 }
             } catch (InvocationTargetException e) {
-                report(method, e.getCause());
+                report(method, requireNonNull(e.getCause()));
             }
         }
 
@@ -147,7 +154,8 @@ public final class RpcServer implements AutoCloseable {
                 LOG.log(WARNING, "the bulk call " + method.getName() + " failed", failure);
             }
             connection.send(Signal.FAILED);
-            connection.sendValues(failure instanceof Unavailable ? failure.getMessage() : failure.toString());
+            connection.sendValues(
+                    failure instanceof Unavailable ? requireNonNull(failure.getMessage()) : failure.toString());
         }
 
         private synchronized void setWorking(boolean working) {

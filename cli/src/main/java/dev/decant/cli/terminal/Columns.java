@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Rows of text in aligned columns. */
 public final class Columns {
@@ -14,13 +15,13 @@ public final class Columns {
     }
 
     /** A null cell shows as a dash. */
-    public Columns row(Object... cells) {
+    public Columns row(@Nullable Object... cells) {
         rows.add(Arrays.stream(cells).map(Columns::text).toList());
         return this;
     }
 
     /** A label and its value; nothing if there is no value. */
-    public Columns field(String label, Object value) {
+    public Columns field(String label, @Nullable Object value) {
         return value == null ? this : row(label, value);
     }
 

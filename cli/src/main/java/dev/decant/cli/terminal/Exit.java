@@ -1,5 +1,7 @@
 package dev.decant.cli.terminal;
 
+import org.jspecify.annotations.Nullable;
+
 /** How a command ended, for scripts. */
 public enum Exit {
     OK(0, "done"),
@@ -26,7 +28,7 @@ public enum Exit {
     }
 
     /** Throw this to end the command. */
-    public Stop because(String message) {
+    public Stop because(@Nullable String message) {
         return new Stop(this, message);
     }
 
@@ -36,7 +38,7 @@ public enum Exit {
 
         private final Exit exit;
 
-        private Stop(Exit exit, String message) {
+        private Stop(Exit exit, @Nullable String message) {
             super(message);
             this.exit = exit;
         }

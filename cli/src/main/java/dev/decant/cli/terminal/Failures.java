@@ -1,5 +1,7 @@
 package dev.decant.cli.terminal;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.decant.client.DecantException.Refused;
 import dev.decant.client.DecantException.Unanswered;
@@ -12,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -19,8 +22,12 @@ import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Turns whatever ended a command into one message and an exit code. */
 public final class Failures {
-    private record Failure(@JsonIgnore Exit exit, String code, String detail, List<LineProblem> problems) {
-        Failure(Exit exit, String detail) {
+    private record Failure(
+            @JsonIgnore Exit exit,
+            @Nullable String code,
+            @Nullable String detail,
+            List<LineProblem> problems) {
+        Failure(Exit exit, @Nullable String detail) {
             this(exit, null, detail, List.of());
         }
     }
@@ -29,7 +36,7 @@ public final class Failures {
 
     public static int onBadUsage(ParameterException mistake, String[] args) {
         CommandLine command = mistake.getCommandLine();
-        if (!command.getSubcommands().isEmpty() && mistake.getMessage().equals("Missing required subcommand")) {
+        if (!command.getSubcommands().isEmpty() && "Missing required subcommand".equals(mistake.getMessage())) {
             command.usage(command.getErr());
             return Exit.USAGE.code();
         }
@@ -59,7 +66,7 @@ public final class Failures {
         if (thrown instanceof CompletionException
                 || thrown instanceof ExecutionException
                 || (thrown instanceof UncheckedIOException && thrown.getCause() instanceof FileSystemException)) {
-            return explain(thrown.getCause());
+            return explain(requireNonNull(thrown.getCause()));
         }
         if (thrown instanceof Exit.Stop stop) {
             return new Failure(stop.exit(), stop.getMessage());

@@ -2,6 +2,7 @@ package dev.decant.cli.terminal;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /** Turns readings of a long job into a line with a bar, a rate and an ETA. */
 public final class ProgressBar {
@@ -19,7 +20,7 @@ public final class ProgressBar {
      *
      * @param etaSeconds the job's own estimate, or null to work one out
      */
-    public String read(double seconds, long bytes, double fraction, Double etaSeconds) {
+    public String read(double seconds, long bytes, double fraction, @Nullable Double etaSeconds) {
         samples.addLast(new Sample(seconds, bytes, fraction));
         while (seconds - samples.getFirst().seconds() > WINDOW_SECONDS) {
             samples.removeFirst();

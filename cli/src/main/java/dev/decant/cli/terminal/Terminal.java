@@ -7,9 +7,11 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
 /** Results go to stdout, as text or as one line of JSON. Everything else goes to stderr, so pipes stay clean. */
+@SuppressWarnings("SystemConsoleNull") // Console.isTerminal() comes only with JDK 22
 public final class Terminal {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final long LOG_EVERY_NANOS = Duration.ofSeconds(5).toNanos();
@@ -19,8 +21,8 @@ public final class Terminal {
     private final PrintWriter out;
     private final PrintWriter err;
     private final boolean json;
-    private final Console console = System.console();
-    private String phase;
+    private final @Nullable Console console = System.console();
+    private @Nullable String phase;
     private long loggedAt;
 
     public Terminal(CommandLine command, boolean json) {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** A backup on disk: parts of tables, each named by its checksum, and a manifest that lists them. See docs/backup.md. */
 final class BackupFolder {
@@ -35,7 +36,10 @@ final class BackupFolder {
     record Part(String table, String sha256, List<String> cursors) {}
 
     /** A line of the manifest, which has just one of these. */
-    private record Entry(Header header, Part part, String leftOut) {}
+    private record Entry(
+            @Nullable Header header,
+            @Nullable Part part,
+            @Nullable String leftOut) {}
 
     private final Path folder;
     private final ChecksummedLog<Entry> manifest;

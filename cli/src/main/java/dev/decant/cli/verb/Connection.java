@@ -14,26 +14,35 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Which cluster to talk to. A flag wins over the environment. */
 final class Connection {
     @Option(names = "--url", paramLabel = "URL", description = "API servers of one site, comma-separated [DECANT_URL].")
+    @Nullable
     String urls;
 
     @Option(names = "--token", paramLabel = "TOKEN", description = "A token, or @FILE to read it [DECANT_TOKEN].")
+    @Nullable
     String token;
 
     @Option(names = "--dir", paramLabel = "DIR", description = "A local cluster, in place of both [DECANT_DIR].")
+    @Nullable
     String dir;
 
     @Option(names = "--site", paramLabel = "SITE", description = "The site to keep to [DECANT_SITE].")
+    @Nullable
     String site;
 
     @Option(names = "--ca", paramLabel = "FILE", description = "PEM certificates to trust for HTTPS [DECANT_CA].")
+    @Nullable
     String authorities;
 
-    private record Target(List<URI> servers, String token, String authorities) {}
+    private record Target(
+            List<URI> servers,
+            @Nullable String token,
+            @Nullable String authorities) {}
 
     DecantClient open(Map<String, String> environment) {
         try {
@@ -48,7 +57,7 @@ final class Connection {
         }
     }
 
-    private Target target(Map<String, String> environment, String site) throws IOException {
+    private Target target(Map<String, String> environment, @Nullable String site) throws IOException {
         String urls = dir != null ? this.urls : either(this.urls, environment.get("DECANT_URL"));
         String dir = urls != null ? this.dir : either(this.dir, environment.get("DECANT_DIR"));
         if (dir != null) {
@@ -62,7 +71,7 @@ final class Connection {
         return new Target(servers(urls), environment.get("DECANT_TOKEN"), null);
     }
 
-    private static Target localCluster(Path dir, String wanted) throws IOException {
+    private static Target localCluster(Path dir, @Nullable String wanted) throws IOException {
         Path manifest = dir.resolve("cluster.json");
         if (!Files.exists(manifest)) {
             throw Exit.USAGE.because("no cluster in " + dir + ". Start one with: decant cluster up --dir " + dir);
@@ -93,7 +102,7 @@ final class Connection {
                 .toList();
     }
 
-    private static String secret(String token) throws IOException {
+    private static String secret(@Nullable String token) throws IOException {
         if (token == null) {
             throw Exit.USAGE.because("a token is needed: set DECANT_TOKEN, or give --token");
         }
@@ -104,7 +113,7 @@ final class Connection {
         return secret;
     }
 
-    private static String either(String preferred, String fallback) {
+    private static @Nullable String either(@Nullable String preferred, @Nullable String fallback) {
         return preferred != null ? preferred : fallback;
     }
 }

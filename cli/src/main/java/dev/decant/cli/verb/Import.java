@@ -1,5 +1,6 @@
 package dev.decant.cli.verb;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -45,7 +46,7 @@ final class Import {
         List<Lane> lanes = Stream.generate(Lane::new).limit(LANES).toList();
         try {
             for (Line line = source.next(); line != null; line = source.next()) {
-                lanes.get(Math.floorMod(line.document().key().hashCode(), LANES))
+                lanes.get(Math.floorMod(requireNonNull(line.document().key()).hashCode(), LANES))
                         .add(line);
             }
             lanes.forEach(Lane::flush);

@@ -1,27 +1,30 @@
 package dev.decant.cli.verb;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.cli.terminal.Exit;
 import dev.decant.client.Document;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /** Documents to import, one on a line: as an export writes them, or bare with their key in a field. */
 final class JsonLines {
 
     private final BufferedReader lines;
-    private final String keyField;
+    private final @Nullable String keyField;
     private final boolean exact;
     private long number;
 
     record Line(long number, Document document) {}
 
     /** The key field is null for the form of an export. */
-    JsonLines(BufferedReader lines, String keyField) {
+    JsonLines(BufferedReader lines, @Nullable String keyField) {
         this(lines, keyField, false);
     }
 
-    private JsonLines(BufferedReader lines, String keyField, boolean exact) {
+    private JsonLines(BufferedReader lines, @Nullable String keyField, boolean exact) {
         this.lines = lines;
         this.keyField = keyField;
         this.exact = exact;
@@ -33,6 +36,7 @@ final class JsonLines {
     }
 
     /** The next document, or null at the end. */
+    @Nullable
     Line next() throws IOException {
         for (String text = lines.readLine(); text != null; text = lines.readLine()) {
             number++;
@@ -73,7 +77,7 @@ final class JsonLines {
     }
 
     private Line bare(String text) {
-        Document document = Document.keyedBy(keyField, text);
+        Document document = Document.keyedBy(requireNonNull(keyField), text);
         if (document.key() == null) {
             throw bad("has no string or whole number in \"" + keyField + "\"");
         }

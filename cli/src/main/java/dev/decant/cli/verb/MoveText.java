@@ -6,6 +6,7 @@ import dev.decant.cli.verb.ProgressWatcher.Amount;
 import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Move;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Moves in words. */
 final class MoveText {
@@ -19,7 +20,7 @@ final class MoveText {
         return move.state() + (move.paused() ? " (paused)" : "");
     }
 
-    private static String holdUp(Move move) {
+    private static @Nullable String holdUp(Move move) {
         return move.waitingFor() == null ? null : "waiting for " + move.waitingFor();
     }
 

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Follows work that goes on in the cluster. Ending the watch, even by Ctrl-C, never ends the work. */
@@ -24,13 +25,14 @@ class ProgressWatcher {
     private Duration timeout;
 
     /** Where the work stands. Its amount is null if it cannot be measured, and its remark if there is none. */
-    record Reading(String phase, Amount amount, String remark) {
+    record Reading(
+            String phase, @Nullable Amount amount, @Nullable String remark) {
         static Reading of(Object phase) {
             return new Reading(phase.toString(), null, null);
         }
     }
 
-    record Amount(long bytes, double fraction, Double etaSeconds) {}
+    record Amount(long bytes, double fraction, @Nullable Double etaSeconds) {}
 
     /** Polls, and shows progress, until the work is done. */
     final <T> T until(Terminal terminal, Call<T> poll, Predicate<T> done, Function<T, Reading> reader) {

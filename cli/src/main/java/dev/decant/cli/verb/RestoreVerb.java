@@ -2,6 +2,7 @@ package dev.decant.cli.verb;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.util.Objects.requireNonNull;
 
 import dev.decant.cli.terminal.Exit;
 import dev.decant.cli.terminal.Units;
@@ -62,7 +63,10 @@ public final class RestoreVerb implements Callable<Void> {
     @Mixin
     private ChangeSession change;
 
+    @SuppressWarnings("NullAway.Init") // opened first thing in the run
     private BackupFolder backup;
+
+    @SuppressWarnings("NullAway.Init") // likewise
     private ChecksummedLog<Progress> log;
 
     @Override
@@ -96,7 +100,7 @@ public final class RestoreVerb implements Callable<Void> {
             }
         }
         for (SavedTable table : tables) {
-            fill(table, begun.get(table), tally);
+            fill(table, requireNonNull(begun.get(table)), tally);
         }
         change.show(
                 new Result(tables.size(), tally.total()),

@@ -3,6 +3,7 @@ package dev.decant.cli.verb;
 import dev.decant.cli.terminal.Terminal;
 import dev.decant.client.DecantClient;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -19,8 +20,8 @@ class Session {
     @ArgGroup(validate = false, heading = "%nConnection:%n")
     private Connection connection = new Connection();
 
-    private DecantClient client;
-    private Terminal terminal;
+    private @Nullable DecantClient client;
+    private @Nullable Terminal terminal;
 
     final DecantClient client() {
         if (client == null) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -71,7 +72,7 @@ public final class StatusVerb implements Runnable {
         return members.stream().filter(Member::ready).count() + "/" + members.size() + " ready";
     }
 
-    private static String nodes(Site site) {
+    private static @Nullable String nodes(Site site) {
         int all = site.rings().stream().mapToInt(Ring::nodes).sum();
         int away = site.rings().stream()
                 .mapToInt(ring -> ring.down().size() + ring.catchingUp().size())
@@ -79,7 +80,7 @@ public final class StatusVerb implements Runnable {
         return all == 0 ? null : (all - away) + "/" + all + " up";
     }
 
-    private static String trouble(Site site) {
+    private static @Nullable String trouble(Site site) {
         if (isOld(site)) {
             return "no recent news: cut off, or down";
         }
@@ -93,7 +94,7 @@ public final class StatusVerb implements Runnable {
         return all.isEmpty() ? null : all;
     }
 
-    private static Stream<String> trouble(Ring ring) {
+    private static @Nullable Stream<String> trouble(Ring ring) {
         if (ring.down().isEmpty() && ring.catchingUp().isEmpty()) {
             return Stream.empty();
         }

@@ -5,6 +5,7 @@ import dev.decant.cassandra.StoreConfig;
 import dev.decant.cli.terminal.Exit;
 import dev.decant.cli.terminal.Terminal;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
 import dev.decant.server.json.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,7 +41,7 @@ final class StorageOptions {
         try {
             return question.apply(config);
         } catch (Unavailable | CompletionException e) {
-            Throwable cause = e instanceof Unavailable ? e : e.getCause();
+            Throwable cause = Async.cause(e);
             throw (cause instanceof Unavailable ? Exit.UNREACHABLE : Exit.FAILED).because(cause.getMessage());
         }
     }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.bouncycastle.util.IPAddress;
+import org.jspecify.annotations.NullUnmarked;
 
 /**
  * What an operator writes. docs/deploy.md describes each field.
@@ -46,6 +47,7 @@ record TopologyFile(
     private static final Jvm MOVER = new Jvm(768, 2, false);
 
     /** The same on every host. */
+    @NullUnmarked // a path that the file leaves out is null until it gets its default
     record Paths(String release, String config, String data, String state, String logs) {
         Paths {
             release = absolute(release, "/opt/decant");

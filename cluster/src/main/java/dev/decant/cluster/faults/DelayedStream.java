@@ -42,6 +42,7 @@ final class DelayedStream extends ChannelInboundHandlerAdapter {
     private long lastOpenAt;
     private boolean waking;
 
+    @SuppressWarnings("NullAway.Init") // its two ends are given to it before any byte
     DelayedStream(FaultSwitches switches, AtomicLong allLanes, int fromSite, int toSite, int node) {
         this.switches = switches;
         this.allLanes = allLanes;

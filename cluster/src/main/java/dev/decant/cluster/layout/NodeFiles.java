@@ -1,5 +1,7 @@
 package dev.decant.cluster.layout;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -53,8 +55,8 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
                 .collect(Collectors.partitioningBy(other -> other.site().equals(node.site())));
         return new Template("node.properties")
                 .with("name", clusterName() + "-" + node.address())
-                .with("neighbours", addresses(inThisSite.get(true)))
-                .with("distant", addresses(inThisSite.get(false)))
+                .with("neighbours", addresses(requireNonNull(inThisSite.get(true))))
+                .with("distant", addresses(requireNonNull(inThisSite.get(false))))
                 .with(
                         "members",
                         ring.nodes().stream()

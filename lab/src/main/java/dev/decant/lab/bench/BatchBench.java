@@ -25,6 +25,7 @@ import picocli.CommandLine.Option;
 
 /** The cost of coordination: a week's moves as one batch, among all the tables of a large installation. */
 @Command(name = "batch", description = "Create many tables, and move some of them as one batch under traffic.")
+@SuppressWarnings("OrphanedFormatString") // "1% of" is plain text
 final class BatchBench implements Callable<Integer> {
     private static final double SKEW = 0.8;
     private static final int STILL_DOCS = 0;

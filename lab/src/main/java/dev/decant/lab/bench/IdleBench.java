@@ -1,5 +1,7 @@
 package dev.decant.lab.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.lab.load.Stats;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -51,6 +53,6 @@ final class IdleBench implements Callable<Integer> {
     }
 
     private static double cores(Window window, String kind) {
-        return Report.round(window.cpuSeconds().get(kind) / window.seconds());
+        return Report.round(requireNonNull(window.cpuSeconds().get(kind)) / window.seconds());
     }
 }

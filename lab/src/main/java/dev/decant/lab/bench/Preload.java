@@ -1,5 +1,6 @@
 package dev.decant.lab.bench;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import com.datastax.oss.driver.api.core.CqlSession;
@@ -80,7 +81,7 @@ final class Preload {
     }
 
     static void run(LocalCluster cluster, Load load) {
-        Duration delay = Durations.parse(cluster.file().delay());
+        Duration delay = Durations.parse(requireNonNull(cluster.file().delay()));
         cluster.delay(Duration.ZERO);
         Preload preload = new Preload(cluster, load);
         preload.createStaging();
@@ -100,7 +101,7 @@ final class Preload {
     }
 
     private void execute(String cql) {
-        RingConfig ring = staging.rings().get(staging.catalogRing());
+        RingConfig ring = staging.ring(staging.catalogRing());
         try (CqlSession session =
                 DriverSettings.builder(staging.site(), ring, DriverNetwork.OWN).build()) {
             session.execute(SimpleStatement.newInstance(cql).setTimeout(Duration.ofMinutes(1)));
@@ -161,7 +162,7 @@ final class Preload {
 
     /** Many small tables go at once, but only a few large shards. */
     private void deliver(Delivery delivery) {
-        Storage to = primaries.get(delivery.table());
+        Storage to = requireNonNull(primaries.get(delivery.table()));
         int bytes = (int) (load.tables().get(delivery.table()).docs() * Workload.BYTES_PER_DOC / to.shards());
         room.acquireUninterruptibly(bytes);
         try {
@@ -179,7 +180,7 @@ final class Preload {
 
     private Storage staged(int table) {
         return new Storage(
-                primaries.get(table).id(),
+                requireNonNull(primaries.get(table)).id(),
                 staging.fullName(STAGING),
                 primaries.get(table).shards());
     }

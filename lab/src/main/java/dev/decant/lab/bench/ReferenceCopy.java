@@ -1,5 +1,7 @@
 package dev.decant.lab.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.BatchStatement;
 import com.datastax.oss.driver.api.core.cql.BatchType;
@@ -81,7 +83,7 @@ final class ReferenceCopy implements AutoCloseable {
     /** One for each site, in their order. */
     List<CqlSession> sessions(String placement) {
         return cluster.sites().stream()
-                .map(site -> sessions.get(new Place(site, rings.get(placement))))
+                .map(site -> sessions.get(new Place(site, requireNonNull(rings.get(placement)))))
                 .toList();
     }
 
@@ -107,8 +109,10 @@ final class ReferenceCopy implements AutoCloseable {
 
     /** One page is read while the last is being written. */
     private long copy(Piece piece, Style style, String site) {
-        CqlSession source = sessions.get(new Place(site, rings.get(piece.from().placement())));
-        CqlSession target = sessions.get(new Place(site, rings.get(piece.to().placement())));
+        CqlSession source = requireNonNull(sessions.get(
+                new Place(site, requireNonNull(rings.get(piece.from().placement())))));
+        CqlSession target = requireNonNull(
+                sessions.get(new Place(site, requireNonNull(rings.get(piece.to().placement())))));
         CompletableFuture<?> written = CompletableFuture.completedFuture(null);
         long rows = 0;
         for (HashRange left = piece.range(); !left.isEmpty(); ) {

@@ -1,5 +1,7 @@
 package dev.decant.lab.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.LocalCluster;
@@ -159,7 +161,7 @@ final class RepairBench implements Callable<Integer> {
                 throw new IllegalStateException("the sites did not come to agree");
             }
         });
-        Cost cost = new Cost(Report.round(window.cpuSeconds().get("storage")), window.crossSiteBytes());
+        Cost cost = new Cost(Report.round(requireNonNull(window.cpuSeconds().get("storage"))), window.crossSiteBytes());
         report.progress("%s in %.0f s", cost, window.seconds());
         return cost;
     }

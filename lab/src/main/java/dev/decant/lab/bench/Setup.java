@@ -3,11 +3,13 @@ package dev.decant.lab.bench;
 import dev.decant.cluster.ClusterShape;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that all benchmarks share. */
 final class Setup {
     @Option(names = "--dir", description = "Keep the cluster's logs and data here. Default: a folder that is deleted.")
+    @Nullable
     Path dir;
 
     @Option(names = "--sites", description = "Default: ${DEFAULT-VALUE}.")

@@ -1,5 +1,7 @@
 package dev.decant.lab.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.bulk.BulkClient;
 import dev.decant.bulk.BulkRingConfig;
 import dev.decant.bulk.wire.RpcCredentials;
@@ -45,6 +47,7 @@ final class Testbed implements AutoCloseable {
     private Traffic traffic;
     private Meter meter;
 
+    @SuppressWarnings("NullAway.Init") // traffic and its meter start later
     Testbed(Setup setup, List<Table> tables, Report report) throws IOException {
         this.setup = setup;
         this.report = report;
@@ -121,8 +124,8 @@ final class Testbed implements AutoCloseable {
     }
 
     static Optional<BulkRingConfig> bulkRing(StoreConfig site, String name) {
-        RingConfig ring = site.rings().get(PlacementName.parse(name).ring());
-        RpcCredentials access = new RpcCredentials(ring.bulk().secret(), Optional.empty());
+        RingConfig ring = site.ring(PlacementName.parse(name).ring());
+        RpcCredentials access = new RpcCredentials(requireNonNull(ring.bulk()).secret(), Optional.empty());
         return Optional.of(new BulkRingConfig(Schema.keyspaceOf(name), ring.bulkAddresses(), access));
     }
 

@@ -80,6 +80,7 @@ final class WearBench implements Callable<Integer> {
     }
 
     /** In turns, so that both meet the same noise. The first half only warms up. */
+    @SuppressWarnings("NullAway") // the catalog needs only these ports
     private Loads time(Testbed bed) {
         try (SiteStore site =
                 SiteStore.open(bed.cluster().storage(bed.cluster().sites().get(0)))) {

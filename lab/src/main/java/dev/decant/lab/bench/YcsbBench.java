@@ -1,6 +1,7 @@
 package dev.decant.lab.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.decant.cluster.ClusterProcess;
@@ -64,9 +65,9 @@ final class YcsbBench implements Callable<Integer> {
                 "updateproportion=" + updates,
                 "maxexecutiontime=" + seconds);
         Result result = new Result(
-                Report.round(figures.get("OVERALL Throughput(ops/sec)")),
-                Report.round(figures.get("READ 99thPercentileLatency(us)") / 1000),
-                Report.round(figures.get("UPDATE 99thPercentileLatency(us)") / 1000));
+                Report.round(requireNonNull(figures.get("OVERALL Throughput(ops/sec)"))),
+                Report.round(requireNonNull(figures.get("READ 99thPercentileLatency(us)")) / 1000),
+                Report.round(requireNonNull(figures.get("UPDATE 99thPercentileLatency(us)")) / 1000));
         report.result(
                 "%-8s %,.0f ops/s; p99 ms: reads %.1f, updates %.1f",
                 name, result.opsPerSecond(), result.readP99Millis(), result.updateP99Millis());

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.Vector;
+import org.jspecify.annotations.Nullable;
 import site.ycsb.ByteIterator;
 import site.ycsb.DB;
 import site.ycsb.DBException;
@@ -34,6 +35,7 @@ public final class YcsbBinding extends DB {
         Status run() throws JsonProcessingException;
     }
 
+    @SuppressWarnings("NullAway.Init") // YCSB calls init() first
     private DecantClient client;
 
     @Override
@@ -51,7 +53,7 @@ public final class YcsbBinding extends DB {
     }
 
     @Override
-    public Status read(String table, String key, Set<String> fields, Map<String, ByteIterator> result) {
+    public Status read(String table, String key, @Nullable Set<String> fields, Map<String, ByteIterator> result) {
         return attempt(() -> {
             Optional<Document> found = client.documents(table).get(key).execute();
             if (found.isEmpty()) {
@@ -91,6 +93,7 @@ public final class YcsbBinding extends DB {
     }
 
     @Override
+    @SuppressWarnings("NonApiType") // YCSB's signature
     public Status scan(
             String table, String from, int count, Set<String> fields, Vector<HashMap<String, ByteIterator>> result) {
         return Status.NOT_IMPLEMENTED;

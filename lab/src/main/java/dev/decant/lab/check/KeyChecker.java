@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Checks one key: first the rules that need no clock, then each recorder's {@link TimelineChecker}. */
+@SuppressWarnings("ReferenceEquality") // a strand is known by its identity
 final class KeyChecker {
 
     private record Sent(KeyHistory keyHistory, Access put) {}

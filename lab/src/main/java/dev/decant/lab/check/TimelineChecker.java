@@ -1,5 +1,7 @@
 package dev.decant.lab.check;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.lab.history.Entry.Access;
 import dev.decant.lab.history.Entry.Settled;
 import dev.decant.lab.history.Outcome;
@@ -10,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays one key on one clock. Each site has <em>floors</em>: the greatest version acknowledged there, and the
@@ -22,7 +25,7 @@ import java.util.TreeSet;
 final class TimelineChecker {
 
     /** A version, and the operation that showed it. The empty version is "never written". */
-    private record Floor(String version, Access shownBy) {
+    private record Floor(String version, @Nullable Access shownBy) {
         static final Floor NONE = new Floor("", null);
 
         Floor max(Floor other) {
@@ -32,14 +35,15 @@ final class TimelineChecker {
 
     /** An access or a settling, with the floors that it found. */
     private static final class Step {
-        final Access access;
+        final @Nullable Access access;
         final long start;
         final long end;
         Floor acknowledged;
         Floor read;
         Floor settled;
 
-        Step(Access access, long start, long end) {
+        @SuppressWarnings("NullAway.Init") // the sweep sets the floors
+        Step(@Nullable Access access, long start, long end) {
             this.access = access;
             this.start = start;
             this.end = end;
@@ -129,7 +133,7 @@ final class TimelineChecker {
     }
 
     private void endWrite(Step step) {
-        Access write = step.access;
+        Access write = requireNonNull(step.access);
         boolean done = write.outcome() == Outcome.DONE;
         // An unanswered put shows its version only if someone reads it.
         String version = done ? write.version() : versionOfWrite.get(write.write());
@@ -150,7 +154,7 @@ final class TimelineChecker {
     }
 
     private void endRead(Step step) {
-        Access access = step.access;
+        Access access = requireNonNull(step.access);
         Floor inBatch = earlierInBatch(access);
         if (isBelow(access, step.acknowledged)) {
             report(Rule.STALE_READ, access, step.acknowledged);

@@ -28,7 +28,7 @@ public final class DemoCommand implements Callable<Integer> {
         Scale scale = small ? Scale.SMALL : Scale.of(machine);
         DemoPrinter printer = new DemoPrinter(spec.commandLine().getOut());
         printer.chapter("Starting four sites, 80 ms apart, on %s", machine);
-        if (scale == Scale.SMALL) {
+        if (scale.equals(Scale.SMALL)) {
             printer.detail("in the small form: 1 replica in each site, where a real cluster has 3");
         }
         Path dir = Files.createTempDirectory("decant-demo");

@@ -1,5 +1,7 @@
 package dev.decant.lab.faults;
 
+import static java.util.Objects.requireNonNull;
+
 import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
@@ -23,7 +25,7 @@ public final class Cql implements AutoCloseable {
     private final CqlSession session;
 
     public Cql(FaultCluster stage, ClusterProcess node) {
-        RingConfig ring = stage.cluster().storage(node.site()).rings().get(node.ring());
+        RingConfig ring = stage.cluster().storage(node.site()).ring(requireNonNull(node.ring()));
         RingConfig thisNode = new RingConfig(List.of(node.cql()), ring.username(), ring.password(), ring.tls(), null);
         session =
                 DriverSettings.builder(node.site(), thisNode, DriverNetwork.OWN).build();

@@ -40,7 +40,7 @@ public final class FaultCluster implements AutoCloseable {
 
     public List<ClusterProcess> nodes(String site, String ring) {
         return cluster.processes(Role.STORAGE, site).stream()
-                .filter(node -> node.ring().equals(ring))
+                .filter(node -> ring.equals(node.ring()))
                 .toList();
     }
 

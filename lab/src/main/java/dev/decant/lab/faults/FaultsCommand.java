@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -45,7 +46,7 @@ public final class FaultsCommand implements Callable<Integer> {
     @Option(
             names = "--disk-faults",
             description = "How many faults each scenario of bad disks deals: 40, or a few with --short.")
-    private Integer diskFaults;
+    private @Nullable Integer diskFaults;
 
     @Option(names = "--seed", description = "Chooses the operators' orders, and the faults that are random.")
     private long seed = 1;

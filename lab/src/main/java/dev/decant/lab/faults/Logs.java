@@ -1,5 +1,7 @@
 package dev.decant.lab.faults;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.LocalCluster;
@@ -78,7 +80,7 @@ public final class Logs {
 
     private byte[] newBytes(Path log) {
         try (InputStream in = Files.newInputStream(log)) {
-            in.skipNBytes(offsets.get(log));
+            in.skipNBytes(requireNonNull(offsets.get(log)));
             return in.readAllBytes();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

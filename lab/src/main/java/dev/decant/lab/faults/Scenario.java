@@ -53,6 +53,8 @@ public enum Scenario {
     SOAK_RINGS(Layout.RINGS, Soak::run);
 
     final Layout layout;
+
+    @SuppressWarnings("ImmutableEnumChecker") // a reference to a method
     final Consumer<ScenarioRun> script;
 
     Scenario(Layout layout, Consumer<ScenarioRun> script) {

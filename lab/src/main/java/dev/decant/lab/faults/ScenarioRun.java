@@ -27,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of one scenario. It makes new tables, starts clients in every site and operators on the tables, and hands
@@ -55,6 +56,7 @@ public final class ScenarioRun {
     private MixedSizeLoad mixedSizes;
     private Stats total = new Stats();
 
+    @SuppressWarnings("NullAway.Init") // the load starts later
     ScenarioRun(Scenario scenario, ScenarioRunner runner, FaultCluster stage, Consumer<String> progress) {
         this.scenario = scenario;
         this.runner = runner;
@@ -289,7 +291,7 @@ public final class ScenarioRun {
                 () -> operators.latest().stream().anyMatch(move -> move.state().equals(state)));
     }
 
-    public void expect(boolean holds, String otherwise) {
+    public void expect(boolean holds, @Nullable String otherwise) {
         if (!holds) {
             failures.add(otherwise);
             note("FAILED: " + otherwise);

@@ -1,5 +1,7 @@
 package dev.decant.lab.faults;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.lab.load.Move;
 import dev.decant.lab.load.Moves;
 import dev.decant.lab.load.Site;
@@ -74,6 +76,6 @@ public final class ScenarioTable {
             attempt.get().ifPresent(found::set);
             return found.get() != null;
         });
-        return found.get();
+        return requireNonNull(found.get());
     }
 }

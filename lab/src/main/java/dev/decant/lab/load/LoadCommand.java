@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -87,13 +88,13 @@ public final class LoadCommand implements Callable<Integer> {
     private double rate = 1000;
 
     @Option(names = "--site", description = "Run clients only in these sites.")
-    private List<String> sites;
+    private @Nullable List<String> sites;
 
     @Option(names = "--searching", description = "Add batches, scans and bad puts, and write more than 1 time in 6.")
     private boolean searching;
 
     @Option(names = "--moving", description = "Count the tables that this file names, such as a plan, as moving.")
-    private Path moving;
+    private @Nullable Path moving;
 
     @Option(names = "--operate", description = "Move, cancel and roll back the first N tables while the traffic lasts.")
     private int operate;

@@ -135,8 +135,8 @@ public final class Operators implements AutoCloseable {
             Plan next = mine ? plan : Plan.FINISH;
             if (move.isOver() || (next == Plan.MOVE_ON && move.reached("promoted"))) {
                 start(move);
-            } else if (next == Plan.CANCEL && move.reached(cancelAt)
-                    || next == Plan.ROLL_BACK && move.reached("promoted")) {
+            } else if ((next == Plan.CANCEL && move.reached(cancelAt))
+                    || (next == Plan.ROLL_BACK && move.reached("promoted"))) {
                 follow(
                         moves.order(site, move, "cancel"),
                         move.reached("promoted") ? "rollbacks" : "cancels",

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.zip.DataFormatException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -28,7 +29,7 @@ public final class ReportCommand implements Callable<Integer> {
     private long until = Long.MAX_VALUE;
 
     @Option(names = "--site", description = "Only this site's clients.")
-    private String site;
+    private @Nullable String site;
 
     @Override
     public Integer call() throws IOException, DataFormatException {

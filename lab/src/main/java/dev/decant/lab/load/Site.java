@@ -1,6 +1,7 @@
 package dev.decant.lab.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -83,7 +84,7 @@ public final class Site implements AutoCloseable {
                 .setKeepAliveTimeout(20)
                 .setMaxChunkSize(1 << 16);
         target.ca().ifPresent(ca -> options.setTrustOptions(new PemTrustOptions().addCertPath(ca)));
-        List<URI> urls = target.servers().get(name);
+        List<URI> urls = requireNonNull(target.servers().get(name));
         this.servers = urls.stream()
                 .map(url -> new Server(
                         url,

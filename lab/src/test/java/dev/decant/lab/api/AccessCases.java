@@ -86,8 +86,8 @@ abstract class AccessCases {
     void aTokenThatSendsSlowlyHoldsOnlyItsOwnRoom() throws IOException {
         String table = sites.create("undisturbed", 1);
         URI server = URI.create(api.url());
-        byte[] head = ("POST /v1/batch HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: 16000000\r\n\r\n{"
-                        .formatted(as("reader", "other-").token()))
+        byte[] head = "POST /v1/batch HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: 16000000\r\n\r\n{"
+                .formatted(as("reader", "other-").token())
                 .getBytes(StandardCharsets.US_ASCII);
         List<Socket> slow = new ArrayList<>();
         try {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.util.List;
@@ -82,7 +83,8 @@ abstract class BatchCases {
     @Test
     void noCallMakesAProcessConnectToARingOfTheCallersChoosing() throws IOException {
         try (ServerSocketChannel thief = ServerSocketChannel.open()) {
-            thief.bind(new InetSocketAddress("127.0.0.1", 0)).configureBlocking(false);
+            thief.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                    .configureBlocking(false);
             int port = thief.socket().getLocalPort();
             String ring = cluster.sites().stream()
                     .map(site -> "'%s':['127.0.0.1:%d']".formatted(site, port))

@@ -1,5 +1,7 @@
 package dev.decant.mover.capacity;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.mover.config.Placement;
 import dev.decant.protocol.port.BulkTransfer.Disk;
 import dev.decant.protocol.row.PlacementName;
@@ -36,14 +38,14 @@ public final class DiskBudget {
     /** All the disk of the placement's ring, used or free. */
     public Optional<Long> capacity(String placement) {
         String ring = PlacementName.parse(placement).ring();
-        return Optional.ofNullable(free.get(ring)).map(bytes -> bytes + used.get(ring));
+        return Optional.ofNullable(free.get(ring)).map(bytes -> bytes + requireNonNull(used.get(ring)));
     }
 
     /** In bytes of one copy, with no hope of compression. */
     public long room(String placement) {
         String ring = PlacementName.parse(placement).ring();
         return capacity(placement)
-                .map(all -> (free.get(ring) - (long) (SPARE * all)) / copies.get(ring))
+                .map(all -> (requireNonNull(free.get(ring)) - (long) (SPARE * all)) / requireNonNull(copies.get(ring)))
                 .map(room -> Math.max(0, room - promised.getOrDefault(ring, 0L)))
                 .orElse(Long.MAX_VALUE);
     }

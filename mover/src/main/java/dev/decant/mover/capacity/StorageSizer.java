@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Measures storages and disks, in this site. */
 public final class StorageSizer {
@@ -23,7 +24,7 @@ public final class StorageSizer {
     private final Ports ports;
     private final Limits limits;
     private final PlacementRegistry placements;
-    private CompletableFuture<Map<String, Disk>> disks;
+    private @Nullable CompletableFuture<Map<String, Disk>> disks;
     private long disksAskedAt;
 
     public StorageSizer(Ports ports, Limits limits, PlacementRegistry placements) {

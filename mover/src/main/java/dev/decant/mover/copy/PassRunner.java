@@ -199,7 +199,7 @@ public final class PassRunner implements Copier {
         CopyTotals soFar = at.tally();
         long expected = soFar.covered() == 0
                 ? reach
-                : (long) Math.min(reach, soFar.bytes() * rest.fraction() / soFar.covered());
+                : (long) Math.min((double) reach, soFar.bytes() * rest.fraction() / soFar.covered());
         CompletableFuture<Chunk> chunk = new CompletableFuture<>();
         Supplier<CompletableFuture<Chunk>> next =
                 () -> endIfUnwanted(chunk, wanted) ? chunk : rangeCopier.next(rest, reach);

@@ -11,7 +11,7 @@ public final class LatencyHistogram {
     private final long[] counts = new long[STEPS];
 
     public void record(long nanos) {
-        counts[(int) Math.min(STEPS - 1, position(nanos))]++;
+        counts[(int) Math.min(STEPS - 1, position((double) nanos))]++;
     }
 
     public void add(LatencyHistogram other) {

@@ -62,7 +62,7 @@ public final class Pace {
 
     Use look() {
         Use use = new Use(started > 0, rests > 0);
-        started = large.running + small.running;
+        started = (long) large.running + small.running;
         rests = 0;
         return use;
     }
@@ -214,7 +214,7 @@ public final class Pace {
             double nanos = rate == 0 ? Double.MAX_VALUE : 1e6 + owedBytes * 1e9 / rate;
             resting = true;
             rests++;
-            loop.after(Duration.ofNanos((long) Math.min(nanos, LONGEST_REST.toNanos())), () -> {
+            loop.after(Duration.ofNanos((long) Math.min(nanos, (double) LONGEST_REST.toNanos())), () -> {
                 resting = false;
                 startWhatMay();
             });

@@ -23,16 +23,16 @@ final class RepairThrottle {
     private static final double FLOOR_GAIN = 1.15;
 
     /** Clients may be slow for reasons of their own, and what is urgent must not then take longer than a routine. */
-    private final long least;
+    private final double least;
 
-    private final long most;
+    private final double most;
     private final Deque<LatencySample> usualSamples = new ArrayDeque<>();
     private double floor;
     private double bytesPerSecond;
 
     RepairThrottle(Limits limits) {
-        this.most = limits.urgentRepairBytesPerSecond();
-        this.least = Math.min(most, limits.routineRepairBytesPerSecond());
+        this.most = (double) limits.urgentRepairBytesPerSecond();
+        this.least = Math.min(most, (double) limits.routineRepairBytesPerSecond());
         this.floor = least;
         this.bytesPerSecond = least;
     }

@@ -127,9 +127,9 @@ final class Throttle {
     }
 
     private void scale(double reads, double writes) {
-        forReads = Math.max(limits.leastBytesPerSecond(), forReads * reads);
-        forWrites = Math.max(limits.leastBytesPerSecond(), forWrites * writes);
-        double most = Math.min(limits.mostBytesPerSecond(), MOST_LEAD * bytesPerSecond());
+        forReads = Math.max((double) limits.leastBytesPerSecond(), forReads * reads);
+        forWrites = Math.max((double) limits.leastBytesPerSecond(), forWrites * writes);
+        double most = Math.min((double) limits.mostBytesPerSecond(), MOST_LEAD * bytesPerSecond());
         forReads = Math.min(most, forReads);
         forWrites = Math.min(most, forWrites);
     }

@@ -1,5 +1,7 @@
 package dev.decant.mover.schedule;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.mover.capacity.DiskBudget;
 import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.config.Limits;
@@ -77,7 +79,7 @@ final class AdmissionQueue {
 
     /** Counts a move that has begun. One that another mover let in is of unknown size, and is counted as small. */
     void underWay(String table, Order order) {
-        letIn(isPlaced(table, order) ? places.get(table) : newPlace(table, order, 0));
+        letIn(isPlaced(table, order) ? requireNonNull(places.get(table)) : newPlace(table, order, 0));
     }
 
     void leave(String table) {

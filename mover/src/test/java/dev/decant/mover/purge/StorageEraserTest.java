@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** One huge shard lies in a file with a row of another table from next year. */
+@SuppressWarnings("AssignmentExpression") // in the one expression of a fake
 class StorageEraserTest {
     private static final long NEXT_YEAR = Duration.ofDays(365).toSeconds() * 1_000_000;
     private static final Duration TO_READ_THE_SHARD = Duration.ofMinutes(4);

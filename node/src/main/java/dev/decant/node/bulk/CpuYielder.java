@@ -11,6 +11,7 @@ final class CpuYielder {
 
     private long last = System.nanoTime();
 
+    @SuppressWarnings("ThreadPriorityCheck") // only latency rests on it
     void offerCore() {
         if (System.nanoTime() - last > EVERY_NANOS) {
             Thread.yield();

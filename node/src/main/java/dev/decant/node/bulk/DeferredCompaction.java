@@ -1,5 +1,7 @@
 package dev.decant.node.bulk;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.bulk.wire.RpcThreads;
 import java.time.Duration;
 import java.util.Collection;
@@ -180,8 +182,8 @@ public final class DeferredCompaction extends UnifiedCompactionStrategy {
                 .sorted(Comparator.comparingLong(SSTableReader::onDiskLength).reversed())
                 .collect(Collectors.partitioningBy(file -> file.getFirst().equals(file.getLast())));
         Set<SSTableReader> due = new HashSet<>(all);
-        spared(loaded.get(true), MOST_OF_ONE_PARTITION).forEach(due::remove);
-        spared(loaded.get(false), MOST_OF_SEVERAL).forEach(due::remove);
+        spared(requireNonNull(loaded.get(true)), MOST_OF_ONE_PARTITION).forEach(due::remove);
+        spared(requireNonNull(loaded.get(false)), MOST_OF_SEVERAL).forEach(due::remove);
         return due;
     }
 

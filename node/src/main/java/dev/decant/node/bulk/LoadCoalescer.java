@@ -1,5 +1,7 @@
 package dev.decant.node.bulk;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.bulk.wire.RpcThreads;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -7,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Does one piece of work for all the threads that came meanwhile. One that comes after a quiet spell does not wait. */
 final class LoadCoalescer<T> {
@@ -27,7 +30,7 @@ final class LoadCoalescer<T> {
     /** When the next trip would be due, had all been slow. */
     private long nextDue = lastLeft;
 
-    private SharedLoad<T> boarding;
+    private @Nullable SharedLoad<T> boarding;
 
     LoadCoalescer(Consumer<List<T>> work) {
         this.work = work;
@@ -42,7 +45,7 @@ final class LoadCoalescer<T> {
             if (drives) {
                 boarding = new SharedLoad<>(new ArrayList<>(), new CompletableFuture<>());
             }
-            shared = boarding;
+            shared = requireNonNull(boarding);
             shared.loads().add(rider);
         }
         if (drives) {

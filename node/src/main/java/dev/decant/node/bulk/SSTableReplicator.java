@@ -1,5 +1,6 @@
 package dev.decant.node.bulk;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.collect.Sets;
@@ -126,10 +127,11 @@ final class SSTableReplicator {
             delivery.lacking().remove(taker);
             return "";
         } catch (Unavailable e) {
-            return e.getMessage();
+            return requireNonNull(e.getMessage());
         }
     }
 
+    @SuppressWarnings("ModifyCollectionInEnhancedForLoop") // the collection is a concurrent one
     private void tryAgain() {
         Set<RpcAddress> away = new HashSet<>();
         for (Delivery delivery : kept) {

@@ -1,5 +1,7 @@
 package dev.decant.node.bulk;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import dev.decant.bulk.wire.RpcThreads;
 import dev.decant.protocol.port.Unavailable;
@@ -148,7 +150,7 @@ final class SpaceReclaimer {
             Long rewritten = rewrittenAsOf.get(file);
             long purgedBytes = 0;
             for (String id : Sets.intersection(contents.keySet(), due.keySet())) {
-                boolean tried = rewritten != null && due.get(id).at() - rewritten <= 0;
+                boolean tried = rewritten != null && requireNonNull(due.get(id)).at() - rewritten <= 0;
                 (tried ? survivors : untried).add(id);
                 purgedBytes += tried ? 0 : contents.get(id);
             }

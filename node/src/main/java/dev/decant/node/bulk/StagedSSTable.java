@@ -2,6 +2,7 @@ package dev.decant.node.bulk;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import dev.decant.bulk.BulkNode;
 import dev.decant.bulk.BulkNode.OfferedSSTable;
@@ -103,8 +104,8 @@ final class StagedSSTable implements AutoCloseable {
     }
 
     static StagedSSTable emptyFor(ColumnFamilyStore store, OfferedSSTable shipment) throws IOException {
-        Version version =
-                DatabaseDescriptor.getSSTableFormats().get(shipment.format()).getVersion(shipment.version());
+        Version version = requireNonNull(DatabaseDescriptor.getSSTableFormats().get(shipment.format()))
+                .getVersion(shipment.version());
         return new StagedSSTable(
                 store, version, shipment.parts().stream().mapToLong(Part::bytes).sum());
     }
@@ -234,7 +235,7 @@ final class StagedSSTable implements AutoCloseable {
 
     private Component component(String name) throws IOException {
         Component component = Component.parse(name, descriptor.getFormat());
-        if (component.type == Components.Types.CUSTOM) {
+        if (component.type.equals(Components.Types.CUSTOM)) {
             throw new IOException("not a part of an SSTable: " + name);
         }
         return component;

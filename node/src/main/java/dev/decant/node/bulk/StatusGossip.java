@@ -24,6 +24,7 @@ import org.apache.cassandra.gms.VersionedValue;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.metrics.StorageMetrics;
 import org.apache.cassandra.utils.FBUtilities;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the whole ring how this node does, so that any node that is up can tell an operator of all the others. */
 public final class StatusGossip {
@@ -78,7 +79,7 @@ public final class StatusGossip {
         long since = countedAt;
         requests = countRequests();
         countedAt = System.nanoTime();
-        return Math.max(0, Math.round((requests - before) * 1e9 / Math.max(1e9, countedAt - since)));
+        return Math.max(0, Math.round((requests - before) * 1e9 / Math.max(1_000_000_000, countedAt - since)));
     }
 
     private static long countRequests() {
@@ -101,7 +102,7 @@ public final class StatusGossip {
     }
 
     /** Null if the node is down. */
-    private static EndpointState heardOf(RingMember member) {
+    private static @Nullable EndpointState heardOf(RingMember member) {
         try {
             InetAddressAndPort node = InetAddressAndPort.getByName(member.address());
             EndpointState heard = Gossiper.instance.getEndpointStateForEndpoint(node);

@@ -1,5 +1,7 @@
 package dev.decant.node.bulk;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.protocol.port.ChangeLog.Source;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,13 +23,14 @@ import org.apache.cassandra.net.Message;
 import org.apache.cassandra.net.MessagingService;
 import org.apache.cassandra.net.Verb;
 import org.apache.cassandra.schema.TableId;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the {@link ChangeRecorder} of every write to a memtable. Cassandra makes it, as {@code cassandra.storage_hook}. */
 public final class WriteHook implements StorageHook {
     private static final Set<Verb> WRITES = EnumSet.of(Verb.MUTATION_REQ, Verb.HINT_REQ, Verb.READ_REPAIR_REQ);
     private static final ThreadLocal<Source> SOURCE = ThreadLocal.withInitial(() -> Source.LOCAL_WRITE);
 
-    private static volatile ChangeRecorder recorder;
+    private static volatile @Nullable ChangeRecorder recorder;
 
     static void reportTo(ChangeRecorder started) {
         if (!(StorageHook.instance instanceof WriteHook)) {
@@ -65,7 +68,7 @@ public final class WriteHook implements StorageHook {
     @Override
     public void reportWrite(TableId table, PartitionUpdate update) {
         if (RowTable.isOne(update.metadata())) {
-            recorder.written(update, SOURCE.get());
+            requireNonNull(recorder).written(update, SOURCE.get());
         }
     }
 

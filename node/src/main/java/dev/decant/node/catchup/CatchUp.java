@@ -1,5 +1,6 @@
 package dev.decant.node.catchup;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.catchup.CatchUpProtocol;
@@ -22,6 +23,7 @@ import org.apache.cassandra.schema.Schema;
 import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.utils.NoSpamLogger;
 import org.apache.cassandra.utils.concurrent.UncheckedInterruptedException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +37,7 @@ public final class CatchUp implements ReplicaPeers {
     private final StaleDiskDetector witnesses;
     private final List<InetAddressAndPort> neighbours;
     private final List<InetAddressAndPort> distant;
-    private UUID schema;
+    private @Nullable UUID schema;
     private int missedDeadlines;
 
     /** Neighbours are the other nodes of this site; the distant are those of all other sites. */
@@ -123,7 +125,7 @@ public final class CatchUp implements ReplicaPeers {
     @Override
     public CompletableFuture<Void> pull(String peer) {
         InetAddressAndPort address = addressOf(peer);
-        if (!PeerRequests.hasSchema(address, schema).join()) {
+        if (!PeerRequests.hasSchema(address, requireNonNull(schema)).join()) {
             throw new Unavailable("waiting for " + peer + " to have the same schema");
         }
         pullsFrom(List.of(address)).forEach(this::run);

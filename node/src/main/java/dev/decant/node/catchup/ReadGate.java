@@ -12,6 +12,7 @@ import org.apache.cassandra.net.Verb;
  * <p>A read is dropped and not refused: a coordinator asks another replica when one is silent, but fails when one refuses.
  */
 public final class ReadGate {
+    @SuppressWarnings("UnnecessaryLambda") // it is removed again by its identity
     private final Predicate<Message<?>> allButReads =
             message -> message.verb() != Verb.READ_REQ && message.verb() != Verb.RANGE_REQ;
 

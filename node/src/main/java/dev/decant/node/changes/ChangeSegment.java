@@ -1,6 +1,7 @@
 package dev.decant.node.changes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import dev.decant.bulk.LoggedChange;
@@ -26,6 +27,7 @@ import java.util.zip.CRC32C;
  * a keyspace's tag (4), a shard (4), a span (16), a source (1) and a CRC32C (4). The checksum is mixed with the id and
  * the position, so that an entry is good only in its own place.
  */
+@SuppressWarnings("ByteBufferBackingArray") // every buffer here is a whole array on the heap
 record ChangeSegment(Path folder, long log, long number, long previousEnd, long first, long end) {
     static final int ENTRY_BYTES = 45;
     static final String SUFFIX = ".changes";
@@ -42,7 +44,7 @@ record ChangeSegment(Path folder, long log, long number, long previousEnd, long 
         }
         long first = HexFormat.fromHexDigitsToLong(name.group(4));
         return new ChangeSegment(
-                file.getParent(),
+                requireNonNull(file.getParent()),
                 HexFormat.fromHexDigitsToLong(name.group(1)),
                 HexFormat.fromHexDigitsToLong(name.group(2)),
                 HexFormat.fromHexDigitsToLong(name.group(3)),

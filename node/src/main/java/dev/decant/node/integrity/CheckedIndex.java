@@ -1,6 +1,7 @@
 package dev.decant.node.integrity;
 
 import static dev.decant.node.integrity.ComponentChecksums.PAGE_BYTES;
+import static java.util.Objects.requireNonNull;
 
 import java.lang.reflect.Field;
 import org.apache.cassandra.io.compress.CorruptBlockException;
@@ -14,6 +15,7 @@ import org.apache.cassandra.io.util.FileHandle;
 import org.apache.cassandra.io.util.Rebufferer;
 import org.apache.cassandra.io.util.RebuffererFactory;
 import org.apache.cassandra.io.util.WrappingRebufferer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks each page of an SSTable's two indexes as it is read, as Cassandra does for the data. The other components are
@@ -46,10 +48,10 @@ final class CheckedIndex implements RebuffererFactory {
         }
     }
 
-    private static void install(Object file, int[] checksums) throws IllegalAccessException {
+    private static void install(Object file, int @Nullable [] checksums) throws IllegalAccessException {
         RebuffererFactory source = (RebuffererFactory) SOURCE.get(file);
         if (source.fileLength() > 0 && !(source instanceof CheckedIndex)) {
-            SOURCE.set(file, new CheckedIndex(source, checksums));
+            SOURCE.set(file, new CheckedIndex(source, requireNonNull(checksums)));
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A checksum for each page of each component of an SSTable but its data. Cassandra checksums the data, but would believe
@@ -47,7 +48,7 @@ final class ComponentChecksums {
         return checksums;
     }
 
-    int[] of(String component) {
+    int @Nullable [] of(String component) {
         return pages.get(component);
     }
 

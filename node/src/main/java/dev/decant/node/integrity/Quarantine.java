@@ -1,5 +1,7 @@
 package dev.decant.node.integrity;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,7 +35,7 @@ public final class Quarantine {
     /** For one that held rows. */
     void takeDamaged(SSTableFiles sstable, String why) throws IOException {
         Path keyspace = sstable.folder().getParent();
-        if (!ALL_OR_NOTHING.contains(keyspace.getFileName().toString())) {
+        if (!ALL_OR_NOTHING.contains(requireNonNull(keyspace).getFileName().toString())) {
             take(sstable, why);
         } else if (Files.exists(keyspace)) {
             take(keyspace, sstable + ": " + why);

@@ -1,5 +1,7 @@
 package dev.decant.node.integrity;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -31,7 +33,9 @@ record SSTableFiles(Path folder, String prefix) {
     /** Empty for any other kind of file. */
     static Optional<SSTableFiles> of(Path file) {
         Matcher name = COMPONENT.matcher(String.valueOf(file.getFileName()));
-        return name.matches() ? Optional.of(new SSTableFiles(file.getParent(), name.group(1))) : Optional.empty();
+        return name.matches()
+                ? Optional.of(new SSTableFiles(requireNonNull(file.getParent()), name.group(1)))
+                : Optional.empty();
     }
 
     Path file(String component) {

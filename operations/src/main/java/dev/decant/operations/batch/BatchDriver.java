@@ -2,6 +2,7 @@ package dev.decant.operations.batch;
 
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
@@ -148,7 +149,10 @@ final class BatchDriver {
                                 .exceptionally(this::tolerate))
                 .thenCompose(looked -> store(move(purged, Stage.PURGED)))
                 .whenComplete((stored, failure) -> due.stream()
-                        .filter(item -> items.get(item.move().table().name()).stage() == Stage.PROMOTED)
+                        .filter(item ->
+                                requireNonNull(items.get(item.move().table().name()))
+                                                .stage()
+                                        == Stage.PROMOTED)
                         .forEach(item -> lookAgain(item, item.move().retain().dividedBy(16))));
     }
 

@@ -1,5 +1,7 @@
 package dev.decant.operations.batch;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.mover.config.Settings;
 import dev.decant.operations.batch.MoveBatch.DesiredState;
 import dev.decant.operations.batch.MoveBatch.Header;
@@ -68,7 +70,7 @@ record BatchItemExecutor(Settings settings, Catalog catalog, MoveCommands moves,
                     case "same-shape" -> item.at(BatchItem.Stage.PROMOTED);
                     // It went on while the batch was steering it, and the next look will tell how.
                     case "move-superseded", "old-copy-expired" -> item;
-                    default -> item.refused(refusal.getMessage());
+                    default -> item.refused(requireNonNull(refusal.getMessage()));
                 });
     }
 

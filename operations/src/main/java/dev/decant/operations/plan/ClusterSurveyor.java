@@ -1,5 +1,7 @@
 package dev.decant.operations.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Takes surveys: two small reads for each table. Whoever asks while one is under way gets that one. */
 public final class ClusterSurveyor {
@@ -31,7 +34,7 @@ public final class ClusterSurveyor {
     private final Catalog catalog;
     private final StorageSizer gauge;
     private final TableUsage usage;
-    private CompletableFuture<ClusterSurvey> latest;
+    private @Nullable CompletableFuture<ClusterSurvey> latest;
     private long goodUntil;
 
     public ClusterSurveyor(Ports ports, Settings settings, StorageSizer gauge, TableUsage usage) {
@@ -47,7 +50,7 @@ public final class ClusterSurveyor {
         boolean good = latest != null
                 && !latest.isCompletedExceptionally()
                 && ports.loop().nanos() - goodUntil < 0;
-        return good ? latest : fresh();
+        return good ? requireNonNull(latest) : fresh();
     }
 
     public CompletableFuture<ClusterSurvey> fresh() {

@@ -2,6 +2,7 @@ package dev.decant.operations.plan;
 
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 
 import dev.decant.mover.capacity.DiskBudget;
 import dev.decant.mover.capacity.HumanUnits;
@@ -62,8 +63,8 @@ public final class MoveAdvisor {
         for (Table table : largestFirst(it -> peers.contains(it.primary().placement()))) {
             String from = table.primary().placement();
             String to = emptiest(peers).orElseThrow();
-            double excess = bytesIn.get(from) - fill * capacity(from);
-            double lack = fill * capacity(to) - bytesIn.get(to);
+            double excess = requireNonNull(bytesIn.get(from)) - fill * capacity(from);
+            double lack = fill * capacity(to) - requireNonNull(bytesIn.get(to));
             if (excess > BALANCED * fill * capacity(from) && table.bytes() > 0 && table.bytes() < excess + lack) {
                 propose(table, to, table.primary().shards(), from + " is fuller than " + to);
             }
@@ -77,7 +78,7 @@ public final class MoveAdvisor {
             double needed = Math.max(
                     (double) table.bytes() / SHARD_BYTES, table.requestsPerSecond() / SHARD_REQUESTS_PER_SECOND);
             if (needed > shards && shards < MOST_SHARDS) {
-                int more = Integer.highestOneBit((int) Math.min(MOST_SHARDS, Math.ceil(2 * needed)) * 2 - 1);
+                int more = Integer.highestOneBit(((int) Math.min(MOST_SHARDS, Math.ceil(2 * needed))) * 2 - 1);
                 String why = "%d shards, each with %s and %.0f requests/s"
                         .formatted(
                                 shards, HumanUnits.bytes(table.bytes() / shards), table.requestsPerSecond() / shards);
@@ -146,7 +147,7 @@ public final class MoveAdvisor {
     }
 
     private Optional<String> emptiest(List<String> placements) {
-        return placements.stream().min(comparingDouble(name -> bytesIn.get(name) / capacity(name)));
+        return placements.stream().min(comparingDouble(name -> requireNonNull(bytesIn.get(name)) / capacity(name)));
     }
 
     /** Unless every ring reports its disks, all are taken to be alike. */

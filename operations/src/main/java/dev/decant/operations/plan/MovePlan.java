@@ -1,6 +1,7 @@
 package dev.decant.operations.plan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.decant.mover.config.Durations;
 import dev.decant.protocol.RequestRefused;
@@ -115,7 +116,7 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
                     take(List.of(content.split("\\s+", MOST_WORDS)));
                 }
             } catch (IllegalArgumentException e) {
-                problems.add(new Problem(line, e.getMessage()));
+                problems.add(new Problem(line, requireNonNull(e.getMessage())));
             }
             if (moves.size() + problems.size() > MOST_LINES) {
                 throw new RequestRefused(

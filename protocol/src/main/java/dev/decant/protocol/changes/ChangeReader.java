@@ -1,5 +1,7 @@
 package dev.decant.protocol.changes;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.ChangeLog.Change;
@@ -15,9 +17,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -111,7 +113,7 @@ public final class ChangeReader {
         final List<HashRange> changed = new ArrayList<>();
         final List<HashRange> unmarked = new ArrayList<>();
         /** Any visit after the later marks were taken sees all that came before them, so one visit a key is enough. */
-        final SortedSet<Long> gathered = new TreeSet<>();
+        final NavigableSet<Long> gathered = new TreeSet<>();
 
         Listing(
                 Map<String, List<Integer>> replicas,
@@ -148,7 +150,7 @@ public final class ChangeReader {
                 ports.events().record(Event.CHANGES_UNKNOWN, "", "node " + node + " cannot tell about " + storage);
             }
             if (!wasMarked || Safeguard.EVERY_REPLICAS_LOG.holds()) {
-                replicas.get(node).forEach(shard -> ranges.add(storage.rangeOf(shard)));
+                requireNonNull(replicas.get(node)).forEach(shard -> ranges.add(storage.rangeOf(shard)));
             }
             return Async.done();
         }

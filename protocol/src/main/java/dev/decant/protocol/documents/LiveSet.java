@@ -16,12 +16,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BinaryOperator;
 
 /** Several storages that act as one. Any of them may be the only one that another server of the site uses. */
 final class LiveSet {
-    private static final BinaryOperator<Row> NEWER = (one, other) -> other.isNewerThan(one) ? other : one;
-
     private final Ports ports;
     private final List<Storage> storages;
 
@@ -36,7 +33,9 @@ final class LiveSet {
             return ports.rows().read(storages.get(0), key);
         }
         return Async.map(asked(), storage -> ports.rows().read(storage, key))
-                .thenApply(found -> found.stream().flatMap(Optional::stream).reduce(NEWER));
+                .thenApply(found -> found.stream()
+                        .flatMap(Optional::stream)
+                        .reduce((one, other) -> other.isNewerThan(one) ? other : one));
     }
 
     CompletableFuture<Optional<Row>> read(Key key) {

@@ -1,5 +1,7 @@
 package dev.decant.protocol.lease;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Event;
@@ -64,8 +66,9 @@ public final class HeartbeatTable {
             return rows.stream()
                     .map(row -> new Seen(
                             row,
-                            Duration.ofNanos(
-                                    Math.max(0, began - next.get(row.key()).nanos()))))
+                            Duration.ofNanos(Math.max(
+                                    0,
+                                    began - requireNonNull(next.get(row.key())).nanos()))))
                     .toList();
         });
     }

@@ -1,5 +1,7 @@
 package dev.decant.protocol.port;
 
+import org.jspecify.annotations.Nullable;
+
 /** A call did not succeed in time. If it was a write, nobody knows whether it will take effect. */
 public final class Unavailable extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -9,7 +11,7 @@ public final class Unavailable extends RuntimeException {
         this(message, null);
     }
 
-    public Unavailable(String message, Throwable cause) {
+    public Unavailable(String message, @Nullable Throwable cause) {
         super(message, cause, false, false);
     }
 }

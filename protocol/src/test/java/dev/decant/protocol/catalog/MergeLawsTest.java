@@ -18,6 +18,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 
 /** What lets every site hold any subset of the facts, and still agree once all have arrived. */
+@SuppressWarnings("EnumOrdinal") // as an arbitrary number
 class MergeLawsTest {
     private static final List<Order> ORDERS = List.of(
             creation(1, 0),

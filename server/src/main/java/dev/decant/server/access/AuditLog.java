@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What operators did, in every site, for a year. One partition holds a week of all tables, and one the whole year of a
@@ -31,9 +32,9 @@ public final class AuditLog {
             Instant at,
             String actor,
             String action,
-            String table,
+            @Nullable String table,
             String request,
-            Integer status,
+            @Nullable Integer status,
             String requestId,
             String server) {
         public Entry endedWith(int outcome) {
@@ -42,7 +43,7 @@ public final class AuditLog {
     }
 
     /** {@code next} is null at the end. */
-    public record Page(List<Entry> entries, String next) {}
+    public record Page(List<Entry> entries, @Nullable String next) {}
 
     private final BatchingDelay batchingDelay = new BatchingDelay(Limits.STANDARD::serversBatchDelay);
     private final ProtocolLoop loop;

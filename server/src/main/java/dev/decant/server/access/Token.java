@@ -2,6 +2,7 @@ package dev.decant.server.access;
 
 import java.time.Instant;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that is known of a token but its secret.
@@ -15,7 +16,7 @@ public record Token(
         String prefix,
         Instant createdAt,
         String createdBy,
-        Instant expiresAt,
+        @Nullable Instant expiresAt,
         boolean revoked) {
     public Token {
         Objects.requireNonNull(id);

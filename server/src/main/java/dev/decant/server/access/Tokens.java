@@ -1,6 +1,7 @@
 package dev.decant.server.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.RequestRefused;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tokens, kept by the SHA-256 of their secrets. A secret is 256 random bits, so a slow hash would add nothing.
@@ -60,20 +62,20 @@ public final class Tokens {
 
     private final ProtocolLoop loop;
     private final MetadataStore metadata;
-    private final byte[] bootstrapDigest;
+    private final byte @Nullable [] bootstrapDigest;
     private final MessageDigest sha256 = newSha256();
     private final RandomGenerator random;
 
     private Map<String, Token> byDigest = Map.of();
     private long readAt;
     private boolean reading;
-    private CompletableFuture<Void> nextRead;
+    private @Nullable CompletableFuture<Void> nextRead;
 
     /**
      * @param random makes the secrets, so it is a secure one in all but tests
      * @param bootstrapSha256 may be null, once other operators' tokens exist
      */
-    public Tokens(ProtocolLoop loop, MetadataStore metadata, RandomGenerator random, String bootstrapSha256) {
+    public Tokens(ProtocolLoop loop, MetadataStore metadata, RandomGenerator random, @Nullable String bootstrapSha256) {
         this.loop = loop;
         this.metadata = metadata;
         this.random = random;
@@ -168,8 +170,10 @@ public final class Tokens {
         return readSoon()
                 .thenCompose(read -> digestWithId(id).isPresent() ? completedFuture(false) : settleAll())
                 .thenCompose(asked -> digestWithId(id)
-                        .map(digest ->
-                                revoke(digest, byDigest.get(digest).revoke()).thenApply(Optional::of))
+                        .map(digest -> revoke(
+                                        digest,
+                                        requireNonNull(byDigest.get(digest)).revoke())
+                                .thenApply(Optional::of))
                         .orElse(completedFuture(Optional.empty())));
     }
 
@@ -183,7 +187,7 @@ public final class Tokens {
 
     private Optional<String> digestWithId(String id) {
         return byDigest.keySet().stream()
-                .filter(digest -> byDigest.get(digest).id().equals(id))
+                .filter(digest -> requireNonNull(byDigest.get(digest)).id().equals(id))
                 .findFirst();
     }
 
@@ -229,7 +233,7 @@ public final class Tokens {
         CompletableFuture<Void> read = nextRead;
         nextRead = null;
         reading = read != null;
-        if (!reading) {
+        if (read == null) {
             return;
         }
         long began = loop.nanos();

@@ -10,12 +10,13 @@ import dev.decant.server.http.Routes;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The record of operators' actions, newest first. */
 public record AuditRoutes(AuditLog audit) implements RouteGroup {
     private static final Cursors CURSORS = new Cursors("audit");
 
-    record Entries(List<AuditLog.Entry> entries, String cursor) {}
+    record Entries(List<AuditLog.Entry> entries, @Nullable String cursor) {}
 
     @Override
     public void addTo(Routes routes) {

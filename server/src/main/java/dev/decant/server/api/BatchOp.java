@@ -15,8 +15,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.NullUnmarked;
+import org.jspecify.annotations.Nullable;
 
 /** One entry of a batch. An invalid one has only a problem. */
+@NullUnmarked // which parts it has depends on its kind, as Fields.check says
 record BatchOp(Kind kind, TableRef table, Key key, RawJson document, Version version, Problem problem) {
     static final int MOST = 1000;
     static final String TOO_MANY = "batch-too-large";
@@ -80,11 +83,11 @@ record BatchOp(Kind kind, TableRef table, Key key, RawJson document, Version ver
 
     private static final class Fields {
         private String op = "";
-        private String table;
-        private String key;
-        private RawJson doc;
-        private String tableId;
-        private String version;
+        private @Nullable String table;
+        private @Nullable String key;
+        private @Nullable RawJson doc;
+        private @Nullable String tableId;
+        private @Nullable String version;
         private final Set<String> seen = new HashSet<>();
         private boolean hasOtherField;
 

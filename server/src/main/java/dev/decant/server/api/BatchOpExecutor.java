@@ -39,6 +39,7 @@ final class BatchOpExecutor {
     /** Writes a result's fields. */
     private interface Result extends Consumer<DocumentJsonWriter> {}
 
+    @SuppressWarnings("UnnecessaryLambda") // compared by identity
     private static final Result READ_AGAIN = answer -> {};
 
     private record Name(String table, Key key) {}

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Applying plans, and showing and steering the batches that they make. */
 public record BatchRoutes(BatchCommands batches, PlanCommands plans) implements RouteGroup {
@@ -59,8 +60,8 @@ public record BatchRoutes(BatchCommands batches, PlanCommands plans) implements 
             Instant createdAt,
             MoveBatch.Counts moves,
             Progress progress,
-            Long etaSeconds,
-            String waitingFor,
+            @Nullable Long etaSeconds,
+            @Nullable String waitingFor,
             List<MovePlan.Problem> problems) {
         static Shown of(MoveBatch batch) {
             return new Shown(

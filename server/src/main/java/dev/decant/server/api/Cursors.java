@@ -7,6 +7,7 @@ import dev.decant.server.http.Problem;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Wraps a position so that any server can read it, and a damaged one, or one from another listing, is refused. The
@@ -14,7 +15,8 @@ import java.util.Optional;
  */
 record Cursors(String listing) {
     /** Null, for the end, stays null. */
-    String seal(String position) {
+    @Nullable
+    String seal(@Nullable String position) {
         if (position == null) {
             return null;
         }
@@ -34,7 +36,7 @@ record Cursors(String listing) {
             String position = RecordCodec.read(
                             Base64.getUrlDecoder().decode(cursor), in -> List.of(in.text(), in.text()))
                     .get(0);
-            if (seal(position).equals(cursor)) {
+            if (cursor.equals(seal(position))) {
                 return position;
             }
         } catch (IllegalArgumentException | Unavailable e) {

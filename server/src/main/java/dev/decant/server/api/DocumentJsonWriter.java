@@ -8,6 +8,7 @@ import dev.decant.protocol.row.Version;
 import dev.decant.server.json.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import org.jspecify.annotations.Nullable;
 
 /** JSON around stored documents, which were checked when they came in and go out as they are. */
 final class DocumentJsonWriter {
@@ -19,7 +20,7 @@ final class DocumentJsonWriter {
     }
 
     /** A string, or null. */
-    DocumentJsonWriter addText(String text) {
+    DocumentJsonWriter addText(@Nullable String text) {
         bytes.writeBytes(Json.write(text));
         return this;
     }

@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The rules for what clients send, which single calls and batches share. */
 final class InputValidation {
@@ -30,7 +31,7 @@ final class InputValidation {
 
     private InputValidation() {}
 
-    static Key key(String text) {
+    static Key key(@Nullable String text) {
         // Half of a surrogate pair would be stored as "?", and so land on another client's key.
         if (text == null || text.isEmpty() || !isWellFormed(text) || text.getBytes(UTF_8).length > KEY_BYTES) {
             throw Problem.invalid("invalid-key", "a key must be 1 to 1,024 bytes of well-formed UTF-8");
@@ -38,7 +39,7 @@ final class InputValidation {
         return Key.of(text);
     }
 
-    static RawJson document(RawJson value) {
+    static RawJson document(@Nullable RawJson value) {
         if (value == null || !value.isObject()) {
             throw Problem.invalid("invalid-document", "a document must be one JSON object");
         }
@@ -52,7 +53,7 @@ final class InputValidation {
     }
 
     /** A document's text, given as one JSON string so that every byte of it survives. */
-    static RawJson documentIn(RawJson string) {
+    static RawJson documentIn(@Nullable RawJson string) {
         // Each byte of a document takes at most one escape of six.
         if (string != null && string.length() > 6L * DOCUMENT_BYTES + 2) {
             throw tooLarge();
@@ -69,7 +70,7 @@ final class InputValidation {
         return new RawJson(text, 0, text.length);
     }
 
-    static Version version(String text) {
+    static Version version(@Nullable String text) {
         if (!VERSION.matcher(text).matches()) {
             throw Problem.invalid("invalid-version", "give a version just as a scan showed it");
         }

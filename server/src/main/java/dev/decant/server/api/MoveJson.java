@@ -9,6 +9,7 @@ import dev.decant.server.access.Grant;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A move as the API shows it. */
 record MoveJson(
@@ -18,14 +19,14 @@ record MoveJson(
         Storage to,
         String state,
         boolean paused,
-        String waitingFor,
+        @Nullable String waitingFor,
         MoveStatus.Progress progress,
         Order.Kind kind,
         Step step,
         boolean undoable,
         boolean hold,
         Duration retain,
-        String batch,
+        @Nullable String batch,
         String orderedBy,
         String orderedIn,
         Instant orderedAt,

@@ -11,6 +11,7 @@ import dev.decant.server.monitoring.NodeMonitor;
 import dev.decant.server.monitoring.NodeMonitor.RingView;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The storage nodes of every site, as this site hears of them. */
 public record NodeRoutes(String site, NodeMonitor monitor) implements RouteGroup {
@@ -20,12 +21,12 @@ public record NodeRoutes(String site, NodeMonitor monitor) implements RouteGroup
             String ring,
             String state,
             boolean stale,
-            Long usedBytes,
-            Long freeBytes,
-            Long requestsPerSecond,
-            Long hintBytes,
-            Long pendingCompactions,
-            Long filesSetAside) {}
+            @Nullable Long usedBytes,
+            @Nullable Long freeBytes,
+            @Nullable Long requestsPerSecond,
+            @Nullable Long hintBytes,
+            @Nullable Long pendingCompactions,
+            @Nullable Long filesSetAside) {}
 
     record NodeList(List<ShownNode> nodes) {}
 
@@ -58,7 +59,7 @@ public record NodeRoutes(String site, NodeMonitor monitor) implements RouteGroup
                 known(figures.filesSetAside()));
     }
 
-    private static Long known(long figure) {
+    private static @Nullable Long known(long figure) {
         return figure < 0 ? null : figure;
     }
 }

@@ -1,5 +1,6 @@
 package dev.decant.server.api;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The console and the API's reference. They hold no data, so they need no token. */
 public final class PageRoutes implements RouteGroup {
@@ -48,7 +50,8 @@ public final class PageRoutes implements RouteGroup {
     }
 
     private static CompletableFuture<Reply> redirect(String to) {
-        return completedFuture(Reply.of(302, TYPES.get("html"), new byte[0]).with(HttpHeaderNames.LOCATION, to));
+        return completedFuture(
+                Reply.of(302, requireNonNull(TYPES.get("html")), new byte[0]).with(HttpHeaderNames.LOCATION, to));
     }
 
     private CompletableFuture<Reply> serve(String file) {
@@ -57,13 +60,13 @@ public final class PageRoutes implements RouteGroup {
         if (bytes == null) {
             throw new Problem(404, "unknown-path", "there is no such page");
         }
-        return completedFuture(Reply.of(200, TYPES.get(name.group(1)), bytes)
+        return completedFuture(Reply.of(200, requireNonNull(TYPES.get(name.group(1))), bytes)
                 .with(HttpHeaderNames.CONTENT_SECURITY_POLICY, ONLY_OUR_OWN)
                 .with("X-Content-Type-Options", "nosniff")
                 .with(HttpHeaderNames.CACHE_CONTROL, "no-cache"));
     }
 
-    private static byte[] load(String file) {
+    private static byte @Nullable [] load(String file) {
         try (InputStream in = PageRoutes.class.getResourceAsStream("/pages/" + file)) {
             if (in != null && file.equals(OPENAPI)) {
                 return Json.write(new YAMLMapper().readTree(in));

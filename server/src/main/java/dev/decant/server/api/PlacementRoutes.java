@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Listing placements, and adding and removing them while the cluster runs. */
 public record PlacementRoutes(PlanCommands plans, PlacementKeyspaces keyspaces) implements RouteGroup {
@@ -38,7 +39,14 @@ public record PlacementRoutes(PlanCommands plans, PlacementKeyspaces keyspaces) 
         }
     }
 
-    record Shown(String name, String ring, String state, int tables, long bytes, Long usedBytes, Long freeBytes) {
+    record Shown(
+            String name,
+            String ring,
+            String state,
+            int tables,
+            long bytes,
+            @Nullable Long usedBytes,
+            @Nullable Long freeBytes) {
         static Shown of(Placement placement, ClusterSurvey survey) {
             Optional<Disk> disk = Optional.ofNullable(survey.disks().get(placement.name()));
             return new Shown(

@@ -13,13 +13,14 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Proposing plans, and capping the rate at which they are carried out. */
 public record PlanRoutes(PlanCommands plans) implements RouteGroup {
 
     record Goal(String kind, String placement, String to, Duration idle) {}
 
-    record Pace(Long maxBytesPerSecond) {
+    record Pace(@Nullable Long maxBytesPerSecond) {
         Pace {
             if (maxBytesPerSecond != null && maxBytesPerSecond < 1) {
                 throw new IllegalArgumentException("maxBytesPerSecond must be at least 1, or null for no cap");

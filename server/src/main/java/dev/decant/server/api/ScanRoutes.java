@@ -15,6 +15,7 @@ import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Scans. A cursor is one table's range of hashes. It names no storage, so it is good on any server through any move. */
 public final class ScanRoutes implements RouteGroup {
@@ -70,7 +71,7 @@ public final class ScanRoutes implements RouteGroup {
         return HashRange.slice(call.query("segment", 0, segments - 1, 0), segments);
     }
 
-    private static DocumentJsonWriter render(List<Row> rows, boolean exact, String cursor) {
+    private static DocumentJsonWriter render(List<Row> rows, boolean exact, @Nullable String cursor) {
         DocumentJsonWriter answer = new DocumentJsonWriter().add("{\"docs\":[");
         String comma = "";
         for (Row row : rows) {

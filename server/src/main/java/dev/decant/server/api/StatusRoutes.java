@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The whole system at a glance, as this site has heard it. */
 public record StatusRoutes(
@@ -30,14 +31,28 @@ public record StatusRoutes(
     private static final double RECENT_SECONDS = 15;
 
     record Site(
-            String name, Double newsAgeSeconds, List<Process> processes, List<Disk> disks, List<RingHealth> rings) {}
+            String name,
+            @Nullable Double newsAgeSeconds,
+            List<Process> processes,
+            List<Disk> disks,
+            List<RingHealth> rings) {}
 
     /** Its disks are summed over all sites, and null unless each has told of its own. */
-    record Placement(String name, Long usedBytes, Long freeBytes, Instant agreedUpTo, String agreementWaitingFor) {}
+    record Placement(
+            String name,
+            @Nullable Long usedBytes,
+            @Nullable Long freeBytes,
+            @Nullable Instant agreedUpTo,
+            @Nullable String agreementWaitingFor) {}
 
     record Traffic(double requestsPerSecond, double readP99Millis, double writeP99Millis, double moveMbPerSecond) {}
 
-    record Status(String server, String site, List<Site> sites, List<Placement> placements, Traffic traffic) {
+    record Status(
+            String server,
+            String site,
+            List<Site> sites,
+            List<Placement> placements,
+            @Nullable Traffic traffic) {
         /** For a token with a prefix: what it takes to order and follow a move, and no figure or address. */
         Status outline() {
             return new Status(
@@ -74,7 +89,7 @@ public record StatusRoutes(
                                 .toList());
     }
 
-    private Site site(String name, Report report, List<Process> here, List<RingHealth> rings) {
+    private Site site(String name, @Nullable Report report, List<Process> here, List<RingHealth> rings) {
         List<Disk> disks = report == null ? List.of() : report.disks();
         if (name.equals(settings.site())) {
             return new Site(name, 0.0, here, disks, rings);

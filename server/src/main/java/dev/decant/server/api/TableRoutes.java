@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Creating, showing and deleting tables. */
 public record TableRoutes(TableCommands tables) implements RouteGroup {
@@ -30,7 +31,12 @@ public record TableRoutes(TableCommands tables) implements RouteGroup {
         }
     }
 
-    record TableJson(String name, String id, Storage primary, List<Storage> storages, MoveJson move) {
+    record TableJson(
+            String name,
+            String id,
+            @Nullable Storage primary,
+            List<Storage> storages,
+            @Nullable MoveJson move) {
         static TableJson of(TableStatus table, Grant reader) {
             MoveJson move = table.move().map(it -> MoveJson.of(it, reader)).orElse(null);
             return new TableJson(

@@ -1,5 +1,7 @@
 package dev.decant.server.http;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
 import dev.decant.server.json.Json;
@@ -7,28 +9,29 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A request as its handler sees it. What is wrong with it is thrown as a {@link Problem}. */
 public final class ApiCall {
     static final String IDEMPOTENCY_KEY = "Idempotency-Key";
 
     private final HttpExchange exchange;
-    private final Grant grant;
+    private final @Nullable Grant grant;
     private final byte[] body;
 
-    ApiCall(HttpExchange exchange, Grant grant, byte[] body) {
+    ApiCall(HttpExchange exchange, @Nullable Grant grant, byte[] body) {
         this.exchange = exchange;
         this.grant = grant;
         this.body = body;
     }
 
     public Grant grant() {
-        return grant;
+        return requireNonNull(grant, "this route is open to all");
     }
 
     /** For what needs more than the route's role. */
     public void require(Role role) {
-        Authorizer.requireRole(grant, role);
+        Authorizer.requireRole(grant(), role);
     }
 
     public String path(String name) {
@@ -37,12 +40,12 @@ public final class ApiCall {
 
     /** The path's table: well formed, and one that the token may touch. */
     public String table() {
-        return exchange.table();
+        return requireNonNull(exchange.table());
     }
 
     /** For a table that is named elsewhere than in the path. */
-    public String table(String name) {
-        return Authorizer.requireTable(grant, name);
+    public String table(@Nullable String name) {
+        return Authorizer.requireTable(grant(), name);
     }
 
     public Optional<String> query(String name) {

@@ -1,6 +1,7 @@
 package dev.decant.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.access.AuditLog;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,13 +38,14 @@ public record Authorizer(ProtocolLoop loop, String site, String server, Tokens t
     }
 
     /** Returns the path's table, if it has one, or null. */
+    @Nullable
     String authorize(Grant grant, HttpExchange exchange) {
         Route route = exchange.route();
         String wantedSite = exchange.head().headers().get(SITE_HEADER);
         if (wantedSite != null && !wantedSite.equals(site)) {
             throw new Problem(421, "wrong-site", "this server is in " + site + ": use a server of the site you named");
         }
-        requireRole(grant, route.role());
+        requireRole(grant, requireNonNull(route.role()));
         String table = exchange.parameter("table").orElse(null);
         if (table != null) {
             return requireTable(grant, table);
@@ -59,7 +62,7 @@ public record Authorizer(ProtocolLoop loop, String site, String server, Tokens t
         }
     }
 
-    static String requireTable(Grant grant, String name) {
+    static String requireTable(Grant grant, @Nullable String name) {
         if (name == null || !TABLE_NAME.matcher(name).matches()) {
             throw Problem.invalid("invalid-table", "a table's name must match " + TABLE_NAME);
         }

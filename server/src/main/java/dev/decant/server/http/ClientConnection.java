@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** One client's socket: one exchange at a time, in order. What cannot be handled yet is left in the socket. */
 final class ClientConnection extends ChannelInboundHandlerAdapter {
@@ -18,7 +19,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final RequestDecoder decoder = new RequestDecoder(this);
     private final Queue<HttpObject> unread = new ArrayDeque<>(4);
-    private HttpExchange exchange;
+    private @Nullable HttpExchange exchange;
     private boolean delivering;
     private boolean closing;
     private long idleSince;

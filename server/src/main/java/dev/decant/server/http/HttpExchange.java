@@ -1,5 +1,7 @@
 package dev.decant.server.http;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.server.access.Grant;
 import io.netty.buffer.ByteBuf;
@@ -25,6 +27,7 @@ import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,11 +57,11 @@ final class HttpExchange {
 
     private Phase phase = Phase.ADMITTING;
     private long phaseBeganAt;
-    private Grant grant;
-    private String table;
+    private @Nullable Grant grant;
+    private @Nullable String table;
     private byte[] body = NO_BODY;
     private long received;
-    private Throwable refusal;
+    private @Nullable Throwable refusal;
     private boolean keepAlive;
     private boolean streaming;
 
@@ -130,9 +133,9 @@ final class HttpExchange {
         if (piece instanceof LastHttpContent && phase == Phase.RECEIVING) {
             work();
         } else if (piece instanceof LastHttpContent) {
-            send(replyTo(refusal));
+            send(replyTo(requireNonNull(refusal)));
         } else if (received > MOST_DISCARDED_BYTES) {
-            giveUp(refusal);
+            giveUp(requireNonNull(refusal));
         }
     }
 
@@ -198,7 +201,7 @@ final class HttpExchange {
                     .log("request-failed");
             return grant == null
                     ? problem
-                    : new Problem(problem.status(), problem.code(), grant.show(problem.getMessage()));
+                    : new Problem(problem.status(), problem.code(), grant.show(requireNonNull(problem.getMessage())));
         }
         return problem;
     }
@@ -325,6 +328,7 @@ final class HttpExchange {
         return share;
     }
 
+    @Nullable
     String table() {
         return table;
     }

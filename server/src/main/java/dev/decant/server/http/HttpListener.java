@@ -47,7 +47,10 @@ public final class HttpListener {
     private long headHeap;
     private long requests;
     private long lastRequestAt;
+
+    @SuppressWarnings("NullAway.Init") // set when it begins to listen
     private Channel port;
+
     private boolean draining;
 
     public HttpListener(Routes routes, Authorizer gate, RequestMetrics traffic, long heapBytes) {

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** An answer other than 2xx (RFC 9457). A 4xx may be raised only while nothing has changed. */
 public final class Problem extends RuntimeException {
@@ -19,17 +20,17 @@ public final class Problem extends RuntimeException {
     private final String code;
 
     /** The code is stable, and the detail says what to change. */
-    public Problem(int status, String code, String detail) {
+    public Problem(int status, String code, @Nullable String detail) {
         this(status, code, detail, null);
     }
 
-    private Problem(int status, String code, String detail, Throwable cause) {
+    private Problem(int status, String code, @Nullable String detail, @Nullable Throwable cause) {
         super(detail, cause, false, false);
         this.status = status;
         this.code = code;
     }
 
-    public static Problem invalid(String code, String detail) {
+    public static Problem invalid(String code, @Nullable String detail) {
         return new Problem(400, code, detail);
     }
 

@@ -4,6 +4,7 @@ import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.access.Grant;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Bounds all that requests in flight hold, so that an overload is answered with 429s and not with a dead server. */
 final class RequestAdmission {
@@ -28,7 +29,6 @@ final class RequestAdmission {
     private static final Duration SLOW = Duration.ofMillis(1500);
     private static final int CALLS_A_VERDICT = 64;
 
-    private final ProtocolLoop loop;
     private final ResourceBudget control;
     private final ResourceBudget listings;
     private final ResourceBudget documents;
@@ -39,7 +39,6 @@ final class RequestAdmission {
     private int slow;
 
     RequestAdmission(ProtocolLoop loop, long heapBytes) {
-        this.loop = loop;
         long bytes = Math.min(heapBytes / 8, 256 << 20);
         control = new ResourceBudget(loop, "calls on tables and moves", CONTROL_CALLS, LONG_WAIT);
         listings = new ResourceBudget(loop, "listings", LISTINGS, LONG_WAIT);
@@ -73,7 +72,7 @@ final class RequestAdmission {
         /** Requests that need no token share one room. */
         private String token = "";
 
-        private ResourceBudget lane;
+        private @Nullable ResourceBudget lane;
         private long bodyBytes;
         private long answerBytes;
 

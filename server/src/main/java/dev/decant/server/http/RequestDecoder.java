@@ -28,7 +28,10 @@ final class RequestDecoder extends HttpRequestDecoder {
     private static final int HEAP_PER_BYTE = 4;
 
     private final ClientConnection connection;
+
+    @SuppressWarnings("NullAway.Init") // Netty hands it over before any byte
     private ChannelHandlerContext context;
+
     private boolean decoding;
     private int fields;
     private int headBytes;

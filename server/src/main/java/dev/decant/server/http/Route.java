@@ -4,6 +4,7 @@ import dev.decant.server.access.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A method and a path, with who may call it. In a pattern {@code {name}} is one segment, and {@code {name+}} all the
@@ -29,7 +30,7 @@ public final class Route {
     private final HttpMethod method;
     private final String pattern;
     private final List<String> segments;
-    private final Role role;
+    private final @Nullable Role role;
     private final Handler handler;
     private final boolean takesRest;
     private int bodyBytes = DEFAULT_BODY_BYTES;
@@ -40,7 +41,7 @@ public final class Route {
     private boolean takesBody;
     private boolean actsOnEveryRepeat;
 
-    Route(HttpMethod method, String pattern, Role role, Handler handler) {
+    Route(HttpMethod method, String pattern, @Nullable Role role, Handler handler) {
         this.method = method;
         this.pattern = pattern.replace("+}", "}");
         this.segments = List.of(this.pattern.substring(1).split("/", -1));
@@ -119,6 +120,7 @@ public final class Route {
     }
 
     /** Still percent-encoded; null if the pattern has no such parameter. */
+    @Nullable
     String parameter(String name, List<String> path) {
         for (int i = 0; i < segments.size(); i++) {
             String segment = segments.get(i);
@@ -131,6 +133,7 @@ public final class Route {
     }
 
     /** Null if no token is needed. */
+    @Nullable
     Role role() {
         return role;
     }

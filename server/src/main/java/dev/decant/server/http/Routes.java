@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** All that a process answers. The first route that matches wins. */
 public final class Routes {
@@ -44,7 +45,7 @@ public final class Routes {
         return List.copyOf(routes);
     }
 
-    private Route add(HttpMethod method, String pattern, Role role, Route.Handler handler) {
+    private Route add(HttpMethod method, String pattern, @Nullable Role role, Route.Handler handler) {
         Route route = new Route(method, pattern, role, handler);
         routes.add(route);
         return route;

@@ -40,6 +40,7 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** How records meet JSON: strictly, with durations such as {@code 24h}, and with mistakes told in plain words. */
@@ -69,7 +70,7 @@ public final class Json {
 
     private Json() {}
 
-    public static byte[] write(Object value) {
+    public static byte[] write(@Nullable Object value) {
         try {
             return MAPPER.writeValueAsBytes(value);
         } catch (JsonProcessingException e) {
@@ -103,7 +104,7 @@ public final class Json {
         }
     }
 
-    private static String explain(IOException failure) {
+    private static @Nullable String explain(IOException failure) {
         if (failure instanceof UnrecognizedPropertyException e) {
             TreeSet<String> known = new TreeSet<>();
             e.getKnownPropertyIds().forEach(id -> known.add(id.toString()));

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** One JSON object a line, on standard error. Lines are dropped before they may hold up the loop or fill a disk. */
@@ -83,12 +84,12 @@ public final class JsonLogs implements AutoCloseable {
         }
 
         @Override
-        public byte[] headerBytes() {
+        public byte @Nullable [] headerBytes() {
             return null;
         }
 
         @Override
-        public byte[] footerBytes() {
+        public byte @Nullable [] footerBytes() {
             return null;
         }
     }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The storage nodes of every site, from one node of each ring in this one. It needs neither the catalog nor a mover. */
 public final class NodeMonitor {
@@ -31,7 +32,7 @@ public final class NodeMonitor {
     private final List<String> rings;
     private final Map<String, List<NodeStatus>> lastHeard = new HashMap<>();
     private final PeriodicTask refreshing;
-    private CompletableFuture<List<RingView>> latest;
+    private @Nullable CompletableFuture<List<RingView>> latest;
     private long askedAt;
 
     public NodeMonitor(Ports ports, BulkClient bulk, StoreConfig config) {
@@ -77,7 +78,7 @@ public final class NodeMonitor {
     private List<NodeStatus> silent(String ring) {
         String site = config.site();
         if (!lastHeard.containsKey(ring)) {
-            return config.rings().get(ring).contactPoints().stream()
+            return config.ring(ring).contactPoints().stream()
                     .map(address -> NodeStatus.down(address, site))
                     .toList();
         }

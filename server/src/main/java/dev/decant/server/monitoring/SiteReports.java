@@ -31,6 +31,7 @@ public final class SiteReports {
     public record Disk(String placement, long usedBytes, long freeBytes) {}
 
     /** One that has gone silent is not ready, and has no traffic. */
+    @SuppressWarnings("JavaLangClash") // nothing here starts a process
     public record Process(
             String name,
             String role,

@@ -1,5 +1,7 @@
 package dev.decant.server.port;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.EventListener;
 import io.micrometer.core.instrument.Counter;
@@ -31,7 +33,7 @@ public final class LoggingEventListener implements EventListener {
 
     @Override
     public void record(Event event, String subject, String detail) {
-        counters.get(event).increment();
+        requireNonNull(counters.get(event)).increment();
         Level level = levelOf(event);
         if (!LOG.isEnabledForLevel(level)) {
             return;

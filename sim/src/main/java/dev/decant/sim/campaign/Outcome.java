@@ -1,6 +1,7 @@
 package dev.decant.sim.campaign;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What came of one seed.
@@ -17,4 +18,4 @@ public record Outcome(
         long simulatedSeconds,
         long fingerprint,
         Map<String, Long> paths,
-        String failure) {}
+        @Nullable String failure) {}

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
@@ -37,7 +38,8 @@ public final class Rules {
             throw new IllegalArgumentException(
                     "no rule is called " + rule + "; there are " + String.join(", ", names()));
         }
-        return load(new Copy(Safeguard.values()[names().indexOf(rule)].name()));
+        return load(
+                new Copy(List.of(Safeguard.values()).get(names().indexOf(rule)).name()));
     }
 
     private static Simulator load(ClassLoader loader) {
@@ -83,7 +85,7 @@ public final class Rules {
             ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
             ClassVisitor withoutHolds = new ClassVisitor(Opcodes.ASM9, writer) {
                 @Override
-                public MethodVisitor visitMethod(
+                public @Nullable MethodVisitor visitMethod(
                         int access, String name, String type, String generic, String[] thrown) {
                     return name.equals("holds") ? null : super.visitMethod(access, name, type, generic, thrown);
                 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -43,10 +44,10 @@ public final class SimCommand implements Callable<Integer> {
             paramLabel = "RULE",
             completionCandidates = RuleNames.class,
             description = "Remove one safeguard, to see the checks fail: ${COMPLETION-CANDIDATES}.")
-    private String without;
+    private @Nullable String without;
 
     @Option(names = "--story", paramLabel = "FILE", description = "Play a story, and print what came of each command.")
-    private Path story;
+    private @Nullable Path story;
 
     @Option(names = "--threads", description = "Default: one for each core.")
     private int threads = Runtime.getRuntime().availableProcessors();

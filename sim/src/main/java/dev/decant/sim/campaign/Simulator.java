@@ -2,6 +2,7 @@ package dev.decant.sim.campaign;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One build of the protocol, in a simulated world. */
 public interface Simulator {
@@ -9,10 +10,10 @@ public interface Simulator {
     record Reader(Consumer<String> lines, boolean everyCall) {}
 
     /** The reader may be null. */
-    Outcome run(long seed, Reader reader);
+    Outcome run(long seed, @Nullable Reader reader);
 
     /** Plays a story's commands, and returns the story with the answers that they got. */
-    String tell(String story, long seed, Reader reader);
+    String tell(String story, long seed, @Nullable Reader reader);
 
     /** What a long campaign must have reached at least once. */
     List<String> rarePaths();

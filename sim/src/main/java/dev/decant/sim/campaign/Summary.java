@@ -1,5 +1,7 @@
 package dev.decant.sim.campaign;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 
@@ -24,6 +26,8 @@ public record Summary(
     public record Failure(long seed, String message) {}
 
     public List<String> neverReached() {
-        return paths.keySet().stream().filter(path -> paths.get(path) == 0).toList();
+        return paths.keySet().stream()
+                .filter(path -> requireNonNull(paths.get(path)) == 0)
+                .toList();
     }
 }

@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests to servers, and puts every answer before the table's {@link History}. */
 public final class Client {
@@ -213,7 +214,7 @@ public final class Client {
             return incarnations.stream().findFirst();
         }
 
-        String describe(Object answer) {
+        String describe(@Nullable Object answer) {
             return "    %s: %s -> %s, after %s"
                     .formatted(table, what, answer, Trace.range(world.timeline().now() - sentAt));
         }

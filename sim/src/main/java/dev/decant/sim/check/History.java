@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What clients of one table have been told, checked against P1, P2 and P4 as each answer comes. Each incarnation of the table
@@ -33,12 +34,12 @@ public final class History {
     public static final class Write {
         private final Start start;
         private final Key key;
-        private final String document;
-        private Version version;
+        private final @Nullable String document;
+        private @Nullable Version version;
         private int acknowledgedIn = -1;
         private boolean isRefused;
 
-        private Write(Start start, Key key, String document) {
+        private Write(Start start, Key key, @Nullable String document) {
             this.start = start;
             this.key = key;
             this.document = document;
@@ -257,7 +258,7 @@ public final class History {
     }
 
     /** The least version that explains why a key was not found, or null if none does. */
-    private Version leastAbsence(Key key, Floor floor) {
+    private @Nullable Version leastAbsence(Key key, Floor floor) {
         if (floor.version().equals(Register.NOTHING)) {
             return Register.NOTHING;
         }

@@ -1,5 +1,7 @@
 package dev.decant.sim.check;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Fact;
@@ -74,7 +76,7 @@ public final class InvariantChecker {
         world.store().onWrite(call -> world.check(() -> sent(call)));
         world.store().onPurge(storage -> {
             purged.add(storage);
-            table(owners.get(storage)).purges++;
+            table(requireNonNull(owners.get(storage))).purges++;
             deployment.servers().forEach(server -> inspect(server.machine(), server.role()));
         });
     }
@@ -211,7 +213,7 @@ public final class InvariantChecker {
         if (call.verb() == Call.Verb.WRITE && call.target() instanceof Storage storage) {
             for (Object sent : call.payload()) {
                 if (sent instanceof Row row && row.isDeletion()) {
-                    history(owners.get(storage)).markerSent(row.key(), row.version());
+                    history(requireNonNull(owners.get(storage))).markerSent(row.key(), row.version());
                 }
             }
         }
@@ -223,7 +225,7 @@ public final class InvariantChecker {
         for (int site = 0; site < world.sites().size() && !purged.contains(target); site++) {
             int holder = site;
             for (History.Start confirmed :
-                    table.mirroringConfirmed.get(order.rank()).values()) {
+                    requireNonNull(table.mirroringConfirmed.get(order.rank())).values()) {
                 table.history.expectAcknowledged(
                         confirmed,
                         order.rank().incarnation(),

@@ -1,5 +1,7 @@
 package dev.decant.sim.check;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
@@ -44,7 +46,7 @@ public final class PurgeChecker {
                 .skip(byName.size())
                 .forEach(storage -> byName.put(storage.toString(), storage));
         if (clocksAgree) {
-            owed.get(purged).addAll(rows(purged.site, byName.get(purged.storage)));
+            requireNonNull(owed.get(purged)).addAll(rows(purged.site, requireNonNull(byName.get(purged.storage))));
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.decant.sim.check;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.mover.repair.RepairWatermark;
 import dev.decant.operations.batch.MoveBatch;
 import dev.decant.operations.role.ServerRole;
@@ -207,7 +209,7 @@ public final class RecoveryChecks {
     /** With nobody asking for a repair, the continuous one must bring the sites together. */
     private String unrepaired() {
         return primaries.keySet().stream()
-                .filter(table -> primaries.get(table).isPresent() && !areSitesEqual(table))
+                .filter(table -> requireNonNull(primaries.get(table)).isPresent() && !areSitesEqual(table))
                 .map(table -> "the sites still differ on " + table)
                 .findFirst()
                 .orElse("");

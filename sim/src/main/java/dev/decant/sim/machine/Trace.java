@@ -4,11 +4,12 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A run's story in words. It is off until a seed fails, and never draws a random number, so telling it changes nothing. */
 public final class Trace {
     private final EventQueue timeline;
-    private Consumer<String> reader;
+    private @Nullable Consumer<String> reader;
     private boolean withCalls;
 
     public Trace(EventQueue timeline) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Operators who move tables by the batch, and then pause, resume, cancel and apply it again from any site. */
 final class BatchOperators {
@@ -21,7 +22,7 @@ final class BatchOperators {
     private final SeededRandom random;
     private final List<String> tables;
     private final Map<String, Map<String, Integer>> acceptedMoves = new TreeMap<>();
-    private MovePlan latest;
+    private @Nullable MovePlan latest;
     private int plans;
 
     BatchOperators(Operators operators, Deployment deployment, List<String> tables, PlacementChanges placements) {

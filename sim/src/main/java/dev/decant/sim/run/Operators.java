@@ -1,5 +1,7 @@
 package dev.decant.sim.run;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
 import dev.decant.operations.tables.MoveStatus;
@@ -68,7 +70,7 @@ final class Operators {
         deployment.listen((machine, event, subject, detail) -> {
             if (event == Event.ORDERED) {
                 String[] tableAndId = subject.split(" ");
-                moveIds.get(tableAndId[0]).add(tableAndId[1]);
+                requireNonNull(moveIds.get(tableAndId[0])).add(tableAndId[1]);
             }
         });
     }
@@ -165,7 +167,7 @@ final class Operators {
             planners.act();
         } else if (random.chance(repairs) && !isOver) {
             client.repair(random.pick(deployment.servers()));
-        } else if (moveIds.get(table).isEmpty() || random.chance(0.02 + 8 * deletions)) {
+        } else if (requireNonNull(moveIds.get(table)).isEmpty() || random.chance(0.02 + 8 * deletions)) {
             create(table);
         } else {
             move(table);
@@ -194,7 +196,7 @@ final class Operators {
     }
 
     private void steer(String table, String verb, int age, Steering steering) {
-        List<String> ids = moveIds.get(table);
+        List<String> ids = requireNonNull(moveIds.get(table));
         if (age < ids.size()) {
             String id = ids.get(ids.size() - 1 - age);
             order(verb + " " + table + " " + id, role -> steering.apply(role, id));

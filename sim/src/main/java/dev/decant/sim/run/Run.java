@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One seed, from the first table's creation to the last check. */
 public final class Run {
@@ -50,7 +51,7 @@ public final class Run {
         purgeChecker = new PurgeChecker(deployment);
     }
 
-    public Outcome play(Simulator.Reader reader) {
+    public Outcome play(Simulator.@Nullable Reader reader) {
         if (reader != null) {
             world.trace().tell(reader.lines(), reader.everyCall());
         }
@@ -68,7 +69,7 @@ public final class Run {
     }
 
     /** Null if there is none. A crash of the simulator itself fails the seed too, and says where. */
-    private static String failureOf(Runnable play) {
+    private static @Nullable String failureOf(Runnable play) {
         try {
             play.run();
             return null;

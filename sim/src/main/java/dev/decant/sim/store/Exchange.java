@@ -2,6 +2,7 @@ package dev.decant.sim.store;
 
 import dev.decant.protocol.port.Unavailable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A call in flight. Its future completes on the caller's loop, so never while the caller is paused. */
 final class Exchange<T> {
@@ -47,7 +48,7 @@ final class Exchange<T> {
         }
     }
 
-    void answer(T result) {
+    void answer(@Nullable T result) {
         if (outcome == CallOutcome.UNANSWERED) {
             fail("timed out");
             return;

@@ -10,8 +10,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A partition or a storage on all its replicas: sorted keys, and for each what every replica holds. */
+@SuppressWarnings("ReferenceEquality") // newer() answers with one of its arguments
 final class Partition<K extends Comparable<K>, V> {
     static final long NEVER = Long.MAX_VALUE;
 
@@ -133,7 +135,7 @@ final class Partition<K extends Comparable<K>, V> {
     }
 
     /** The first cells from {@code from} (or from just after it) and below {@code to}. Null is no bound. */
-    Found<K, V> read(int replicas, K from, boolean inclusive, K to, int limit, int reader) {
+    Found<K, V> read(int replicas, @Nullable K from, boolean inclusive, @Nullable K to, int limit, int reader) {
         forgetOldErasures();
         List<Cell<K, V>> cells = new ArrayList<>();
         List<IntConsumer> repairs = new ArrayList<>();
@@ -180,6 +182,7 @@ final class Partition<K extends Comparable<K>, V> {
     }
 
     /** What the least informed quorum of the site holds, or null. Every read there returns at least this. */
+    @Nullable
     Cell<K, V> assured(int site, K key) {
         Cell<K, V>[] held = copies.get(key);
         if (held == null) {
@@ -193,7 +196,7 @@ final class Partition<K extends Comparable<K>, V> {
         return least;
     }
 
-    private Cell<K, V> newest(Cell<K, V>[] held, int replicas) {
+    private @Nullable Cell<K, V> newest(Cell<K, V>[] held, int replicas) {
         Cell<K, V> newest = null;
         for (int rest = replicas; rest != 0; rest &= rest - 1) {
             Cell<K, V> own = held[Integer.numberOfTrailingZeros(rest)];
@@ -212,12 +215,13 @@ final class Partition<K extends Comparable<K>, V> {
         return true;
     }
 
-    private Cell<K, V> live(Cell<K, V> cell) {
+    private @Nullable Cell<K, V> live(Cell<K, V> cell) {
         return cell == null || cell.expiresAt <= timeline.now() ? null : cell;
     }
 
     /** Of equal cells, the first. */
-    Cell<K, V> newer(Cell<K, V> first, Cell<K, V> second) {
+    @Nullable
+    Cell<K, V> newer(@Nullable Cell<K, V> first, @Nullable Cell<K, V> second) {
         if (first == second || first == null || second == null) {
             return first == null ? second : first;
         }

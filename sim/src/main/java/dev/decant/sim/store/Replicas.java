@@ -9,11 +9,11 @@ final class Replicas {
     private Replicas() {}
 
     static int one(int site, int index) {
-        return 1 << site * PER_SITE + index;
+        return 1 << (site * PER_SITE + index);
     }
 
     static int ofSite(int site) {
-        return 0b111 << site * PER_SITE;
+        return 0b111 << (site * PER_SITE);
     }
 
     static int allBut(int site, int index) {
@@ -21,6 +21,6 @@ final class Replicas {
     }
 
     static int ofSites(int count) {
-        return (1 << count * PER_SITE) - 1;
+        return (1 << (count * PER_SITE)) - 1;
     }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One process's connection to its site's storage nodes. It deals each call its {@link CallOutcome}, and plays it out. */
 public final class Session {
@@ -137,7 +138,7 @@ public final class Session {
     }
 
     /** The keys that a read asks for: from {@code from}, below {@code to} unless that is null. */
-    record Range<K>(K from, K to, int limit) {}
+    record Range<K>(K from, @Nullable K to, int limit) {}
 
     /** Reads, then repairs the replicas that it asked, then answers. A ragged read takes its page in two halves. */
     <K extends Comparable<K>, V, T> CompletableFuture<T> read(

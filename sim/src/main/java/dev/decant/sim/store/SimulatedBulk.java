@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
+@SuppressWarnings("ReferenceEquality") // newer() answers with one of its arguments
 record SimulatedBulk(Session session) implements BulkTransfer {
     private static final long DISK_BYTES = 1L << 40;
 

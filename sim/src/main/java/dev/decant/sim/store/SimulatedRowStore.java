@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 record SimulatedRowStore(Session session) implements RowStore {
     /** How many rows of one hash a page can keep together. Tests make such keys; SHA-256 does not. */
@@ -99,7 +100,7 @@ record SimulatedRowStore(Session session) implements RowStore {
     }
 
     /** Null if the page is too large. */
-    private RowPage page(List<Row> rows, int limit, long end) {
+    private @Nullable RowPage page(List<Row> rows, int limit, long end) {
         RowPage page = new RowPage(rows, end);
         if (rows.size() >= limit) {
             long lastHash = rows.get(limit - 1).key().hash();

@@ -1,5 +1,7 @@
 package dev.decant.sim.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
@@ -208,7 +210,7 @@ public final class Store {
 
     /** Of a shard that some call has named with its storage. */
     Storage storageOf(ShardId shard) {
-        return storagesById.get(shard.storage());
+        return requireNonNull(storagesById.get(shard.storage()));
     }
 
     static Partition.Cell<Key, Row> cell(Row row) {

@@ -2,6 +2,7 @@ package dev.decant.sim.story;
 
 import static dev.decant.sim.story.StoryWorld.TABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.decant.mover.config.Placement;
 import dev.decant.operations.role.ServerRole;
@@ -48,7 +49,7 @@ final class Requests {
     }
 
     CompletableFuture<MoveStatus> status(Member<ServerRole> server, String name) {
-        return server.ask(role -> role.moves().status(TABLE, moveIds.get(name)));
+        return server.ask(role -> role.moves().status(TABLE, requireNonNull(moveIds.get(name))));
     }
 
     private CompletableFuture<String> send(StoryCommand words, Member<ServerRole> server) {
@@ -84,10 +85,13 @@ final class Requests {
                 yield named(words, role.moves().start(tableIn(words), request, BY));
             }
             case "cancel" ->
-                named(words, role.moves().cancel(TABLE, moveIds.get(words.word(1)), !words.has("again"), BY));
-            case "promote" -> ok(role.moves().promote(TABLE, moveIds.get(words.word(1))));
-            case "expire" -> ok(role.moves().expire(TABLE, moveIds.get(words.word(1))));
-            default -> ok(role.moves().pause(TABLE, moveIds.get(words.word(1))));
+                named(
+                        words,
+                        role.moves()
+                                .cancel(TABLE, requireNonNull(moveIds.get(words.word(1))), !words.has("again"), BY));
+            case "promote" -> ok(role.moves().promote(TABLE, requireNonNull(moveIds.get(words.word(1)))));
+            case "expire" -> ok(role.moves().expire(TABLE, requireNonNull(moveIds.get(words.word(1)))));
+            default -> ok(role.moves().pause(TABLE, requireNonNull(moveIds.get(words.word(1)))));
         };
     }
 

@@ -1,5 +1,7 @@
 package dev.decant.sim.story;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.row.Storage;
@@ -13,6 +15,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plays a transcript. Commands start at the margin, and answers are indented below them. It drops the answers that it
@@ -26,7 +29,7 @@ public final class Story {
     private static final Duration LONGEST_WAIT = Duration.ofMinutes(20);
 
     private final long seed;
-    private final Simulator.Reader reader;
+    private final Simulator.@Nullable Reader reader;
     private final StringBuilder told = new StringBuilder();
     private final Queue<CompletableFuture<String>> background = new ArrayDeque<>();
     private StoryWorld stage;
@@ -35,7 +38,8 @@ public final class Story {
     private Traps traps;
     private RecoveryChecks ending;
 
-    public Story(long seed, Simulator.Reader reader) {
+    @SuppressWarnings("NullAway.Init") // the story's first line sets the stage
+    public Story(long seed, Simulator.@Nullable Reader reader) {
         this.seed = seed;
         this.reader = reader;
     }
@@ -133,7 +137,7 @@ public final class Story {
 
     private void end() {
         ending.heal();
-        Optional<Storage> primary = ending.run().get(StoryWorld.TABLE);
+        Optional<Storage> primary = requireNonNull(ending.run().get(StoryWorld.TABLE));
         say("every promise held; the table "
                 + primary.map(it -> "is on " + StoryWorld.nameOf(it)).orElse("is gone"));
     }

@@ -18,7 +18,7 @@ public final class CredentialChange {
     public static void run(ScenarioRun run) {
         LocalCluster cluster = run.cluster();
         String site = run.sites().get(0);
-        RingConfig before = cluster.storage(site).rings().get("hot");
+        RingConfig before = cluster.storage(site).ring("hot");
         for (int step = 1; step <= 3; step++) {
             if (step > 1) {
                 cluster.rotateCredentials();

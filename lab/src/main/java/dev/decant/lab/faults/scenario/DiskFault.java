@@ -1,5 +1,7 @@
 package dev.decant.lab.faults.scenario;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.lab.faults.Disk;
@@ -12,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One thing that goes wrong with one node's disk, and what an operator then does, if anything. */
 final class DiskFault {
@@ -29,9 +32,9 @@ final class DiskFault {
         EMPTY(null),
         FOREIGN(null);
 
-        private final String files;
+        private final @Nullable String files;
 
-        Kind(String files) {
+        Kind(@Nullable String files) {
             this.files = files;
         }
     }
@@ -49,6 +52,7 @@ final class DiskFault {
     private Path copy;
     private Path damaged;
 
+    @SuppressWarnings("NullAway.Init") // set by the kinds of fault that need them
     private DiskFault(ScenarioRun run, RandomGenerator random, Kind kind, ClusterProcess node) {
         this.run = run;
         this.cluster = run.cluster();
@@ -113,7 +117,7 @@ final class DiskFault {
     /** Always before any kill, so that the files' times give nothing away. */
     private String damageAByte() {
         for (int tries = 0; tries < TRIES; tries++) {
-            List<Path> files = disk.files(kind.files);
+            List<Path> files = disk.files(requireNonNull(kind.files));
             if (files.isEmpty()) {
                 // Any node has these.
                 kind = Kind.SYSTEM_TABLE;

@@ -1,5 +1,7 @@
 package dev.decant.lab.faults.scenario;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.LocalCluster;
@@ -56,7 +58,9 @@ public final class Soak {
             }
             case 2, 3 -> {
                 if (victim.role() == Role.STORAGE) {
-                    cluster.lag(victim.ring(), Duration.ofSeconds(run.random().nextInt(1, 30)));
+                    cluster.lag(
+                            requireNonNull(victim.ring()),
+                            Duration.ofSeconds(run.random().nextInt(1, 30)));
                     return "lag";
                 }
                 cluster.isolate(victim.name());

@@ -36,6 +36,7 @@ final class WatchedMove implements AutoCloseable {
     private boolean audited;
 
     /** Returns when every site has the table's documents. */
+    @SuppressWarnings("NullAway.Init") // set when it starts
     WatchedMove(ScenarioRun run, String name, Optional<String> retain) {
         this.run = run;
         this.table = new Table(name, "hot", 4, run.form().of(1_000, 100_000));
