@@ -279,7 +279,7 @@ paths:
       description: Starts a new move, back to the storage that was primary before this one. Before promotion the abandoned copy is purged at once. `409` once the old copy has expired.
       x-role: operator
       parameters:
-        - {name: Idempotency-Key, in: header, description: "With any key, a move is undone only once: if the table has been ordered elsewhere since, the call gets `409`. So a late repeat does no harm.", schema: {type: string}}
+        - {name: Idempotency-Key, in: header, description: "A move that was undone gets `409` once a new move has been ordered. With any key, so does one whose undoing was rolled back: then no late repeat does harm.", schema: {type: string}}
       responses:
         "202": {$ref: "#/components/responses/Move"}
         default: {$ref: "#/components/responses/Problem"}

@@ -67,7 +67,7 @@ public final class MoveCommands {
     /**
      * A new move, back to the storage that was primary before that one. It skips the queue.
      *
-     * @param onlyOnce refuses if the move has been undone before, so that a late repeat cannot undo what came since
+     * @param onlyOnce refuses even if only rollbacks have followed an earlier undoing of the move
      */
     public CompletableFuture<MoveStatus> cancel(String table, String id, boolean onlyOnce, String by) {
         return commandQueue.change(
@@ -81,10 +81,7 @@ public final class MoveCommands {
                     if (!StatusReporter.isUndoable(facts, move, back)) {
                         throw conflict("old-copy-expired", "the old copy has expired; start a new move instead");
                     }
-                    if (onlyOnce
-                            && incarnation.orders().stream()
-                                    .anyMatch(it -> it.rank().isAbove(move.rank())
-                                            && it.order().targets(back))) {
+                    if (mayBeLateRepeat(incarnation, move, back, onlyOnce)) {
                         throw conflict(
                                 "already-cancelled", "move " + id + " has been undone; cancel the latest move instead");
                     }
@@ -100,6 +97,19 @@ public final class MoveCommands {
                             incarnation.stillRetained(sites));
                     return place(facts, order, Step.CREATED);
                 }));
+    }
+
+    /** A repeat that comes late must not undo a move that was ordered after the first cancel. */
+    private static boolean mayBeLateRepeat(
+            TableIncarnation incarnation, OrderState move, Storage back, boolean onlyOnce) {
+        boolean movedSince = false;
+        for (OrderState later : incarnation.orders()) {
+            if (later.rank().isAbove(move.rank()) && later.order().targets(back)) {
+                return onlyOnce || movedSince;
+            }
+            movedSince |= later.order().kind() == Order.Kind.MOVE;
+        }
+        return false;
     }
 
     /** Lets a held move go on, now or when it becomes consistent. */
