@@ -18,7 +18,7 @@ final class KeyspaceClient {
     private static final int MAX_WAITING = 16_384;
 
     private record Waiting(
-            Statement<?> statement, StatementProfile pace, long since, CompletableFuture<AsyncResultSet> result) {}
+            Statement<?> statement, StatementProfile profile, long since, CompletableFuture<AsyncResultSet> result) {}
 
     private final String name;
     private final RingSession ring;
@@ -50,12 +50,12 @@ final class KeyspaceClient {
         return statement;
     }
 
-    CompletableFuture<AsyncResultSet> execute(Statement<?> statement, StatementProfile pace) {
+    CompletableFuture<AsyncResultSet> execute(Statement<?> statement, StatementProfile profile) {
         if (waiting.size() == MAX_WAITING) {
             return CompletableFuture.failedFuture(overloaded());
         }
         CompletableFuture<AsyncResultSet> result = new CompletableFuture<>();
-        waiting.add(new Waiting(statement, pace, loop.nanos(), result));
+        waiting.add(new Waiting(statement, profile, loop.nanos(), result));
         sendWhatFits();
         return result;
     }
@@ -63,7 +63,7 @@ final class KeyspaceClient {
     private void sendWhatFits() {
         while (inFlight < MAX_IN_FLIGHT && !waiting.isEmpty()) {
             Waiting next = waiting.remove();
-            if (loop.nanos() - next.since() > next.pace().timeout.toNanos()) {
+            if (loop.nanos() - next.since() > next.profile().timeout.toNanos()) {
                 next.result().completeExceptionally(overloaded());
             } else {
                 send(next);
@@ -73,7 +73,7 @@ final class KeyspaceClient {
 
     private void send(Waiting call) {
         inFlight++;
-        ring.execute(call.statement(), call.pace()).whenComplete((answer, failure) -> {
+        ring.execute(call.statement(), call.profile()).whenComplete((answer, failure) -> {
             inFlight--;
             if (failure == null) {
                 call.result().complete(answer);

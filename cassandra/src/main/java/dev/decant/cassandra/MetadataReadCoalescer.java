@@ -91,11 +91,11 @@ final class MetadataReadCoalescer {
     }
 
     private CompletableFuture<AsyncResultSet> select(String template, int partitions, Object... values) {
-        StatementProfile pace = !level.isDcLocal()
+        StatementProfile profile = !level.isDcLocal()
                 ? StatementProfile.FAR
                 : partitions < HEAVY_PARTITIONS ? StatementProfile.QUICK : StatementProfile.HEAVY;
         return keyspace.prepare(template)
-                .thenCompose(read -> keyspace.execute(read.bind(values).setConsistencyLevel(level), pace));
+                .thenCompose(read -> keyspace.execute(read.bind(values).setConsistencyLevel(level), profile));
     }
 
     private static Map<String, List<MetadataRow>> byPartition(AsyncResultSet answer) {

@@ -66,9 +66,9 @@ final class RequestHedger<N, R> {
         this.isAnswer = isAnswer;
     }
 
-    CompletableFuture<R> ask(Collection<N> nodes, StatementProfile pace, Function<N, CompletionStage<R>> send) {
+    CompletableFuture<R> ask(Collection<N> nodes, StatementProfile profile, Function<N, CompletionStage<R>> send) {
         allowance = Math.min(MAX_ALLOWANCE, allowance + 1);
-        Call call = new Call(nodes, pace, send);
+        Call call = new Call(nodes, profile, send);
         if (!call.tryAnother()) {
             call.result.completeExceptionally(new Unavailable("the ring has no node in this site"));
         }
@@ -98,27 +98,28 @@ final class RequestHedger<N, R> {
     }
 
     private boolean isOverdue(Attempt attempt, long now) {
-        StatementProfile pace = attempt.call.pace;
+        StatementProfile profile = attempt.call.profile;
         long waited = now - attempt.sentAt;
-        if (Math.min(waited, now - attempt.peer.answeredAt) > USUAL_ANSWERS_OF_SILENCE * usual(pace)) {
+        if (Math.min(waited, now - attempt.peer.answeredAt) > USUAL_ANSWERS_OF_SILENCE * usual(profile)) {
             attempt.peer.shun(now);
             return true;
         }
-        if (waited > SLOW_PATIENCES * pace.patienceNanos && allowance >= CALLS_PER_SLOW_HEDGE) {
+        if (waited > SLOW_PATIENCES * profile.patienceNanos && allowance >= CALLS_PER_SLOW_HEDGE) {
             allowance -= CALLS_PER_SLOW_HEDGE;
             return true;
         }
         return false;
     }
 
-    private double usual(StatementProfile pace) {
-        return Math.max(usualNanos.getOrDefault(pace, 0.0), (double) pace.patienceNanos / USUAL_ANSWERS_OF_SILENCE);
+    private double usual(StatementProfile profile) {
+        return Math.max(
+                usualNanos.getOrDefault(profile, 0.0), (double) profile.patienceNanos / USUAL_ANSWERS_OF_SILENCE);
     }
 
-    private void learn(StatementProfile pace, long tookNanos) {
-        double usual = usual(pace);
-        double most = (double) pace.timeout.toNanos() / LONGEST_SILENCE_ONE_IN / USUAL_ANSWERS_OF_SILENCE;
-        usualNanos.put(pace, Math.min(most, tookNanos > usual ? usual * USUAL_STEP : usual / USUAL_STEP));
+    private void learn(StatementProfile profile, long tookNanos) {
+        double usual = usual(profile);
+        double most = (double) profile.timeout.toNanos() / LONGEST_SILENCE_ONE_IN / USUAL_ANSWERS_OF_SILENCE;
+        usualNanos.put(profile, Math.min(most, tookNanos > usual ? usual * USUAL_STEP : usual / USUAL_STEP));
     }
 
     private final class Peer {
@@ -172,7 +173,7 @@ final class RequestHedger<N, R> {
                 peer.answered(loop.nanos());
                 // What a paused node says on waking has been answered by others, and tells nothing of the ring.
                 if (!call.result.isDone()) {
-                    learn(call.pace, loop.nanos() - sentAt);
+                    learn(call.profile, loop.nanos() - sentAt);
                 }
                 call.result.complete(answer);
                 return;
@@ -184,7 +185,7 @@ final class RequestHedger<N, R> {
             }
             peer.shun(loop.nanos());
             // A node that waited in vain for a distant replica now knows to pass it over. No other node does yet.
-            boolean wiser = call.pace == StatementProfile.FAR && loop.nanos() - sentAt > call.pace.patienceNanos;
+            boolean wiser = call.profile == StatementProfile.FAR && loop.nanos() - sentAt > call.profile.patienceNanos;
             if (!(wiser ? call.tryOn(node) : call.tryAnother()) && call.open == 0) {
                 call.result.completeExceptionally(failure);
             }
@@ -193,16 +194,16 @@ final class RequestHedger<N, R> {
 
     private final class Call {
         final Collection<N> nodes;
-        final StatementProfile pace;
+        final StatementProfile profile;
         final Function<N, CompletionStage<R>> send;
         final CompletableFuture<R> result = new CompletableFuture<>();
         final List<N> tried = new ArrayList<>(1);
         final long startedAt = loop.nanos();
         int open;
 
-        Call(Collection<N> nodes, StatementProfile pace, Function<N, CompletionStage<R>> send) {
+        Call(Collection<N> nodes, StatementProfile profile, Function<N, CompletionStage<R>> send) {
             this.nodes = nodes;
-            this.pace = pace;
+            this.profile = profile;
             this.send = send;
         }
 
@@ -212,7 +213,7 @@ final class RequestHedger<N, R> {
         }
 
         boolean tryOn(N node) {
-            boolean spent = tried.size() == MAX_ATTEMPTS || loop.nanos() - startedAt > pace.timeout.toNanos() / 2;
+            boolean spent = tried.size() == MAX_ATTEMPTS || loop.nanos() - startedAt > profile.timeout.toNanos() / 2;
             if (spent || result.isDone()) {
                 return false;
             }

@@ -110,9 +110,9 @@ final class RingSession {
     }
 
     /** Fails with the driver's own exception. The statement was prepared here, so there is a session. */
-    CompletableFuture<AsyncResultSet> execute(Statement<?> statement, StatementProfile pace) {
-        Statement<?> timed = pace == StatementProfile.QUICK ? statement : statement.setTimeout(pace.timeout);
-        return hedging.ask(coordinators(statement), pace, node -> session.executeAsync(timed.setNode(node)));
+    CompletableFuture<AsyncResultSet> execute(Statement<?> statement, StatementProfile profile) {
+        Statement<?> timed = profile == StatementProfile.QUICK ? statement : statement.setTimeout(profile.timeout);
+        return hedging.ask(coordinators(statement), profile, node -> session.executeAsync(timed.setNode(node)));
     }
 
     private Collection<Node> coordinators(Statement<?> statement) {

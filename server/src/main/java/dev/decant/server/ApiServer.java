@@ -26,20 +26,20 @@ import java.util.concurrent.Executors;
 
 /** Core's server, with the API in front of it. */
 final class ApiServer implements ProcessRole {
-    private final SharedComponents parts;
+    private final SharedComponents components;
     private final ServerRole role;
 
-    ApiServer(SharedComponents parts) {
-        this.parts = parts;
-        this.role = new ServerRole(parts.ports(), parts.settings());
+    ApiServer(SharedComponents components) {
+        this.components = components;
+        this.role = new ServerRole(components.ports(), components.settings());
         Gauge.builder("decant.cached.tables", role::cachedTables)
                 .description("Tables whose view this server holds")
-                .register(parts.meters());
+                .register(components.meters());
     }
 
     @Override
     public List<RouteGroup> routes() {
-        ProtocolLoop loop = parts.ports().loop();
+        ProtocolLoop loop = components.ports().loop();
         // Its queue is bounded by the room for bodies.
         BodyParser parser =
                 new BodyParser(loop, Executors.newSingleThreadExecutor(new DefaultThreadFactory("parser", true)));
@@ -51,19 +51,19 @@ final class ApiServer implements ProcessRole {
                 new MoveRoutes(role.moves()),
                 new PlanRoutes(role.plans()),
                 new BatchRoutes(role.batches(), role.plans()),
-                new PlacementRoutes(role.plans(), parts.keyspaces()),
+                new PlacementRoutes(role.plans(), components.keyspaces()),
                 new RepairRoutes(role.repairs()),
-                new TokenRoutes(parts.gate().tokens()),
-                new AuditRoutes(parts.gate().audit()),
-                new StatusRoutes(loop, parts.settings(), parts.reports(), parts.nodes(), role.repairs()),
-                new NodeRoutes(parts.settings().site(), parts.nodes()),
+                new TokenRoutes(components.authorizer().tokens()),
+                new AuditRoutes(components.authorizer().audit()),
+                new StatusRoutes(loop, components.settings(), components.reports(), components.nodes(), role.repairs()),
+                new NodeRoutes(components.settings().site(), components.nodes()),
                 new PageRoutes());
     }
 
     @Override
     public void start() {
         role.start();
-        parts.nodes().routine().start();
+        components.nodes().routine().start();
     }
 
     @Override
@@ -73,7 +73,7 @@ final class ApiServer implements ProcessRole {
 
     @Override
     public CompletableFuture<?> stop() {
-        parts.nodes().routine().stop();
+        components.nodes().routine().stop();
         return role.stop();
     }
 }

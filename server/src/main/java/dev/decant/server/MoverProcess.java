@@ -27,23 +27,23 @@ final class MoverProcess implements ProcessRole {
     private final PeriodicTask watchingNodes;
     private boolean reachesCatalog;
 
-    MoverProcess(SharedComponents parts) {
-        Ports ports = parts.ports();
-        Limits limits = parts.settings().limits();
-        role = new MoverRole(ports, parts.settings());
-        RepairMeters.register(role.repairCounts(), parts.meters());
+    MoverProcess(SharedComponents components) {
+        Ports ports = components.ports();
+        Limits limits = components.settings().limits();
+        role = new MoverRole(ports, components.settings());
+        RepairMeters.register(role.repairCounts(), components.meters());
         role.keepSettled(
                 () -> Stream.concat(Stream.of(Tokens.PARTITION), AuditLog.latestPartitions(ports.loop()).stream())
                         .toList());
-        reports = parts.reports();
-        repairs = new RepairRequests(ports, parts.settings(), new Catalog(ports, limits));
-        gauges = new SiteGauges(ports.loop(), parts.settings().site(), parts.meters());
+        reports = components.reports();
+        repairs = new RepairRequests(ports, components.settings(), new Catalog(ports, limits));
+        gauges = new SiteGauges(ports.loop(), components.settings().site(), components.meters());
         reporting =
                 new PeriodicTask(ports, () -> reachesCatalog ? SiteReports.EVERY : limits.heartbeat(), this::report);
         // Apart from the reports, which need the catalog: its own nodes may be the ones that are down.
-        NodeGauges nodeGauges = new NodeGauges(parts.settings().site(), parts.meters());
+        NodeGauges nodeGauges = new NodeGauges(components.settings().site(), components.meters());
         watchingNodes = new PeriodicTask(
-                ports, () -> SiteReports.EVERY, () -> parts.nodes().look().thenAccept(nodeGauges::show));
+                ports, () -> SiteReports.EVERY, () -> components.nodes().look().thenAccept(nodeGauges::show));
     }
 
     private CompletableFuture<Void> report() {

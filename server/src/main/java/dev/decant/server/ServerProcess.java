@@ -66,24 +66,28 @@ public final class ServerProcess {
     }
 
     private final Role role;
-    private final SharedComponents parts;
-    private final ProcessRole duty;
+    private final SharedComponents components;
+    private final ProcessRole processRole;
     private final HttpListener listener;
-    private final ProcessHealth pulse;
+    private final ProcessHealth health;
     private boolean stopping;
 
-    private ServerProcess(Role role, SharedComponents parts) {
+    private ServerProcess(Role role, SharedComponents components) {
         this.role = role;
-        this.parts = parts;
-        this.duty = role == Role.SERVER ? new ApiServer(parts) : new MoverProcess(parts);
-        RequestMetrics traffic = new RequestMetrics(parts.meters());
-        List<RouteGroup> groups = new ArrayList<>(duty.routes());
-        groups.add(new HealthRoutes(this::isReady, parts.meters()));
+        this.components = components;
+        this.processRole = role == Role.SERVER ? new ApiServer(components) : new MoverProcess(components);
+        RequestMetrics traffic = new RequestMetrics(components.meters());
+        List<RouteGroup> groups = new ArrayList<>(processRole.routes());
+        groups.add(new HealthRoutes(this::isReady, components.meters()));
         this.listener = new HttpListener(
-                new Routes(groups), parts.gate(), traffic, Runtime.getRuntime().maxMemory());
+                new Routes(groups),
+                components.authorizer(),
+                traffic,
+                Runtime.getRuntime().maxMemory());
         ProcessHealth.Who who = new ProcessHealth.Who(
-                parts.config().name(), role.toString(), parts.config().url());
-        this.pulse = new ProcessHealth(parts.ports(), who, this::isReady, traffic, duty::copiedBytes, parts.meters());
+                components.config().name(), role.toString(), components.config().url());
+        this.health = new ProcessHealth(
+                components.ports(), who, this::isReady, traffic, processRole::copiedBytes, components.meters());
     }
 
     /**
@@ -91,17 +95,17 @@ public final class ServerProcess {
      *
      * @throws IllegalArgumentException if it cannot run as configured
      */
-    public static int run(Role role, Config config, ProcessEnvironment surroundings) {
+    public static int run(Role role, Config config, ProcessEnvironment environment) {
         config.requireRunnable();
         TimeSlices.favourRequests();
         Optional<SslContext> tls = Optional.ofNullable(config.tls()).map(ServerProcess::loadTls);
         CompletableFuture<String> signalled = StopSignal.listen();
 
         try (JsonLogs logs = new JsonLogs(config.name(), config.site());
-                NettyLoop loop = new NettyLoop(surroundings.wall())) {
-            SharedComponents parts = wire(config, loop, surroundings);
+                NettyLoop loop = new NettyLoop(environment.wall())) {
+            SharedComponents components = wire(config, loop, environment);
             ServerProcess daemon =
-                    onLoop(loop, () -> CompletableFuture.completedFuture(new ServerProcess(role, parts)));
+                    onLoop(loop, () -> CompletableFuture.completedFuture(new ServerProcess(role, components)));
             onLoop(loop, () -> daemon.start(loop, tls, signalled));
             LOG.atInfo()
                     .addKeyValue("role", role)
@@ -115,14 +119,14 @@ public final class ServerProcess {
         }
     }
 
-    static SharedComponents wire(Config config, NettyLoop loop, ProcessEnvironment surroundings) {
+    static SharedComponents wire(Config config, NettyLoop loop, ProcessEnvironment environment) {
         PrometheusMeterRegistry meters = Meters.of(loop);
         CassandraStore store =
                 CassandraStore.open(config.storage(), loop, new DriverNetwork(loop.netty(), channel -> {}));
         BulkClient bulk = new BulkClient(
                 loop,
                 placement -> config.bulk() ? store.bulkRing(placement) : Optional.empty(),
-                surroundings.beforeBulkCall());
+                environment.beforeBulkCall());
         UdpWakeupChannel wakeup = new UdpWakeupChannel(loop, resolve(config.advertisedHost()));
         Ports ports = new Ports(
                 loop, store.metadata(), store.rows(), bulk, bulk.changeLog(), wakeup, new LoggingEventListener(meters));
@@ -135,7 +139,7 @@ public final class ServerProcess {
                 new PlacementRegistry(ports, Limits.STANDARD, keyspaces.configured()),
                 Limits.STANDARD);
         Tokens tokens = new Tokens(loop, store.metadata(), new SecureRandom(), config.bootstrapTokenSha256());
-        Authorizer gate =
+        Authorizer authorizer =
                 new Authorizer(loop, config.site(), config.name(), tokens, new AuditLog(loop, store.metadata()));
         SiteReports reports = new SiteReports(
                 ports, settings, () -> Set.copyOf(settings.placements().open()));
@@ -145,7 +149,7 @@ public final class ServerProcess {
                 ports,
                 store,
                 keyspaces,
-                gate,
+                authorizer,
                 reports,
                 new NodeMonitor(ports, bulk, config.storage()),
                 meters);
@@ -157,32 +161,32 @@ public final class ServerProcess {
      */
     private CompletableFuture<Void> start(NettyLoop loop, Optional<SslContext> tls, CompletableFuture<?> signalled) {
         long began = loop.nanos();
-        duty.start();
+        processRole.start();
         return Async.repeatWhile(
                         () -> !isReady() && !signalled.isDone() && loop.nanos() - began < LONGEST_START.toNanos(),
                         () -> Async.sleep(loop, START_POLL))
                 .thenCompose(waited -> listen(loop, tls))
-                .thenRun(pulse::start);
+                .thenRun(health::start);
     }
 
     private CompletableFuture<?> listen(NettyLoop loop, Optional<SslContext> tls) {
-        return listener.listen(loop.netty(), parts.config().listenAddress(), tls)
+        return listener.listen(loop.netty(), components.config().listenAddress(), tls)
                 .exceptionally(failure -> {
                     throw new IllegalArgumentException(
-                            "cannot listen on " + parts.config().listen() + ": " + failure.getMessage(), failure);
+                            "cannot listen on " + components.config().listen() + ": " + failure.getMessage(), failure);
                 });
     }
 
     private boolean isReady() {
-        return !stopping && duty.isReady();
+        return !stopping && processRole.isReady();
     }
 
     /** The lease goes last, as the last requests need it. If storage is away it lapses by itself. */
     private CompletableFuture<Void> stop() {
         stopping = true;
-        return listener.drain(role == Role.SERVER ? parts.config().notice() : Duration.ZERO)
-                .thenCompose(drained -> Async.bestEffort(CompletableFuture.allOf(duty.stop(), pulse.stop()))
-                        .thenCompose(left -> Async.bestEffort(parts.store().close()))
+        return listener.drain(role == Role.SERVER ? components.config().notice() : Duration.ZERO)
+                .thenCompose(drained -> Async.bestEffort(CompletableFuture.allOf(processRole.stop(), health.stop()))
+                        .thenCompose(left -> Async.bestEffort(components.store().close()))
                         .completeOnTimeout(null, GOODBYE_SECONDS, TimeUnit.SECONDS));
     }
 

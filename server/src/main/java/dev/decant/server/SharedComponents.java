@@ -16,7 +16,7 @@ record SharedComponents(
         Ports ports,
         CassandraStore store,
         PlacementKeyspaces keyspaces,
-        Authorizer gate,
+        Authorizer authorizer,
         SiteReports reports,
         NodeMonitor nodes,
         PrometheusMeterRegistry meters) {}

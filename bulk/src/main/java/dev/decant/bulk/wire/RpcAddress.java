@@ -1,6 +1,6 @@
 package dev.decant.bulk.wire;
 
-/** Where a {@link RpcServer} is. */
+/** Where an {@link RpcServer} is. */
 public record RpcAddress(String host, int port) {
     /** The reverse of {@link #toString}. */
     public static RpcAddress parse(String text) {

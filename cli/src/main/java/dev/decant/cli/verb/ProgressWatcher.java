@@ -36,7 +36,7 @@ class ProgressWatcher {
 
     /** Polls, and shows progress, until the work is done. */
     final <T> T until(Terminal terminal, Call<T> poll, Predicate<T> done, Function<T, Reading> reader) {
-        var gauge = new ProgressBar();
+        var progressBar = new ProgressBar();
         long began = System.nanoTime();
         long heard = began;
         try {
@@ -45,7 +45,7 @@ class ProgressWatcher {
                     T work = poll.execute();
                     heard = System.nanoTime();
                     Reading reading = reader.apply(work);
-                    terminal.progress(reading.phase(), line(reading, gauge, (heard - began) / 1e9));
+                    terminal.progress(reading.phase(), line(reading, progressBar, (heard - began) / 1e9));
                     if (done.test(work)) {
                         return work;
                     }
@@ -72,10 +72,10 @@ class ProgressWatcher {
         return timeout != null;
     }
 
-    private static String line(Reading reading, ProgressBar gauge, double seconds) {
+    private static String line(Reading reading, ProgressBar progressBar, double seconds) {
         Amount amount = reading.amount();
         String measure =
-                amount == null ? "" : gauge.read(seconds, amount.bytes(), amount.fraction(), amount.etaSeconds());
+                amount == null ? "" : progressBar.read(seconds, amount.bytes(), amount.fraction(), amount.etaSeconds());
         String remark = reading.remark() == null ? "" : reading.remark();
         return "%6s  %-10s  %s  %s"
                 .formatted(Units.seconds(seconds), reading.phase(), measure, remark)

@@ -40,7 +40,7 @@ public record Checker(boolean whole, long least) {
                             .add(new KeyHistory(history.header(), accesses, settlings)));
         }
         Verdict verdict = activity.verdict(least);
-        keys.values().parallelStream().forEach(strands -> new KeyChecker(strands, whole, verdict).check());
+        keys.values().parallelStream().forEach(keyHistories -> new KeyChecker(keyHistories, whole, verdict).check());
         histories.forEach(history -> PrimaryChecker.check(history, verdict));
         return verdict;
     }

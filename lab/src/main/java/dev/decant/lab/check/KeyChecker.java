@@ -16,29 +16,29 @@ final class KeyChecker {
 
     private record Sent(KeyHistory keyHistory, Access put) {}
 
-    private final List<KeyHistory> strands;
+    private final List<KeyHistory> keyHistories;
     private final boolean whole;
     private final Verdict verdict;
     private final Map<Long, Sent> puts = new HashMap<>();
     private final Map<Long, String> versionOfWrite = new HashMap<>();
     private final Map<String, Access> firstWithVersion = new HashMap<>();
 
-    KeyChecker(List<KeyHistory> strands, boolean whole, Verdict verdict) {
-        this.strands = strands;
+    KeyChecker(List<KeyHistory> keyHistories, boolean whole, Verdict verdict) {
+        this.keyHistories = keyHistories;
         this.whole = whole;
         this.verdict = verdict;
     }
 
     void check() {
-        for (KeyHistory keyHistory : strands) {
+        for (KeyHistory keyHistory : keyHistories) {
             for (Access access : keyHistory.accesses()) {
                 if (access.verb() == Verb.PUT || access.verb() == Verb.BAD_PUT) {
                     puts.put(access.write(), new Sent(keyHistory, access));
                 }
             }
         }
-        strands.forEach(this::checkAnswers);
-        for (KeyHistory keyHistory : strands) {
+        keyHistories.forEach(this::checkAnswers);
+        for (KeyHistory keyHistory : keyHistories) {
             TimelineChecker timeline = new TimelineChecker(keyHistory, versionOfWrite, verdict);
             deletesBeside(keyHistory).forEach(timeline::allow);
             if (!whole && Table.isDeletable(keyHistory.accesses().get(0).key())) {
@@ -102,7 +102,7 @@ final class KeyChecker {
     /** Other recorders' deletes. Their clocks say nothing here, so any of them may have come first. */
     private List<Access> deletesBeside(KeyHistory keyHistory) {
         List<Access> deletes = new ArrayList<>();
-        for (KeyHistory other : strands) {
+        for (KeyHistory other : keyHistories) {
             if (other != keyHistory) {
                 other.accesses().stream()
                         .filter(access -> access.verb() == Verb.DELETE)

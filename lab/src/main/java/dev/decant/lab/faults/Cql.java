@@ -24,8 +24,8 @@ public final class Cql implements AutoCloseable {
 
     private final CqlSession session;
 
-    public Cql(FaultCluster stage, ClusterProcess node) {
-        RingConfig ring = stage.cluster().storage(node.site()).ring(requireNonNull(node.ring()));
+    public Cql(FaultCluster faultCluster, ClusterProcess node) {
+        RingConfig ring = faultCluster.cluster().storage(node.site()).ring(requireNonNull(node.ring()));
         RingConfig thisNode = new RingConfig(List.of(node.cql()), ring.username(), ring.password(), ring.tls(), null);
         session =
                 DriverSettings.builder(node.site(), thisNode, DriverNetwork.OWN).build();

@@ -42,7 +42,7 @@ public final class ScenarioRun {
 
     private final Scenario scenario;
     private final ScenarioRunner runner;
-    private final FaultCluster stage;
+    private final FaultCluster faultCluster;
     private final Path folder;
     private final Consumer<String> progress;
     private final RandomGenerator random;
@@ -57,10 +57,10 @@ public final class ScenarioRun {
     private Stats total = new Stats();
 
     @SuppressWarnings("NullAway.Init") // the load starts later
-    ScenarioRun(Scenario scenario, ScenarioRunner runner, FaultCluster stage, Consumer<String> progress) {
+    ScenarioRun(Scenario scenario, ScenarioRunner runner, FaultCluster faultCluster, Consumer<String> progress) {
         this.scenario = scenario;
         this.runner = runner;
-        this.stage = stage;
+        this.faultCluster = faultCluster;
         this.progress = progress;
         this.folder = runner.dir().resolve(scenario.toString());
         this.random = new SplittableRandom(runner.seed());
@@ -173,9 +173,9 @@ public final class ScenarioRun {
 
     /** Returns when every process is ready again. */
     public void endFaults() {
-        List<String> died = stage.diedAlone();
+        List<String> died = faultCluster.diedAlone();
         expect(died.isEmpty(), "died without being killed: " + died);
-        stage.restore();
+        faultCluster.restore();
     }
 
     public ScenarioLength form() {
@@ -186,12 +186,12 @@ public final class ScenarioRun {
         return runner;
     }
 
-    public FaultCluster stage() {
-        return stage;
+    public FaultCluster faultCluster() {
+        return faultCluster;
     }
 
     public LocalCluster cluster() {
-        return stage.cluster();
+        return faultCluster.cluster();
     }
 
     public List<String> sites() {

@@ -53,11 +53,11 @@ public record ScenarioRunner(
         Scenario next = take(lane, waiting);
         while (next != null) {
             Layout layout = next.layout;
-            try (FaultCluster stage = new FaultCluster(
+            try (FaultCluster faultCluster = new FaultCluster(
                     dir.resolve("cluster-" + lane), layout.shape(form).cqlOnly(cqlOnly))) {
                 Result result;
                 do {
-                    result = runOne(next, stage, progress);
+                    result = runOne(next, faultCluster, progress);
                     progress.accept(result.toString());
                     results.add(result);
                     next = take(lane, waiting);
@@ -76,7 +76,7 @@ public record ScenarioRunner(
         return lane % 2 == 0 ? waiting.pollFirst() : waiting.pollLast();
     }
 
-    private Result runOne(Scenario scenario, FaultCluster stage, Consumer<String> progress) {
+    private Result runOne(Scenario scenario, FaultCluster faultCluster, Consumer<String> progress) {
         if (scenario.needsMount() && !Disk.canMount(dir.resolve("mount-" + scenario))) {
             return new Result(
                     scenario,
@@ -89,7 +89,7 @@ public record ScenarioRunner(
         Lock machine = scenario == Scenario.OVERLOAD ? MACHINE.writeLock() : MACHINE.readLock();
         machine.lock();
         try {
-            return new ScenarioRun(scenario, this, stage, progress).run();
+            return new ScenarioRun(scenario, this, faultCluster, progress).run();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } finally {

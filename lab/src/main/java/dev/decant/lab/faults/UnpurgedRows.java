@@ -19,11 +19,11 @@ record UnpurgedRows(Set<String> storages, List<Shard> shards) {
 
     record Shard(String site, String storage, int shard, long rows, Instant newest) {}
 
-    static UnpurgedRows find(FaultCluster stage, Set<String> retired) {
+    static UnpurgedRows find(FaultCluster faultCluster, Set<String> retired) {
         UnpurgedRows found = new UnpurgedRows(new HashSet<>(), new ArrayList<>());
-        for (String site : stage.cluster().sites()) {
+        for (String site : faultCluster.cluster().sites()) {
             for (String placement : ClusterShape.PLACEMENTS) {
-                try (Cql cql = new Cql(stage, stage.nodeOf(site, placement))) {
+                try (Cql cql = new Cql(faultCluster, faultCluster.nodeOf(site, placement))) {
                     found.lookIn(cql, site, "decant_" + placement + ".rows", retired);
                 }
             }

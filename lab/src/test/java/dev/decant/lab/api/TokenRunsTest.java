@@ -88,7 +88,7 @@ class TokenRunsTest {
                 act(random.nextInt(servers.length));
                 world.runFor(Duration.ofMillis(random.nextInt(400)));
             }
-            world.store().setFaultRates(FaultRates.CALM);
+            world.store().setFaultRates(FaultRates.NONE);
             world.store().heal();
             world.runFor(Duration.ofMinutes(12));
             for (Server server : servers) {

@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
-/** The shell around the planner: load a table's facts, ask what comes next, and do it. */
+/** The shell around the state machine: load a table's facts, ask what comes next, and do it. */
 public final class MoveReconciler {
     /** A task ends with how long the table may rest before its next, or with this for "until somebody asks". */
     static final Optional<Duration> NO_MORE = Optional.empty();
@@ -36,7 +36,7 @@ public final class MoveReconciler {
     private final List<String> sites;
     private final Limits limits;
     private final BatchingDelay batchingDelay;
-    private final MoveStateMachine planner;
+    private final MoveStateMachine stateMachine;
     private final CatalogAccess catalogAccess;
     private final ViewChangeAnnouncer announcer;
     private final StepExecutor steps;
@@ -54,7 +54,7 @@ public final class MoveReconciler {
         this.batchingDelay = batchingDelay;
         this.sites = settings.sites();
         this.limits = settings.limits();
-        this.planner = new MoveStateMachine(settings.site(), settings.sites());
+        this.stateMachine = new MoveStateMachine(settings.site(), settings.sites());
         this.catalogAccess = catalogAccess;
         this.announcer = announcer;
         this.steps = steps;
@@ -154,7 +154,7 @@ public final class MoveReconciler {
 
     /** A wall clock that was set back must not keep an old copy for longer than this mover has itself seen it kept. */
     private NextAction next(TableJob job, TableIncarnation incarnation) {
-        NextAction action = planner.next(incarnation, loop.wallMicros());
+        NextAction action = stateMachine.next(incarnation, loop.wallMicros());
         return action instanceof NextAction.AwaitRetention retention && leftOf(job, incarnation, retention) <= 0
                 ? new NextAction.EndRetention(seenOut(job, incarnation, retention))
                 : action;
@@ -192,7 +192,7 @@ public final class MoveReconciler {
     private void countRoom(TableFacts facts, AdmissionQueue admission) {
         Optional<OrderState> move = facts.current()
                 .map(TableIncarnation::top)
-                .filter(top -> top.order().kind() == Order.Kind.MOVE && planner.isHome(top))
+                .filter(top -> top.order().kind() == Order.Kind.MOVE && stateMachine.isHome(top))
                 .filter(top -> !top.reached(Step.CONSISTENT) && !top.isPaused());
         if (move.isEmpty()) {
             admission.leave(facts.table());

@@ -24,14 +24,14 @@ public final class BatchCommands {
     private final Ports ports;
     private final Settings settings;
     private final Catalog catalog;
-    private final StorageSizer gauge;
+    private final StorageSizer sizer;
     private final BatchStore batchStore;
 
-    public BatchCommands(Ports ports, Settings settings, Catalog catalog, StorageSizer gauge) {
+    public BatchCommands(Ports ports, Settings settings, Catalog catalog, StorageSizer sizer) {
         this.ports = ports;
         this.settings = settings;
         this.catalog = catalog;
-        this.gauge = gauge;
+        this.sizer = sizer;
         this.batchStore = new BatchStore(ports, settings.limits());
     }
 
@@ -122,7 +122,7 @@ public final class BatchCommands {
         if (plan.moves().isEmpty() && plan.problems().isEmpty()) {
             throw new RequestRefused(RequestRefused.Kind.INVALID, "bad-plan", "a plan must have a move");
         }
-        return PlanValidator.of(plan, settings, catalog, gauge).thenApply(review -> {
+        return PlanValidator.of(plan, settings, catalog, sizer).thenApply(review -> {
             if (!review.problems().isEmpty()) {
                 throw new InvalidPlan(review.problems());
             }

@@ -24,15 +24,15 @@ public record PlanValidator(List<Checked> moves, List<Problem> problems) {
     /** A table that is where the line wants it has no bytes to move, and is no problem. */
     public record Checked(MovePlan.Move move, Storage from, String placement, int shards, long bytes) {}
 
-    static CompletableFuture<PlanValidator> of(MovePlan plan, Settings settings, Catalog catalog, StorageSizer gauge) {
+    static CompletableFuture<PlanValidator> of(MovePlan plan, Settings settings, Catalog catalog, StorageSizer sizer) {
         PlanValidator review = new PlanValidator(new ArrayList<>(), new ArrayList<>(plan.problems()));
         PlacementRegistry placements = settings.placements();
         return Async.forEach(
                         plan.moves(),
                         settings.limits().tablesMeasuredAtOnce(),
                         move -> catalog.load(move.table().name())
-                                .thenCompose(facts -> review.check(move, facts, placements, gauge)))
-                .thenCompose(checked -> gauge.space())
+                                .thenCompose(facts -> review.check(move, facts, placements, sizer)))
+                .thenCompose(checked -> sizer.space())
                 .thenApply(review::fitInto);
     }
 
@@ -41,7 +41,7 @@ public record PlanValidator(List<Checked> moves, List<Problem> problems) {
     }
 
     private CompletableFuture<Void> check(
-            MovePlan.Move move, TableFacts facts, PlacementRegistry placements, StorageSizer gauge) {
+            MovePlan.Move move, TableFacts facts, PlacementRegistry placements, StorageSizer sizer) {
         Optional<TableIncarnation> incarnation =
                 move.table().in(facts).filter(it -> it.primary().isPresent());
         if (incarnation.isEmpty()) {
@@ -58,7 +58,7 @@ public record PlanValidator(List<Checked> moves, List<Problem> problems) {
             return object(
                     move, "table " + move.table().name() + " is moving already; wait for that move, or cancel it");
         }
-        return (from.hasShape(placement, shards) ? CompletableFuture.completedFuture(0L) : gauge.size(from))
+        return (from.hasShape(placement, shards) ? CompletableFuture.completedFuture(0L) : sizer.size(from))
                 .thenAccept(bytes ->
                         moves.add(new Checked(move.boundTo(incarnation.get()), from, placement, shards, bytes)));
     }

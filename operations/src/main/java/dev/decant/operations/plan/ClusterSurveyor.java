@@ -32,16 +32,16 @@ public final class ClusterSurveyor {
     private final Ports ports;
     private final Settings settings;
     private final Catalog catalog;
-    private final StorageSizer gauge;
+    private final StorageSizer sizer;
     private final TableUsage usage;
     private @Nullable CompletableFuture<ClusterSurvey> latest;
     private long goodUntil;
 
-    public ClusterSurveyor(Ports ports, Settings settings, StorageSizer gauge, TableUsage usage) {
+    public ClusterSurveyor(Ports ports, Settings settings, StorageSizer sizer, TableUsage usage) {
         this.ports = ports;
         this.settings = settings;
         this.catalog = new Catalog(ports, settings.limits());
-        this.gauge = gauge;
+        this.sizer = sizer;
         this.usage = usage;
     }
 
@@ -80,7 +80,7 @@ public final class ClusterSurveyor {
                                             measure(name, incarnation, readings).thenAccept(tables::add))
                                     .orElse(Async.done());
                         })))
-                .thenCompose(measured -> gauge.disks())
+                .thenCompose(measured -> sizer.disks())
                 .thenApply(
                         disks -> new ClusterSurvey(tables, settings.placements().all(), disks, storages));
     }
@@ -102,7 +102,7 @@ public final class ClusterSurveyor {
                 .origin()
                 .micros();
         long idle = ports.loop().wallMicros() - readings.lastUsedMicros().getOrDefault(name, ordered);
-        return gauge.size(primary)
+        return sizer.size(primary)
                 .thenApply(bytes -> new ClusterSurvey.Table(
                         TableRef.of(name, incarnation.number()),
                         primary,

@@ -65,13 +65,13 @@ public final class ServerRole {
         repairs = new RepairRequests(ports, settings, catalogAccess.catalog());
 
         placements = settings.placements();
-        StorageSizer gauge = new StorageSizer(ports, limits, placements);
+        StorageSizer sizer = new StorageSizer(ports, limits, placements);
         plans = new PlanCommands(
                 ports.loop(),
-                new ClusterSurveyor(ports, settings, gauge, usage),
+                new ClusterSurveyor(ports, settings, sizer, usage),
                 placements,
                 new OperatorRateCap(ports, limits));
-        batches = new BatchCommands(ports, settings, catalogAccess.catalog(), gauge);
+        batches = new BatchCommands(ports, settings, catalogAccess.catalog(), sizer);
     }
 
     public void start() {

@@ -23,18 +23,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Tells operators what the facts mean, by the same planner that the movers follow. */
+/** Tells operators what the facts mean, by the same state machine that the movers follow. */
 final class StatusReporter {
     private final Ports ports;
     private final List<String> sites;
-    private final MoveStateMachine planner;
+    private final MoveStateMachine stateMachine;
     private final WaitReasons notes;
     private final Checkpoints checkpoints;
 
     StatusReporter(Ports ports, Settings settings) {
         this.ports = ports;
         this.sites = settings.sites();
-        this.planner = new MoveStateMachine(settings.site(), sites);
+        this.stateMachine = new MoveStateMachine(settings.site(), sites);
         this.notes = new WaitReasons(ports, settings);
         this.checkpoints = new Checkpoints(ports, settings);
     }
@@ -102,7 +102,7 @@ final class StatusReporter {
 
     private Optional<String> waitingFor(TableIncarnation incarnation, List<String> obstacles) {
         OrderState top = incarnation.top();
-        NextAction action = planner.next(incarnation, ports.loop().wallMicros());
+        NextAction action = stateMachine.next(incarnation, ports.loop().wallMicros());
         if (action instanceof NextAction.AwaitResume) {
             return Optional.of("an operator to resume it");
         }

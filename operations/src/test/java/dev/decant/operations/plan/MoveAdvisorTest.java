@@ -32,7 +32,7 @@ class MoveAdvisorTest {
             table(name, "hot", 64, 10 * GB, 0, 0);
         }
 
-        assertThat(moves(adviser().rebalance())).containsExactly("a hot-new", "b hot-new", "c hot-new");
+        assertThat(moves(advisor().rebalance())).containsExactly("a hot-new", "b hot-new", "c hot-new");
     }
 
     @Test
@@ -41,7 +41,7 @@ class MoveAdvisorTest {
         placement("hot-new", 1000 * GB);
         table("only", "hot", 64, 10 * GB, 0, 0);
 
-        assertThat(moves(adviser().rebalance())).isEmpty();
+        assertThat(moves(advisor().rebalance())).isEmpty();
     }
 
     @Test
@@ -51,7 +51,7 @@ class MoveAdvisorTest {
         table("busy", "hot", 1, 1000, 3000, 0);
         table("fine", "hot", 16, GB, 3000, 0);
 
-        assertThat(moves(adviser().splitHot())).containsExactly("large 32", "busy 16");
+        assertThat(moves(advisor().splitHot())).containsExactly("large 32", "busy 16");
     }
 
     @Test
@@ -63,7 +63,7 @@ class MoveAdvisorTest {
         table("in-use", "hot", 1, GB, 0, 29);
         table("there", "cold", 1, GB, 0, 400);
 
-        PlanProposal proposal = adviser().archive(Duration.ofDays(30), Optional.empty());
+        PlanProposal proposal = advisor().archive(Duration.ofDays(30), Optional.empty());
 
         assertThat(moves(proposal)).containsExactly("fits cold");
         assertThat(proposal.toText("b", Duration.ZERO)).contains("# no-more is left out: it would overfill cold");
@@ -73,13 +73,13 @@ class MoveAdvisorTest {
     void drainsIntoItsLikeOrElseAnywhere() {
         placement("hot", 1000 * GB);
         table("a", "hot", 1, GB, 0, 0);
-        assertThatThrownBy(() -> adviser().drain("hot", Optional.empty())).isInstanceOf(RequestRefused.class);
+        assertThatThrownBy(() -> advisor().drain("hot", Optional.empty())).isInstanceOf(RequestRefused.class);
 
         placement("cold", 9000 * GB);
-        assertThat(moves(adviser().drain("hot", Optional.empty()))).containsExactly("a cold");
+        assertThat(moves(advisor().drain("hot", Optional.empty()))).containsExactly("a cold");
 
         placement("hot-new", 1000 * GB);
-        assertThat(moves(adviser().drain("hot", Optional.empty()))).containsExactly("a hot-new");
+        assertThat(moves(advisor().drain("hot", Optional.empty()))).containsExactly("a hot-new");
     }
 
     private void placement(String name, long freeBytes) {
@@ -97,7 +97,7 @@ class MoveAdvisorTest {
                 Duration.ofDays(idleDays)));
     }
 
-    private MoveAdvisor adviser() {
+    private MoveAdvisor advisor() {
         return new MoveAdvisor(new ClusterSurvey(tables, placements, disks, Map.of()));
     }
 

@@ -92,9 +92,9 @@ final class HttpExchange {
             route.requireRoomFor(length);
             return ResourceBudget.GRANTED;
         }
-        return listener.gate().identify(head).thenCompose(identified -> {
+        return listener.authorizer().identify(head).thenCompose(identified -> {
             grant = identified;
-            table = listener.gate().authorize(grant, this);
+            table = listener.authorizer().authorize(grant, this);
             route.requireRoomFor(length);
             return share.enter(grant, route.lane(), length)
                     .thenRun(() -> body = length == 0 ? NO_BODY : new byte[(int) length]);
@@ -171,7 +171,7 @@ final class HttpExchange {
             UnsupportedInputCheck.refuse(route, target, head.headers(), call.body());
         }
         return route.isOperatorAction()
-                ? listener.gate().answerOnRecord(this, call)
+                ? listener.authorizer().answerOnRecord(this, call)
                 : route.handler().answer(call);
     }
 
@@ -262,7 +262,7 @@ final class HttpExchange {
         if (!keepAlive) {
             headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
         }
-        return headers.add(Authorizer.SITE_HEADER, listener.gate().site()).add("X-Request-Id", id);
+        return headers.add(Authorizer.SITE_HEADER, listener.authorizer().site()).add("X-Request-Id", id);
     }
 
     /** Answers without the rest of the body, after which nobody knows where the next request would begin. */

@@ -38,7 +38,7 @@ public final class HttpListener {
 
     private final ProtocolLoop loop;
     private final Routes routes;
-    private final Authorizer gate;
+    private final Authorizer authorizer;
     private final RequestMetrics traffic;
     private final RequestAdmission capacity;
     private final Set<ClientConnection> connections = new HashSet<>();
@@ -53,11 +53,11 @@ public final class HttpListener {
 
     private boolean draining;
 
-    public HttpListener(Routes routes, Authorizer gate, RequestMetrics traffic, long heapBytes) {
-        this.loop = gate.loop();
+    public HttpListener(Routes routes, Authorizer authorizer, RequestMetrics traffic, long heapBytes) {
+        this.loop = authorizer.loop();
         this.lastRequestAt = loop.nanos();
         this.routes = routes;
-        this.gate = gate;
+        this.authorizer = authorizer;
         this.traffic = traffic;
         this.capacity = new RequestAdmission(loop, heapBytes);
         this.heapBytes = heapBytes;
@@ -202,8 +202,8 @@ public final class HttpListener {
         return routes;
     }
 
-    Authorizer gate() {
-        return gate;
+    Authorizer authorizer() {
+        return authorizer;
     }
 
     RequestAdmission capacity() {

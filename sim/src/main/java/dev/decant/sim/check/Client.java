@@ -31,14 +31,14 @@ import org.jspecify.annotations.Nullable;
 public final class Client {
     private static final Duration REPAIR_POLL = Duration.ofMillis(500);
 
-    private final InvariantChecker auditor;
+    private final InvariantChecker invariantChecker;
     private final World world;
     private boolean mayFail = true;
     private long answered;
 
-    public Client(InvariantChecker auditor) {
-        this.auditor = auditor;
-        world = auditor.deployment().world();
+    public Client(InvariantChecker invariantChecker) {
+        this.invariantChecker = invariantChecker;
+        world = invariantChecker.deployment().world();
     }
 
     /** Neither a move nor a cut between sites is a reason for a request to fail. */
@@ -52,7 +52,7 @@ public final class Client {
     }
 
     public CompletableFuture<Version> put(Member<ServerRole> server, String table, Key key, String document) {
-        History.Write write = auditor.history(table).put(server.site(), key, document);
+        History.Write write = invariantChecker.history(table).put(server.site(), key, document);
         return write(
                 server,
                 table,
@@ -61,19 +61,21 @@ public final class Client {
     }
 
     public CompletableFuture<Version> delete(Member<ServerRole> server, String table, Key key) {
-        History.Write write = auditor.history(table).delete(server.site(), key);
+        History.Write write = invariantChecker.history(table).delete(server.site(), key);
         return write(server, table, write, role -> role.documents().delete(TableRef.named(table), key));
     }
 
     public CompletableFuture<Optional<Row>> get(Member<ServerRole> server, String table, Key key) {
-        Request get = new Request(server, table, auditor.history(table).start(server.site()), "get " + key.text());
+        Request get =
+                new Request(server, table, invariantChecker.history(table).start(server.site()), "get " + key.text());
         return get.send(
                 role -> role.documents().get(TableRef.named(table), key),
                 (row, incarnation) -> get.history.read(get.start, incarnation, key, row));
     }
 
     public CompletableFuture<RowPage> scan(Member<ServerRole> server, String table, HashRange range, int limit) {
-        Request scan = new Request(server, table, auditor.history(table).start(server.site()), "scan");
+        Request scan =
+                new Request(server, table, invariantChecker.history(table).start(server.site()), "scan");
         return scan.send(
                 role -> role.documents()
                         .scan(TableRef.named(table), range, limit)
@@ -83,7 +85,7 @@ public final class Client {
 
     /** A page of a deleted table. It may be refused, as the table may have expired, but it may not be wrong. */
     private CompletableFuture<RowPage> export(Member<ServerRole> server, TableRef table, HashRange range, int limit) {
-        History history = auditor.history(table.name());
+        History history = invariantChecker.history(table.name());
         History.Start start = history.start(server.site());
         return server.ask(role -> role.documents().scanDeleted(table, range, limit))
                 .thenApply(scanned -> {
@@ -91,7 +93,7 @@ public final class Client {
                             .orElse(scanned.table().incarnation().orElseThrow());
                     world.trace().note(server, () -> "    " + scanned.table() + ": export -> " + scanned.page());
                     world.check(() -> history.exported(start, incarnation, range, scanned.page()));
-                    auditor.paths().merge(InvariantChecker.DELETED_TABLE_EXPORTED, 1L, Long::sum);
+                    invariantChecker.paths().merge(InvariantChecker.DELETED_TABLE_EXPORTED, 1L, Long::sum);
                     return scanned.page();
                 });
     }
@@ -119,16 +121,19 @@ public final class Client {
     /** Repairs every table. Done when the server says that the repair is, and by then every site must have all. */
     public CompletableFuture<Void> repair(Member<ServerRole> server) {
         Map<String, History.Start> starts = new TreeMap<>();
-        auditor.tables()
-                .forEach(table -> starts.put(table, auditor.history(table).start(server.site())));
+        invariantChecker
+                .tables()
+                .forEach(table ->
+                        starts.put(table, invariantChecker.history(table).start(server.site())));
         world.trace().note(server, () -> "is asked for a repair");
         return server.ask(role -> role.repairs().start(Optional.empty()))
                 .thenCompose(id -> awaitRepair(server, id))
                 .thenRun(() -> world.check(() -> {
                     world.trace().note(server, () -> "says that the repair is done");
-                    starts.forEach((table, start) -> auditor.history(table).repaired(start));
+                    starts.forEach(
+                            (table, start) -> invariantChecker.history(table).repaired(start));
                     for (int site = 0; site < world.sites().size(); site++) {
-                        auditor.inspectSite(site);
+                        invariantChecker.inspectSite(site);
                     }
                 }));
     }
@@ -171,7 +176,7 @@ public final class Client {
             this.start = start;
             this.what = what;
             role = server.role();
-            history = auditor.history(table);
+            history = invariantChecker.history(table);
         }
 
         <T> CompletableFuture<T> send(Function<ServerRole, CompletableFuture<T>> call, ObjIntConsumer<T> judge) {
@@ -184,7 +189,7 @@ public final class Client {
                         }
                         answered++;
                         incarnation().ifPresent(incarnation -> judge.accept(answer, incarnation));
-                        auditor.inspectSite(start.site());
+                        invariantChecker.inspectSite(start.site());
                     }));
         }
 

@@ -33,18 +33,18 @@ public final class RecoveryChecks {
     private static final Duration LOOK_EVERY = Duration.ofMillis(500);
     private static final Duration CALLS_END = Duration.ofSeconds(3);
 
-    private final InvariantChecker auditor;
+    private final InvariantChecker invariantChecker;
     private final Client client;
     private final PurgeChecker purgeChecker;
     private final Deployment deployment;
     private final World world;
     private final Map<String, Optional<Storage>> primaries = new TreeMap<>();
 
-    public RecoveryChecks(InvariantChecker auditor, Client client, PurgeChecker purgeChecker) {
-        this.auditor = auditor;
+    public RecoveryChecks(InvariantChecker invariantChecker, Client client, PurgeChecker purgeChecker) {
+        this.invariantChecker = invariantChecker;
         this.client = client;
         this.purgeChecker = purgeChecker;
-        deployment = auditor.deployment();
+        deployment = invariantChecker.deployment();
         world = deployment.world();
     }
 
@@ -75,11 +75,11 @@ public final class RecoveryChecks {
         if (world.random().chance(0.5)) {
             repair();
         } else {
-            long calm = deployment.movers().stream()
+            long faultsEnded = deployment.movers().stream()
                     .mapToLong(it -> it.machine().wallMicros())
                     .min()
                     .orElseThrow();
-            eventually("P1", () -> unrepaired() + notAgreedUpTo(calm));
+            eventually("P1", () -> unrepaired() + notAgreedUpTo(faultsEnded));
         }
 
         world.trace().note("", () -> "EVERY LATE AND HALF-WRITTEN FACT SURFACES");
@@ -87,7 +87,7 @@ public final class RecoveryChecks {
         world.store().ring(Store.CATALOG).repair();
         eventually("P4", this::unfinished);
         Map<String, Optional<Storage>> converged = new TreeMap<>(primaries);
-        converged.forEach((table, primary) -> auditor.orders(table).expectOutcome(primary));
+        converged.forEach((table, primary) -> invariantChecker.orders(table).expectOutcome(primary));
         eventually("P3", this::disagreement);
         repair();
         converged.forEach((table, primary) -> primary.ifPresent(storage -> expectSitesEqual(table)));
@@ -106,7 +106,7 @@ public final class RecoveryChecks {
         long deadline = world.timeline().now() + PATIENCE.toNanos();
         for (String left = complaint.get(); !left.isEmpty(); left = complaint.get()) {
             if (world.timeline().now() > deadline) {
-                throw new Violation(promise, "after %d calm minutes, %s", PATIENCE.toMinutes(), left);
+                throw new Violation(promise, "after %d minutes without faults, %s", PATIENCE.toMinutes(), left);
             }
             world.runFor(LOOK_EVERY);
         }
@@ -116,7 +116,7 @@ public final class RecoveryChecks {
     private String unfinished() {
         List<String> complaints =
                 new ArrayList<>(world.await(Async.map(onePerSite(), RecoveryChecks::unfinishedBatch)));
-        complaints.addAll(world.await(Async.map(auditor.tables(), this::unfinished)));
+        complaints.addAll(world.await(Async.map(invariantChecker.tables(), this::unfinished)));
         return complaints.stream().filter(it -> !it.isEmpty()).findFirst().orElse("");
     }
 
@@ -183,7 +183,7 @@ public final class RecoveryChecks {
     /** A server that still goes by a primary that the facts have left behind, in words, or empty. */
     public String disagreement() {
         List<String> stale = new ArrayList<>();
-        for (String table : auditor.tables()) {
+        for (String table : invariantChecker.tables()) {
             Optional<Storage> primary =
                     world.await(describe(deployment.servers().get(0), table)).flatMap(TableStatus::primary);
             for (Member<ServerRole> server : deployment.servers()) {
@@ -201,7 +201,7 @@ public final class RecoveryChecks {
     private void repair() {
         CompletableFuture<Void> repair = client.repair(world.random().pick(deployment.servers()));
         if (!world.runUntil(repair::isDone, PATIENCE)) {
-            throw new Violation("P1", "after %d calm minutes, a repair is not done", PATIENCE.toMinutes());
+            throw new Violation("P1", "after %d minutes without faults, a repair is not done", PATIENCE.toMinutes());
         }
         repair.join();
     }

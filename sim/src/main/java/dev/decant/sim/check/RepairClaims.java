@@ -44,7 +44,7 @@ final class RepairClaims {
 
     private record Node(int site, String placement, String name) {}
 
-    private final InvariantChecker auditor;
+    private final InvariantChecker invariantChecker;
     private final Deployment deployment;
     private final World world;
     private final Map<Node, Mark> furthest = new HashMap<>();
@@ -55,14 +55,14 @@ final class RepairClaims {
     private final Set<Storage> purged = new HashSet<>();
     private final List<Stored> unclaimed = new ArrayList<>();
 
-    private RepairClaims(InvariantChecker auditor) {
-        this.auditor = auditor;
-        this.deployment = auditor.deployment();
+    private RepairClaims(InvariantChecker invariantChecker) {
+        this.invariantChecker = invariantChecker;
+        this.deployment = invariantChecker.deployment();
         this.world = deployment.world();
     }
 
-    static void watch(InvariantChecker auditor) {
-        RepairClaims claims = new RepairClaims(auditor);
+    static void watch(InvariantChecker invariantChecker) {
+        RepairClaims claims = new RepairClaims(invariantChecker);
         World world = claims.world;
         world.store().onStored(claims::stored);
         world.store().onWrite(call -> world.check(() -> claims.sent(call)));
@@ -132,12 +132,15 @@ final class RepairClaims {
             passed = moments.remove();
         }
         if (passed != null) {
-            passed.starts.forEach((table, start) -> auditor.history(table).agreed(start));
-            IntStream.range(0, world.sites().size()).forEach(auditor::inspectSite);
+            passed.starts.forEach(
+                    (table, start) -> invariantChecker.history(table).agreed(start));
+            IntStream.range(0, world.sites().size()).forEach(invariantChecker::inspectSite);
         }
         Map<String, History.Start> starts = new TreeMap<>();
-        auditor.tables()
-                .forEach(table -> starts.put(table, auditor.history(table).start(0)));
+        invariantChecker
+                .tables()
+                .forEach(table ->
+                        starts.put(table, invariantChecker.history(table).start(0)));
         moments.add(new Moment(world.timeline().latestWallMicros(), starts));
     }
 

@@ -44,7 +44,7 @@ final class Operators {
     private final double rivals;
     private final double batches;
     private final PlacementChanges placements;
-    private final BatchOperators planners;
+    private final BatchOperators batchOperators;
     private final List<Duration> retains;
     private int keys;
     private boolean isOver;
@@ -64,7 +64,7 @@ final class Operators {
         rivals = random.oneOf(0.0, 0.1, 0.5);
         batches = random.oneOf(0.0, 0.0, 0.1);
         placements = new PlacementChanges(this, deployment);
-        planners = new BatchOperators(this, deployment, tables, placements);
+        batchOperators = new BatchOperators(this, deployment, tables, placements);
         retains = random.oneOf(List.of(Duration.ZERO), List.of(Duration.ZERO, Duration.ofSeconds(3)));
         tables.forEach(table -> moveIds.put(table, new ArrayList<>()));
         deployment.listen((machine, event, subject, detail) -> {
@@ -90,7 +90,7 @@ final class Operators {
     /** Once all else has ended. */
     void check(RecoveryChecks ending) {
         ending.eventually("placements", placements::disagreement);
-        ending.eventually("batches", planners::unaccounted);
+        ending.eventually("batches", batchOperators::unaccounted);
     }
 
     /** Cancels or rolls back one of the table's latest orders. */
@@ -164,7 +164,7 @@ final class Operators {
             steer(table, "promote", 0, (role, id) -> role.moves().promote(table, id));
             steer(table, "expire", 0, (role, id) -> role.moves().expire(table, id));
         } else if (random.chance(batches)) {
-            planners.act();
+            batchOperators.act();
         } else if (random.chance(repairs) && !isOver) {
             client.repair(random.pick(deployment.servers()));
         } else if (requireNonNull(moveIds.get(table)).isEmpty() || random.chance(0.02 + 8 * deletions)) {

@@ -28,7 +28,7 @@ public final class Run {
     private final boolean isFair;
     private final World world;
     private final Deployment deployment;
-    private final InvariantChecker auditor;
+    private final InvariantChecker invariantChecker;
     private final Client client;
     private final PurgeChecker purgeChecker;
 
@@ -46,8 +46,8 @@ public final class Run {
                 world,
                 new Deployment.Shape(
                         random.oneOf(2, 2, 3), random.oneOf(1, 2), lease, SmallLimits.draw(random, lease, isFair)));
-        auditor = new InvariantChecker(deployment);
-        client = new Client(auditor);
+        invariantChecker = new InvariantChecker(deployment);
+        client = new Client(invariantChecker);
         purgeChecker = new PurgeChecker(deployment);
     }
 
@@ -55,16 +55,16 @@ public final class Run {
         if (reader != null) {
             world.trace().tell(reader.lines(), reader.everyCall());
         }
-        String failure = failureOf(this::storm);
+        String failure = failureOf(this::runWithFaults);
         world.trace().note("", () -> failure == null ? "EVERY PROMISE HELD" : failure);
         return new Outcome(
                 seed,
-                auditor.moves(),
+                invariantChecker.moves(),
                 client.answered(),
                 world.timeline().events(),
                 Duration.ofNanos(world.timeline().now()).toSeconds(),
                 world.timeline().fingerprint(),
-                auditor.paths(),
+                invariantChecker.paths(),
                 failure);
     }
 
@@ -85,7 +85,7 @@ public final class Run {
         }
     }
 
-    private void storm() {
+    private void runWithFaults() {
         SeededRandom random = world.random();
         List<String> tables = IntStream.range(0, random.oneOf(1, 4, 8, 12))
                 .mapToObj(number -> "t" + number)
@@ -112,7 +112,7 @@ public final class Run {
         operators.stop();
         nemesis.stop();
 
-        RecoveryChecks ending = new RecoveryChecks(auditor, client, purgeChecker);
+        RecoveryChecks ending = new RecoveryChecks(invariantChecker, client, purgeChecker);
         ending.heal();
         nemesis.setClocksRight();
         ending.run();

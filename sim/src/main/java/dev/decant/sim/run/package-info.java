@@ -1,2 +1,2 @@
-/** One seed's run: a drawn deployment under clients, operators and faults, and then a calm in which all must end well. */
+/** One seed's run: a drawn deployment under clients, operators and faults, and then a recovery in which all must end well. */
 package dev.decant.sim.run;

@@ -35,7 +35,7 @@ public record FaultRates(
     private static final long CASSANDRA_PAGE_BYTES = 16 << 20;
 
     /** Nothing fails, and nothing disturbs a write that landed on one replica. */
-    public static final FaultRates CALM =
+    public static final FaultRates NONE =
             new FaultRates(0.1, BRIEF, 0, BRIEF, 0, BRIEF, 0, 0, 0, 0, CASSANDRA_PAGE_BYTES);
 
     /** No call fails, but replicas differ and reads go anywhere. */
@@ -60,7 +60,7 @@ public record FaultRates(
 
     /** The store's limit on a page is no fault, so it stays. */
     public FaultRates calmed() {
-        return CALM.withPageBytes(pageBytes);
+        return NONE.withPageBytes(pageBytes);
     }
 
     public FaultRates withPageBytes(long bytes) {

@@ -42,7 +42,7 @@ public final class Store {
     private final Map<String, Storage> storagesById = new HashMap<>();
     private final List<Runnable> parked = new ArrayList<>();
     private final Map<Machine, PlacementRegistry> lookups = new HashMap<>();
-    private FaultRates faultRates = FaultRates.CALM;
+    private FaultRates faultRates = FaultRates.NONE;
     private FaultInjector faultInjector = call -> Optional.empty();
     private Consumer<Call> onWrite = call -> {};
     private Consumer<Call> onStored = call -> {};

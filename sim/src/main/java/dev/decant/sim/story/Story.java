@@ -78,7 +78,7 @@ public final class Story {
         world = stage.world();
         requests = new Requests(stage);
         traps = new Traps(stage);
-        ending = new RecoveryChecks(stage.auditor(), stage.client(), stage.purgeChecker());
+        ending = new RecoveryChecks(stage.invariantChecker(), stage.client(), stage.purgeChecker());
         world.store().setFaultInjector(traps);
         if (reader != null) {
             world.trace().tell(reader.lines(), reader.everyCall());
@@ -143,7 +143,7 @@ public final class Story {
     }
 
     private long timesSeen(String path) {
-        return stage.auditor().timesTaken(path);
+        return stage.invariantChecker().timesTaken(path);
     }
 
     private void answer(CompletableFuture<String> request) {

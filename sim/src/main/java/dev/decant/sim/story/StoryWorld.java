@@ -15,9 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 
-/** Where a story plays: a calm world with one table, production's limits, and the same checks as a random run. */
+/** Where a story plays: a world with no random faults, one table, production's limits, and the same checks as a random run. */
 record StoryWorld(
-        World world, Deployment deployment, InvariantChecker auditor, Client client, PurgeChecker purgeChecker) {
+        World world,
+        Deployment deployment,
+        InvariantChecker invariantChecker,
+        Client client,
+        PurgeChecker purgeChecker) {
     static final String TABLE = "t";
 
     private record StoryLimits(int logBacklog, Duration roundRest) implements Limits {
@@ -30,14 +34,15 @@ record StoryWorld(
     static StoryWorld of(long seed, StoryCommand deploy) {
         boolean bulk = deploy.has("bulk");
         World world = new World(seed, List.of(deploy.word(1).split(",")), Map.of("hot", bulk, "cold", bulk));
-        world.store().setFaultRates(FaultRates.CALM.withPageBytes(deploy.number("page-bytes", Integer.MAX_VALUE)));
+        world.store().setFaultRates(FaultRates.NONE.withPageBytes(deploy.number("page-bytes", Integer.MAX_VALUE)));
         Limits limits = new StoryLimits(
                 deploy.number("log-backlog", Limits.STANDARD.logBacklog()),
                 deploy.duration("round-rest", Limits.STANDARD.roundRest()));
         Deployment deployment = new Deployment(
                 world, new Deployment.Shape(deploy.number("servers", 2), 1, Duration.ofSeconds(10), limits));
-        InvariantChecker auditor = new InvariantChecker(deployment);
-        return new StoryWorld(world, deployment, auditor, new Client(auditor), new PurgeChecker(deployment));
+        InvariantChecker invariantChecker = new InvariantChecker(deployment);
+        return new StoryWorld(
+                world, deployment, invariantChecker, new Client(invariantChecker), new PurgeChecker(deployment));
     }
 
     /** Names with commas between, in which a star stands for anything. */

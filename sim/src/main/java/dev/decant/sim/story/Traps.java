@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Calls that a story lies in wait for: {@code trap WHO VERB WHAT FATE [always]}. */
+/** Calls that a story lies in wait for: {@code trap WHO VERB WHAT OUTCOME [always]}. */
 final class Traps implements FaultInjector {
     private static final class Trap {
         final StoryCommand words;

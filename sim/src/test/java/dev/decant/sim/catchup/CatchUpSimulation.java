@@ -21,14 +21,14 @@ final class CatchUpSimulation {
         A_PEER_RESTARTED,
         A_PEER_IS_BEHIND,
         WRITES_ARE_UNDER_WAY,
-        WITNESSES
+        GENERATIONS
     }
 
     static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(4);
 
     private static final int MOST_LOST_DISKS = 2;
-    private static final Duration STORM = Duration.ofMinutes(3);
-    private static final Duration CALM = Duration.ofMinutes(10);
+    private static final Duration FAULT_PERIOD = Duration.ofMinutes(3);
+    private static final Duration RECOVERY_PERIOD = Duration.ofMinutes(10);
 
     final EventQueue time = new EventQueue();
     final SeededRandom random;
@@ -57,9 +57,9 @@ final class CatchUpSimulation {
     Optional<String> run() {
         repeat(Duration.ofMillis(50), Duration.ofSeconds(5), this::write);
         repeat(Duration.ofMillis(20), Duration.ofSeconds(random.oneOf(5, 20, 60)), this::injectFault);
-        pass(STORM);
+        pass(FAULT_PERIOD);
         cut = false;
-        pass(CALM);
+        pass(RECOVERY_PERIOD);
         if (violation == null && !replicas.stream().allMatch(SimulatedReplica::answersReads)) {
             violation = "a replica never caught up";
         }
@@ -71,7 +71,7 @@ final class CatchUpSimulation {
     }
 
     private void repeat(Duration least, Duration most, Runnable action) {
-        if (time.now() < STORM.toNanos()) {
+        if (time.now() < FAULT_PERIOD.toNanos()) {
             action.run();
             time.after(random.between(least, most), () -> repeat(least, most, action));
         }

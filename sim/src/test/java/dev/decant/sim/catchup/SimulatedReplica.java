@@ -160,11 +160,11 @@ final class SimulatedReplica {
                     .thenAccept(given -> disk.or(given));
         }
 
-        /** Some witness always answers. Where none can, docs/storage.md says that an old disk goes unnoticed. */
+        /** Some peer always answers. Where none can, docs/storage.md says that an old disk goes unnoticed. */
         @Override
         public CompletableFuture<Boolean> haveSeenALaterDisk() {
             return later(SLOWEST_MESSAGE, () -> {
-                boolean seen = lacksWhatItHad && world.hidden != Evidence.WITNESSES;
+                boolean seen = lacksWhatItHad && world.hidden != Evidence.GENERATIONS;
                 proof = seen ? Proof.DAMAGED : proof;
                 return seen;
             });

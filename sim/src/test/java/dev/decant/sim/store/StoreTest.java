@@ -98,7 +98,7 @@ class StoreTest {
     @Test
     void aPageThatIsTooLargeFails() {
         plant(100);
-        store.setFaultRates(FaultRates.CALM.withPageBytes(50));
+        store.setFaultRates(FaultRates.NONE.withPageBytes(50));
         assertThatThrownBy(() -> world.await(east.rows().scan(OLD, HashRange.ALL, 50)))
                 .hasCauseInstanceOf(Unavailable.class);
         assertThat(world.await(east.rows().scan(OLD, HashRange.ALL, 5)).rows()).hasSize(5);

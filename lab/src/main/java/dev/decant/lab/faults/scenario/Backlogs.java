@@ -75,12 +75,13 @@ public final class Backlogs {
             run.pass(33, 60);
             run.note("in the cut: " + writers.sample());
         }
-        ClusterProcess coordinator = run.stage().nodes(run.lastSite(), "hot").get(1);
-        run.stage().kill(coordinator);
+        ClusterProcess coordinator =
+                run.faultCluster().nodes(run.lastSite(), "hot").get(1);
+        run.faultCluster().kill(coordinator);
         long lost = new Disk(coordinator).loseHints();
         run.note("%,d bytes of hints are lost".formatted(lost));
         run.expect(lost > 0, "the coordinator had no hints to lose");
-        run.stage().revive(List.of(coordinator));
+        run.faultCluster().revive(List.of(coordinator));
     }
 
     /** A site returns to the catalog's hints of a long and busy cut: very many, tiny, and all for one partition. */
@@ -119,7 +120,8 @@ public final class Backlogs {
 
     /** Stands for the notifications of thousands of waiting moves. It lies beside the facts, in a partition that nobody reads. */
     private static void writeNotifications(ScenarioRun run, String site, int lines) {
-        try (Cql cql = new Cql(run.stage(), run.stage().nodes(site, "hot").get(0))) {
+        try (Cql cql = new Cql(
+                run.faultCluster(), run.faultCluster().nodes(site, "hot").get(0))) {
             cql.runMany(
                     "UPDATE " + Schema.CATALOG + ".lines USING TTL 10 SET value = 0x00"
                             + " WHERE shelf = 'facts' AND sheet = 'facts#!planted' AND key = ?",

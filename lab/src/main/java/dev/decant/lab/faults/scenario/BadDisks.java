@@ -59,7 +59,7 @@ public final class BadDisks {
     private List<DiskFault> oneInEachSet() {
         List<DiskFault> faults = new ArrayList<>();
         for (String site : run.sites()) {
-            List<ClusterProcess> nodes = run.stage().nodes(site, "hot");
+            List<ClusterProcess> nodes = run.faultCluster().nodes(site, "hot");
             for (int index = random.nextInt(REPLICAS); index < nodes.size(); index += REPLICAS) {
                 faults.add(prepare(nodes, index));
             }
@@ -69,14 +69,14 @@ public final class BadDisks {
 
     private List<DiskFault> twoInOneSet() {
         String site = run.sites().get(random.nextInt(run.sites().size()));
-        List<ClusterProcess> nodes = run.stage().nodes(site, "hot");
+        List<ClusterProcess> nodes = run.faultCluster().nodes(site, "hot");
         int first = random.nextInt(nodes.size());
         List<DiskFault> faults = List.of(prepare(nodes, first), prepare(nodes, first + 1));
         if (random.nextInt(3) > 0) {
             ClusterProcess third = nodes.get((first + 2) % nodes.size());
-            run.stage().kill(third);
+            run.faultCluster().kill(third);
             run.pass(2, 5);
-            run.stage().revive(List.of(third));
+            run.faultCluster().revive(List.of(third));
             run.note(third.name() + " has missed some writes");
         }
         return faults;

@@ -30,7 +30,7 @@ public final class Crashes {
             victims.add(run.cluster().processes(Role.SERVER, site).get(turn / 2 % 2));
             // A storage node is slow to start, so the short form kills one only once.
             if (run.form() == ScenarioLength.LONG || step.equals("mirroring")) {
-                victims.add(run.stage().nodes(site, "hot").get(turn % 3));
+                victims.add(run.faultCluster().nodes(site, "hot").get(turn % 3));
             }
             // Only a held move stays at this step, and the operators hold one only by chance.
             ScenarioTable subject = run.subject(0);
@@ -41,8 +41,8 @@ public final class Crashes {
                             () -> subject.status(move).state().equals(step)))
                     .orElseGet(() -> run.catchMoveIn(step));
             run.demand(seen, "no move was seen at " + step);
-            victims.parallelStream().forEach(run.stage()::kill);
-            run.stage().revive(victims);
+            victims.parallelStream().forEach(run.faultCluster()::kill);
+            run.faultCluster().revive(victims);
             run.note("killed %s at %s; %s"
                     .formatted(victims.stream().map(ClusterProcess::name).toList(), step, run.sample()));
             int before = run.operators().promoted();
@@ -80,10 +80,10 @@ public final class Crashes {
         run.traffic().rate(2);
         long lost = 0;
         List<ClusterProcess> coordinators = Stream.of(run.sites().get(0), run.lastSite())
-                .map(site -> run.stage().nodes(site, "hot").get(1))
+                .map(site -> run.faultCluster().nodes(site, "hot").get(1))
                 .toList();
         for (ClusterProcess coordinator : coordinators) {
-            run.stage().kill(coordinator);
+            run.faultCluster().kill(coordinator);
             lost += new Disk(coordinator).loseHints();
         }
         run.note("%,d bytes of hints are lost".formatted(lost));
@@ -99,9 +99,9 @@ public final class Crashes {
                     .toList();
             run.catchMoveIn("mirroring");
             run.sample();
-            victims.parallelStream().forEach(run.stage()::kill);
+            victims.parallelStream().forEach(run.faultCluster()::kill);
             run.pass(2, 15);
-            run.stage().revive(victims);
+            run.faultCluster().revive(victims);
             Stats meanwhile = run.sample();
             run.expect(meanwhile.in(site).failed() > 0, "the dead site's clients noticed nothing");
             run.expectServed(
@@ -117,7 +117,7 @@ public final class Crashes {
         Logs logs = new Logs(run.cluster());
         for (ClusterProcess server : run.cluster().processes(Role.SERVER)) {
             run.cluster().terminate(server.name());
-            run.stage().revive(List.of(server));
+            run.faultCluster().revive(List.of(server));
             run.pass(1, 5);
         }
         run.expectServed("through the restarts", run.sample(), 1);

@@ -14,7 +14,7 @@ import java.util.List;
 public final class CredentialChange {
     private CredentialChange() {}
 
-    /** The stage has rendered the first of the three steps. */
+    /** The cluster has rendered the first of the three steps. */
     public static void run(ScenarioRun run) {
         LocalCluster cluster = run.cluster();
         String site = run.sites().get(0);
@@ -44,7 +44,7 @@ public final class CredentialChange {
                     .map(site -> cluster.processes(role, site).get(index))
                     .toList();
             members.parallelStream().forEach(member -> cluster.terminate(member.name()));
-            run.stage().revive(members);
+            run.faultCluster().revive(members);
             run.pass(3, 5);
         }
     }

@@ -18,7 +18,7 @@ public final class Destinations {
 
     public static void dead(ScenarioRun run) {
         Move move = startAndPause(run);
-        run.sites().forEach(site -> run.stage().nodes(site, "cold").forEach(run.stage()::kill));
+        run.sites().forEach(site -> run.faultCluster().nodes(site, "cold").forEach(run.faultCluster()::kill));
         copyInVain(run, move);
         run.endFaults();
         deadInOneSite(run);
@@ -30,7 +30,7 @@ public final class Destinations {
      */
     private static void deadInOneSite(ScenarioRun run) {
         ScenarioTable subject = run.subject(1);
-        List<ClusterProcess> destination = run.stage().nodes(run.lastSite(), "cold");
+        List<ClusterProcess> destination = run.faultCluster().nodes(run.lastSite(), "cold");
         // The move goes no further than its copy while the destination lags.
         run.cluster().lag("cold", Duration.ofMinutes(10));
         run.pass(3, 3);
@@ -41,11 +41,11 @@ public final class Destinations {
         run.cluster().lag("hot", Duration.ofMinutes(10));
         run.pass(2, 5);
         Logs logs = Logs.ofMovers(run.cluster(), run.lastSite());
-        destination.forEach(run.stage()::kill);
+        destination.forEach(run.faultCluster()::kill);
         run.pass(4, 10);
         run.demand(!subject.status(move).reached("mirroring"), "the move was past its copy before the fault");
         run.cluster().lag("cold", Duration.ZERO);
-        run.stage().revive(destination);
+        run.faultCluster().revive(destination);
         subject.await(move, "purged");
         long found = logs.sweepsThatFoundRows(move);
         run.note(found + " sweeps in " + run.lastSite() + " found rows that its destination had missed");
@@ -54,8 +54,8 @@ public final class Destinations {
     }
 
     public static void full(ScenarioRun run) {
-        ClusterProcess node = run.stage().nodes(run.lastSite(), "cold").get(0);
-        Disk disk = run.stage().smallDisk(node);
+        ClusterProcess node = run.faultCluster().nodes(run.lastSite(), "cold").get(0);
+        Disk disk = run.faultCluster().smallDisk(node);
         Move move = startAndPause(run);
         Disks.whileFull(run, node, disk, () -> copyInVain(run, move));
     }

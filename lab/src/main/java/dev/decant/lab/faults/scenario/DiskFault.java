@@ -70,7 +70,7 @@ final class DiskFault {
             fault.kind = Kind.DATA;
         }
         switch (fault.kind) {
-            case FULL -> run.stage().smallDisk(node);
+            case FULL -> run.faultCluster().smallDisk(node);
             case OLD -> fault.copy(node);
             case FOREIGN -> fault.copy(neighbour);
             default -> {}
@@ -100,11 +100,11 @@ final class DiskFault {
                 run.expect(disk.fill() < 1 << 20, "the disk did not fill");
             }
             case OLD, FOREIGN -> {
-                run.stage().kill(node);
+                run.faultCluster().kill(node);
                 disk.putBack(copy);
             }
             case EMPTY -> {
-                run.stage().kill(node);
+                run.faultCluster().kill(node);
                 disk.empty();
             }
             default -> {
@@ -128,7 +128,7 @@ final class DiskFault {
             if (Disk.flip(damaged, offset, random.nextInt(1, 256))) {
                 // The commit log is read only at a start, so its damage would otherwise show in a later round.
                 if (kind == Kind.COMMIT_LOG || random.nextBoolean()) {
-                    run.stage().kill(node);
+                    run.faultCluster().kill(node);
                 }
                 return "byte %d of %s%s"
                         .formatted(
@@ -167,17 +167,17 @@ final class DiskFault {
     void restart() {
         if (kind == Kind.FULL) {
             run.pass(4, 8);
-            run.stage().kill(node);
+            run.faultCluster().kill(node);
             disk.makeRoom();
             disk.resize(SPARE_MIB_AFTERWARDS);
         } else if (kind == Kind.FOREIGN) {
             Logs logs = new Logs(cluster, List.of(node));
             cluster.start(node.name());
             run.await(node.name() + " to refuse its neighbour's disk", () -> logs.contain("is the disk of"));
-            run.stage().kill(node);
+            run.faultCluster().kill(node);
             disk.empty();
         }
-        if (run.stage().wasKilled(node)) {
+        if (run.faultCluster().wasKilled(node)) {
             cluster.start(node.name());
         }
     }

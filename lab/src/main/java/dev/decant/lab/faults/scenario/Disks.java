@@ -18,7 +18,7 @@ public final class Disks {
     }
 
     public static void old(ScenarioRun run) {
-        ClusterProcess node = run.stage().nodes(run.lastSite(), "hot").get(0);
+        ClusterProcess node = run.faultCluster().nodes(run.lastSite(), "hot").get(0);
         run.cluster().pause(node.name());
         Path snapshot = new Disk(node).snapshot();
         run.cluster().resume(node.name());
@@ -33,19 +33,19 @@ public final class Disks {
      */
     private static void forget(ScenarioRun run, Consumer<Disk> damage) {
         String site = run.lastSite();
-        List<ClusterProcess> nodes = run.stage().nodes(site, "hot");
+        List<ClusterProcess> nodes = run.faultCluster().nodes(site, "hot");
         ClusterProcess forgetful = nodes.get(0);
         ClusterProcess events = nodes.get(1);
         ClusterProcess stale = nodes.get(2);
 
-        run.stage().kill(stale);
+        run.faultCluster().kill(stale);
         run.sample();
         run.pass(5, 30);
         Stats missed = run.sample().in(site).writes();
         run.expect(missed.requests() > missed.failed(), "the stale node missed no write");
 
         run.cluster().cut(site);
-        run.stage().kill(forgetful);
+        run.faultCluster().kill(forgetful);
         run.cluster().pause(events.name());
         new Disk(forgetful).loseHints();
         damage.accept(new Disk(forgetful));
@@ -67,8 +67,8 @@ public final class Disks {
 
     /** One of a site's three replicas runs out of space, and gets some back later. */
     public static void full(ScenarioRun run) {
-        ClusterProcess node = run.stage().nodes(run.lastSite(), "hot").get(2);
-        Disk disk = run.stage().smallDisk(node);
+        ClusterProcess node = run.faultCluster().nodes(run.lastSite(), "hot").get(2);
+        Disk disk = run.faultCluster().smallDisk(node);
         run.pass(0, 20);
         run.sample();
         whileFull(run, node, disk, () -> {
@@ -85,7 +85,7 @@ public final class Disks {
         } finally {
             run.note(node.name() + (run.cluster().isRunning(node.name()) ? " still runs" : " has stopped")
                     + " on its full disk");
-            run.stage().kill(node);
+            run.faultCluster().kill(node);
             disk.makeRoom();
         }
     }

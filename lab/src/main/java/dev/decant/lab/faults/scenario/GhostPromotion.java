@@ -45,12 +45,12 @@ public final class GhostPromotion {
         early.await(first, "consistent");
         late.await(second, "consistent");
 
-        List<ClusterProcess> nodes = run.stage().nodes(run.sites().get(0), "hot");
-        ClusterProcess haunted = nodes.get(2);
+        List<ClusterProcess> nodes = run.faultCluster().nodes(run.sites().get(0), "hot");
+        ClusterProcess withGhost = nodes.get(2);
         MetadataRow ghost;
-        try (Cql cql = new Cql(run.stage(), nodes.get(0))) {
+        try (Cql cql = new Cql(run.faultCluster(), nodes.get(0))) {
             ghost = promotionOf(cql, first);
-            plant(run, cql, haunted, Map.of(first, ghost, second, promotionOf(cql, second)));
+            plant(run, cql, withGhost, Map.of(first, ghost, second, promotionOf(cql, second)));
         }
         late.await(late.cancel(second), "purged");
         Move further = late.await(late.start("cold", true), "consistent");
@@ -60,11 +60,11 @@ public final class GhostPromotion {
         movers.forEach(mover -> run.cluster().pause(mover.name()));
         Move cancel = early.cancel(first);
         run.expect(!isIn(run, nodes.get(0), first, ghost), "the promotion came out before its replica was back");
-        run.stage().revive(List.of(haunted));
+        run.faultCluster().revive(List.of(withGhost));
         run.await("the promotion to come out", () -> isIn(run, nodes.get(0), first, ghost));
         run.load().repair();
         run.expect(
-                isIn(run, run.stage().nodes(run.lastSite(), "hot").get(0), first, ghost),
+                isIn(run, run.faultCluster().nodes(run.lastSite(), "hot").get(0), first, ghost),
                 "the promotion did not reach the other sites");
         run.expect(!early.status(cancel).reached("promoted"), "the cancel did not wait for every site");
         run.note("the promotion is out in every site, under a cancel that is "
@@ -109,7 +109,7 @@ public final class GhostPromotion {
             return files(node, SCRATCH).stream()
                     .anyMatch(file -> file.toString().endsWith("TOC.txt"));
         });
-        run.stage().kill(node);
+        run.faultCluster().kill(node);
         Path catalog = tableFolder(node, CATALOG);
         for (Path file : files(node, SCRATCH)) {
             copy(file, catalog.resolve(file.getFileName()));
@@ -118,7 +118,7 @@ public final class GhostPromotion {
     }
 
     private static boolean isIn(ScenarioRun run, ClusterProcess node, Move move, MetadataRow ghost) {
-        try (Cql cql = new Cql(run.stage(), node)) {
+        try (Cql cql = new Cql(run.faultCluster(), node)) {
             return lines(cql, move).stream().anyMatch(line -> line.key().equals(ghost.key()));
         }
     }

@@ -62,7 +62,7 @@ public final class PausedProcesses {
         List<ClusterProcess> nappers = run.sites().stream()
                 .map(site -> run.cluster().processes(Role.SERVER, site).get(which))
                 .toList();
-        Duration shortPause = run.stage().lease().multipliedBy(2).dividedBy(3);
+        Duration shortPause = run.faultCluster().lease().multipliedBy(2).dividedBy(3);
         ScenarioTable subject = run.subject(which);
         Logs logs = new Logs(run.cluster());
         Move move = subject.start("hot", false);
@@ -71,12 +71,12 @@ public final class PausedProcesses {
         wake(run, nappers);
         run.pass(1, 2);
         Duration waited = logs.longestHandshake();
-        run.note("in a nap of %d ms, a handshake waited %d ms".formatted(shortPause.toMillis(), waited.toMillis()));
+        run.note("in a pause of %d ms, a handshake waited %d ms".formatted(shortPause.toMillis(), waited.toMillis()));
         run.demand(waited.compareTo(shortPause.dividedBy(2)) >= 0, "no handshake waited for a napping server");
         subject.await(move, "purged");
     }
 
-    /** Requests wait in the sleepers' sockets, and are the first that they see on waking. */
+    /** Requests wait in the paused servers' sockets, and are the first that they see on waking. */
     private static void wake(ScenarioRun run, List<ClusterProcess> pausedOnes) {
         List<CompletableFuture<?>> waiting = new ArrayList<>();
         pausedOnes.forEach(server -> waiting.addAll(askOfEveryTable(run, server)));

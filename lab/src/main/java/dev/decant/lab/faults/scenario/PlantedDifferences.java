@@ -34,7 +34,8 @@ public final class PlantedDifferences {
         List<Table> tables = PLACEMENTS.stream()
                 .map(placement -> new Table("planted-" + placement, placement, 16, DOCUMENTS))
                 .toList();
-        ClusterProcess forgetful = run.stage().nodes(run.sites().get(0), "cold").get(0);
+        ClusterProcess forgetful =
+                run.faultCluster().nodes(run.sites().get(0), "cold").get(0);
         try (Load planted = run.besides("planted", tables)) {
             planted.createTables();
             movers.forEach(mover -> run.cluster().pause(mover.name()));
@@ -66,7 +67,8 @@ public final class PlantedDifferences {
         run.cluster().cut(run.sites().get(0));
         for (String ring : PLACEMENTS) {
             try (Cql cql = new Cql(
-                    run.stage(), run.stage().nodes(run.sites().get(0), ring).get(0))) {
+                    run.faultCluster(),
+                    run.faultCluster().nodes(run.sites().get(0), ring).get(0))) {
                 run.await("ring " + ring + " to take the other sites for down", cql::seesOtherSitesDown);
             }
         }
@@ -81,14 +83,14 @@ public final class PlantedDifferences {
                 .toList();
         for (ClusterProcess node : nodes) {
             if (node.site().equals(forgetful.site())) {
-                run.stage().kill(node);
+                run.faultCluster().kill(node);
             } else {
                 run.cluster().terminate(node.name());
             }
             if (node.name().equals(forgetful.name())) {
                 Disk.delete(new Disk(node).path().resolve("changes"));
             }
-            run.stage().revive(List.of(node));
+            run.faultCluster().revive(List.of(node));
         }
         run.note("through the restarts: " + run.sample());
     }

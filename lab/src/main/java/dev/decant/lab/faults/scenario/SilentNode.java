@@ -18,7 +18,7 @@ public final class SilentNode {
     private SilentNode() {}
 
     public static void run(ScenarioRun run) {
-        List<ClusterProcess> nodes = run.stage().nodes(run.lastSite(), "hot");
+        List<ClusterProcess> nodes = run.faultCluster().nodes(run.lastSite(), "hot");
         run.pass(0, 40);
         run.sample();
         Logs logs = new Logs(run.cluster());
@@ -33,7 +33,7 @@ public final class SilentNode {
         run.pass(3, 20);
         run.expectServed("as the node woke", run.sample(), 1);
 
-        run.stage().kill(nodes.get(1));
+        run.faultCluster().kill(nodes.get(1));
         run.pass(6, 30);
         run.expectServed("with a node dead", run.sample(), 1);
         run.demand(logs.events("lease-lapsed").isEmpty(), "losing one catalog node cost a lease");
@@ -60,7 +60,7 @@ public final class SilentNode {
             run.cluster().resume(node.name());
             run.pass(0, 30);
             run.note("30 s after it woke: " + probe.sample());
-            run.stage().kill(node);
+            run.faultCluster().kill(node);
             expectBarelyNoticed(run, probe, "dead", normal);
         }
         run.endFaults();

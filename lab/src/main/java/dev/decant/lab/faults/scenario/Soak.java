@@ -53,7 +53,7 @@ public final class Soak {
         String role = victim.role().name().toLowerCase(Locale.ROOT);
         switch (run.random().nextInt(9)) {
             case 0, 1 -> {
-                run.stage().kill(victim);
+                run.faultCluster().kill(victim);
                 return "killed " + role;
             }
             case 2, 3 -> {

@@ -51,7 +51,7 @@ public final class StrandedWrites {
             script.onTwoTables("early", moves -> script.lagBeforeTheMove(moves, false));
             script.onTwoTables("late", script::lagDuringTheHandshake);
         }
-        for (ClusterProcess node : run.stage().nodes(run.sites().get(0), "hot")) {
+        for (ClusterProcess node : run.faultCluster().nodes(run.sites().get(0), "hot")) {
             run.expect(Disk.list(new Disk(node).path().resolve("hints")).isEmpty(), node.name() + " kept hints");
         }
     }
@@ -153,8 +153,9 @@ public final class StrandedWrites {
     private void lag(String writingSite, List<String> rings, Duration lag) {
         rings.forEach(ring -> run.cluster().lag(ring, lag));
         for (String ring : hints ? List.<String>of() : rings) {
-            try (Cql cql =
-                    new Cql(run.stage(), run.stage().nodes(writingSite, ring).get(0))) {
+            try (Cql cql = new Cql(
+                    run.faultCluster(),
+                    run.faultCluster().nodes(writingSite, ring).get(0))) {
                 run.await("ring " + ring + " to take the other sites for down", cql::seesOtherSitesDown);
             }
         }
