@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.decant.node.bulk.ChangeRecorder;
 import dev.decant.node.bulk.CommitLogSmoother;
 import dev.decant.node.bulk.WriteHook;
+import dev.decant.node.catchup.DiskState;
 import dev.decant.node.catchup.PeerRequests;
 import dev.decant.node.catchup.ReadGate;
 import dev.decant.node.catchup.RunStatus;
@@ -21,6 +22,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import org.apache.cassandra.config.CassandraRelevantProperties;
+import org.apache.cassandra.schema.Schema;
+import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.exceptions.StartupException;
@@ -37,22 +42,24 @@ final class EmbeddedCassandra extends CassandraDaemon {
     private static final long POLL_MILLIS = 50;
 
     private final NodeConfig config;
+    private final DiskState disk;
     private final DiskErrorHandler errors;
     private final ChangeLogFolder changeLog;
     private final ReadGate gate = new ReadGate();
     private @Nullable StaleDiskDetector witnesses;
     private @Nullable ChangeRecorder changes;
 
-    private EmbeddedCassandra(NodeConfig config, DiskErrorHandler errors, ChangeLogFolder changeLog) {
+    private EmbeddedCassandra(NodeConfig config, DiskState disk, DiskErrorHandler errors, ChangeLogFolder changeLog) {
         super(true);
         this.changeLog = changeLog;
         this.config = config;
+        this.disk = disk;
         this.errors = errors;
     }
 
     /** Replays the commit log and joins gossip. The node takes writes, but answers neither reads nor clients. */
-    static EmbeddedCassandra joinRing(NodeConfig config, DiskErrorHandler errors, ChangeLogFolder changeLog) {
-        EmbeddedCassandra daemon = new EmbeddedCassandra(config, errors, changeLog);
+    static EmbeddedCassandra joinRing(NodeConfig config, DiskState disk, DiskErrorHandler errors, ChangeLogFolder changeLog) {
+        EmbeddedCassandra daemon = new EmbeddedCassandra(config, disk, errors, changeLog);
         daemon.activate();
         SSTableVerifier.start(config.dataDir(), errors);
         // Past this count, hints for a site that is cut off would make the node refuse its own site's writes.
@@ -76,7 +83,10 @@ final class EmbeddedCassandra extends CassandraDaemon {
         if (SystemKeyspace.getLocalHostId() == null) {
             // The same on every disk, so that an emptied node is still itself to drivers, and still gets its hints.
             String name = DatabaseDescriptor.getClusterName() + FBUtilities.getBroadcastAddressAndPort();
-            SystemKeyspace.persistLocalMetadata(() -> UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)));
+            UUID hostId = UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
+            SystemKeyspace.persistLocalMetadata(() -> hostId);
+            // That leaves the id out if there is a commit log to replay.
+            SystemKeyspace.setLocalHostId(hostId);
         }
     }
 
@@ -85,6 +95,17 @@ final class EmbeddedCassandra extends CassandraDaemon {
     public void scrubDataDirectories() throws StartupException {
         super.scrubDataDirectories();
         changes = ChangeRecorder.start(changeLog);
+        if (disk == DiskState.DAMAGED) {
+            replayAllButSystem();
+            SSTableVerifier.rewriteUnchecked(config.dataDir());
+        }
+    }
+
+    /** The commit log may be another node's, and would then bring that one's token. */
+    private static void replayAllButSystem() {
+        CassandraRelevantProperties.COMMIT_LOG_REPLAY_LIST.setString(Schema.instance.getKeyspaces().stream()
+                .filter(name -> !name.equals(SchemaConstants.SYSTEM_KEYSPACE_NAME))
+                .collect(Collectors.joining(",")));
     }
 
     ChangeRecorder changes() {

@@ -8,6 +8,7 @@ import dev.decant.node.catchup.DiskState;
 import dev.decant.node.catchup.PeerRequests;
 import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.changes.ChangeLogFolder.History;
+import dev.decant.node.integrity.CommitLogProgress;
 import dev.decant.node.integrity.DiskCheck;
 import dev.decant.node.integrity.DiskErrorHandler;
 import dev.decant.node.integrity.DiskOwner;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.cassandra.db.commitlog.CommitLog;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.utils.JVMStabilityInspector;
 
@@ -47,7 +49,8 @@ public final class NodeMain {
         DiskOwner owner = new DiskOwner(config.dataDir(), config.name());
         owner.refuseAnothersDisk();
         DiskContinuityMarker pulse = DiskContinuityMarker.of(config.dataDir(), config.runDir());
-        DiskCheck check = new DiskCheck(config.dataDir(), pulse, config.hasPeers());
+        CommitLogProgress progress = new CommitLogProgress(config.runDir());
+        DiskCheck check = new DiskCheck(config.dataDir(), pulse, progress, config.hasPeers());
         boolean isFounding = config.founding() && isEmpty(config.dataDir());
         DiskState disk = isFounding ? DiskState.INTACT : check.run(pulse.judge());
         owner.claim();
@@ -59,10 +62,11 @@ public final class NodeMain {
         DiskErrorHandler errors = new DiskErrorHandler(pulse, quarantine, restart, config.hasPeers());
         EmbeddedCassandra daemon;
         try {
-            daemon = EmbeddedCassandra.joinRing(config, errors, openChangeLog(config, isFounding, disk));
+            daemon = EmbeddedCassandra.joinRing(config, disk, errors, openChangeLog(config, isFounding, disk));
         } catch (RuntimeException failure) {
             // Damage in a system table comes out here, and this hands it to the handler.
             JVMStabilityInspector.inspectThrowable(failure);
+            errors.handleFailedStart(failure, config.dataDir());
             if (disk != DiskState.DAMAGED && check.hasUnfinishedCompactions()) {
                 errors.restartDamaged("the log of a compaction may be damaged: " + failure);
             }
@@ -73,6 +77,7 @@ public final class NodeMain {
         List<InetAddressAndPort> neighbours = PeerRequests.resolve(config.neighbours());
         List<InetAddressAndPort> distant = PeerRequests.resolve(config.distant());
         new CatchUp(pulse, daemon.witnesses(), neighbours, distant).run(disk);
+        progress.follow(CommitLog.instance);
         pulse.start();
         daemon.witnesses().start();
         daemon.openToReplicas();

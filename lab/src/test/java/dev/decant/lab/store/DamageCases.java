@@ -52,17 +52,25 @@ abstract class DamageCases extends SiteCases {
         writeEverywhere();
         flush(a);
         kill(a);
-        for (Path filter : new Disk(a).files(ROWS + ".*Filter.db")) {
-            byte[] bytes = Files.readAllBytes(filter);
-            Arrays.fill(bytes, 2 * Integer.BYTES, bytes.length, (byte) 0);
-            Files.write(filter, bytes);
-        }
+        zeroFrom(2 * Integer.BYTES, new Disk(a).files(ROWS + ".*Filter.db"));
         start(a);
         awaitReady(a);
         emptyAndStart(c);
         awaitReady(c);
         assertEveryRowIsOn(a, c);
         assertThat(filesSetAside(a)).isPositive();
+    }
+
+    @Test
+    void aDamagedBloomFilterIsNotBelievedWithoutItsChecksumsEither() throws IOException {
+        writeEverywhere();
+        flush(a);
+        kill(a);
+        Disk.delete(Path.of(a.dataDir(), "checksums"));
+        zeroFrom(2 * Integer.BYTES, new Disk(a).files(ROWS + ".*Filter.db"));
+        start(a);
+        awaitReady(a);
+        assertEveryRowIsOn(a);
     }
 
     @Test
@@ -124,6 +132,47 @@ abstract class DamageCases extends SiteCases {
         start(a);
         awaitReady(a);
         assertEveryRowIsOn(a);
+    }
+
+    @Test
+    void aCommitLogThatHasLostItsEndIsNotTakenForAShortOne() throws IOException {
+        writeEverywhere();
+        cluster.pause(a.name());
+        int header = 20;
+        zeroFrom(header, new Disk(a).files("commitlog/[^/]*"));
+        kill(a);
+        start(a);
+        awaitReady(a);
+        assertEveryRowIsOn(a);
+    }
+
+    @Test
+    void aNodeStartsWithoutAPartOfItsSchema() {
+        writeEverywhere();
+        kill(a);
+        new Disk(a).files("data/system_schema/columns-.*").forEach(Disk::delete);
+        start(a);
+        awaitReady(a);
+        assertEveryRowIsOn(a);
+    }
+
+    @Test
+    void aNodeWithItsNeighboursFilesKeepsItsOwnPlaceInTheRing() throws IOException {
+        writeEverywhere();
+        String own = identityOf(b);
+        cluster.pause(a.name());
+        Path copy = new Disk(a).snapshot();
+        cluster.resume(a.name());
+        kill(b);
+        for (String folder : List.of("data", "checksums", "commitlog")) {
+            Disk.delete(Path.of(b.dataDir(), folder));
+            Files.move(copy.resolve(folder), Path.of(b.dataDir(), folder));
+        }
+        Disk.delete(copy);
+        start(b);
+        awaitReady(b);
+        assertThat(identityOf(b)).isEqualTo(own);
+        assertEveryRowIsOn(a, b);
     }
 
     @Test
@@ -266,6 +315,23 @@ abstract class DamageCases extends SiteCases {
                 store.config(0).rings().values().iterator().next().bulk();
         try (RpcClient dialer = new RpcClient(new RpcCredentials(port.secret(), Optional.empty()), () -> {})) {
             return call.apply(dialer.dial(BulkNode.class, new RpcAddress(node.address(), port.port())));
+        }
+    }
+
+    private String identityOf(ClusterProcess node) {
+        try (CqlSession session = store.connect()) {
+            return session.execute(SimpleStatement.newInstance("SELECT host_id, tokens FROM system.local")
+                            .setNode(nodeOf(session, node)))
+                    .one()
+                    .getFormattedContents();
+        }
+    }
+
+    private static void zeroFrom(int offset, List<Path> files) throws IOException {
+        for (Path file : files) {
+            byte[] bytes = Files.readAllBytes(file);
+            Arrays.fill(bytes, offset, bytes.length, (byte) 0);
+            Files.write(file, bytes, StandardOpenOption.WRITE);
         }
     }
 

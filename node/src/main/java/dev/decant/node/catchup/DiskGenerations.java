@@ -27,6 +27,7 @@ final class DiskGenerations {
 
     DiskGenerations(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE)) {
+            channel.truncate(ENTRIES * ENTRY_BYTES);
             // Written out now, since a mapped page that finds the disk full ends the process.
             channel.write(ByteBuffer.allocate(ENTRIES * ENTRY_BYTES - (int) channel.size()), channel.size());
             channel.force(true);

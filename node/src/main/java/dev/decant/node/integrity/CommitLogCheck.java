@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.LongToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -21,7 +22,7 @@ import java.util.zip.CRC32;
 final class CommitLogCheck {
     enum Verdict {
         WHOLE,
-        /** Only its last section is bad, as a loss of power may leave it. */
+        /** Only its end is bad or missing, as a loss of power may leave it. */
         TORN,
         DAMAGED
     }
@@ -43,16 +44,17 @@ final class CommitLogCheck {
         this.id = id;
     }
 
-    static Verdict of(Path segment) throws IOException {
+    /** @param syncedBytes how far a segment, by its id, is known to have been synced */
+    static Verdict of(Path segment, LongToIntFunction syncedBytes) throws IOException {
         Matcher name = NAME.matcher(segment.getFileName().toString());
         if (!name.matches()) {
             throw new IllegalArgumentException("not a segment: " + segment);
         }
-        return new CommitLogCheck(ByteBuffer.wrap(Files.readAllBytes(segment)), Long.parseLong(name.group(1)))
-                .verdict();
+        long id = Long.parseLong(name.group(1));
+        return new CommitLogCheck(ByteBuffer.wrap(Files.readAllBytes(segment)), id).verdict(syncedBytes.applyAsInt(id));
     }
 
-    private Verdict verdict() {
+    private Verdict verdict(int syncedBytes) {
         int position = HEADER_BYTES;
         while (hasHeader() && isWholeSection(position)) {
             position = log.getInt(position);
@@ -60,6 +62,9 @@ final class CommitLogCheck {
         int last = log.limit() - MARKER_BYTES;
         if (IntStream.rangeClosed(hasHeader() ? position + 1 : position, last).anyMatch(this::isMarker)) {
             return Verdict.DAMAGED;
+        }
+        if ((hasHeader() ? position : 0) < syncedBytes) {
+            return Verdict.TORN;
         }
         return position > last || log.getLong(position) == 0 ? Verdict.WHOLE : Verdict.TORN;
     }

@@ -1,5 +1,7 @@
 package dev.decant.node.integrity;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.decant.node.catchup.DiskContinuityMarker;
 import dev.decant.node.catchup.DiskState;
 import java.io.IOException;
@@ -8,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Looks at a node's files before Cassandra does, and leaves only those that it can start on and answer from.
  *
- * <p>The SSTables' data is read only on a disk that is known to be damaged. On any other, reads check it as they go.
+ * <p>The SSTables' data is read only where there is a sign of damage. Otherwise reads check it as they go.
  */
 public final class DiskCheck {
     private static final Logger LOG = LoggerFactory.getLogger(DiskCheck.class);
@@ -34,13 +37,15 @@ public final class DiskCheck {
 
     private final Path dataDir;
     private final DiskContinuityMarker pulse;
+    private final CommitLogProgress progress;
     private final Quarantine quarantine;
     private final boolean hasPeers;
 
     /** @param hasPeers whether the ring has any other node, from which to get what a damaged file held */
-    public DiskCheck(Path dataDir, DiskContinuityMarker pulse, boolean hasPeers) {
+    public DiskCheck(Path dataDir, DiskContinuityMarker pulse, CommitLogProgress progress, boolean hasPeers) {
         this.dataDir = dataDir;
         this.pulse = pulse;
+        this.progress = progress;
         this.quarantine = new Quarantine(dataDir);
         this.hasPeers = hasPeers;
     }
@@ -55,6 +60,7 @@ public final class DiskCheck {
             forgetUnfinishedCompactions();
             setAsideBadSSTables();
             setAsideCommitLogWithoutSchema();
+            forgetTheRing();
         }
         forgetChecksumsOfDeletedSSTables();
         return damaged ? DiskState.DAMAGED : judged;
@@ -62,7 +68,7 @@ public final class DiskCheck {
 
     private boolean hasDamagedCommitLog(DiskState judged) throws IOException {
         for (Path segment : segments()) {
-            CommitLogCheck.Verdict verdict = CommitLogCheck.of(segment);
+            CommitLogCheck.Verdict verdict = CommitLogCheck.of(segment, progress::syncedBytes);
             // Only a loss of power tears a section, and that leaves the disk unproven.
             if (verdict == CommitLogCheck.Verdict.DAMAGED
                     || (verdict == CommitLogCheck.Verdict.TORN && judged == DiskState.INTACT)) {
@@ -80,12 +86,20 @@ public final class DiskCheck {
             // One that was being deleted has lost its data first.
             if (checksums.isPresent()
                     && Files.exists(sstable.file(SSTableFiles.DATA))
-                    && faultIn(() -> checksums.get().verify(sstable, bytes -> {}))
-                            .isPresent()) {
+                    && (wasWrittenAgain(sstable)
+                            || faultIn(() -> checksums.get().verify(sstable, bytes -> {}))
+                                    .isPresent())) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Data that another file's has replaced can have good checksums in every chunk, so no read would notice. */
+    private boolean wasWrittenAgain(SSTableFiles sstable) throws IOException {
+        FileTime finished = Files.getLastModifiedTime(ComponentChecksums.fileFor(dataDir, sstable));
+        return Files.getLastModifiedTime(sstable.file(SSTableFiles.DATA)).compareTo(finished) > 0
+                && faultIn(() -> sstable.verifyData(bytes -> true)).isPresent();
     }
 
     private void setAsideBadSSTables() throws IOException {
@@ -115,6 +129,17 @@ public final class DiskCheck {
         if (Files.notExists(dataDir.resolve("data/system_schema"))
                 && !segments().isEmpty()) {
             quarantine.take(segments(), "commitlog", "it cannot be replayed without the schema");
+        }
+    }
+
+    /**
+     * The keyspace {@code system} may be partly gone, or another node's, whose token and host id this one would take. It
+     * holds nothing that the configuration and gossip do not give again, as they do to an empty disk.
+     */
+    private void forgetTheRing() throws IOException {
+        Path system = dataDir.resolve("data/system");
+        if (Files.exists(system)) {
+            MoreFiles.deleteRecursively(system, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
 

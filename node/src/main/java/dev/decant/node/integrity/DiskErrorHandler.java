@@ -14,6 +14,8 @@ import org.apache.cassandra.io.sstable.CorruptSSTableException;
 import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.utils.JVMStabilityInspector;
 import org.apache.cassandra.utils.NoSpamLogger;
+import java.util.stream.Stream;
+import org.apache.cassandra.schema.SchemaKeyspace;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,6 +78,17 @@ public final class DiskErrorHandler implements FSErrorHandler {
             JVMStabilityInspector.killCurrentJVM(new IOException(sstable + " is damaged, and the only copy"), false);
         } else {
             NOW_AND_THEN.error("{} is damaged, and no other node has a copy: {}", sstable, why);
+        }
+    }
+
+    /** Does not return if the start failed on a schema of which a part is missing, and other nodes have the whole. */
+    public void handleFailedStart(RuntimeException failure, Path dataDir) {
+        boolean wasReadingSchema = Stream.of(Throwables.getRootCause(failure).getStackTrace())
+                .anyMatch(frame -> frame.getClassName().equals(SchemaKeyspace.class.getName())
+                        && frame.getMethodName().equals("fetchKeyspace"));
+        if (wasReadingSchema && hasPeers) {
+            String why = Throwables.getRootCause(failure).toString();
+            restart("the schema is damaged", () -> quarantine.take(dataDir.resolve("data/system_schema"), why));
         }
     }
 

@@ -4,6 +4,12 @@ import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.decant.bulk.wire.RpcThreads;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import org.apache.cassandra.db.Keyspace;
+import org.apache.cassandra.db.compaction.CompactionManager;
+import org.apache.cassandra.db.compaction.CompactionTask;
+import org.apache.cassandra.db.compaction.OperationType;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -51,6 +57,32 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
         long rest = BETWEEN_PASSES.toMillis();
         Executors.newSingleThreadScheduledExecutor(RpcThreads.named("sstable-verifier"))
                 .scheduleWithFixedDelay(verifier::rereadAll, rest, rest, TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * For a damaged disk, before any compaction runs. Nothing vouches for the filter and indexes of an SSTable that has
+     * lost its checksums. Its data has checksums of its own, and a compaction builds the rest from that alone.
+     */
+    public static void rewriteUnchecked(Path dataDir) {
+        for (String keyspace : Schema.instance.getUserKeyspaces()) {
+            for (ColumnFamilyStore table : Keyspace.open(keyspace).getColumnFamilyStores()) {
+                finished(table).stream()
+                        .filter(reader -> lacksChecksums(dataDir, filesOf(reader)))
+                        .map(reader -> table.getTracker().tryModify(reader, OperationType.COMPACTION))
+                        .filter(Objects::nonNull)
+                        .forEach(rewrite -> new CompactionTask(table, rewrite, CompactionManager.NO_GC)
+                                .setUserDefined(true)
+                                .execute(CompactionManager.instance.active));
+            }
+        }
+    }
+
+    private static boolean lacksChecksums(Path dataDir, SSTableFiles sstable) {
+        try {
+            return ComponentChecksums.load(ComponentChecksums.fileFor(dataDir, sstable)).isEmpty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,5 +32,13 @@ class DiskGenerationsTest {
         assertThat(again.of(-8)).isEqualTo(200);
         assertThat(again.of(9)).isEqualTo(300);
         assertThat(again.of(10)).isZero();
+    }
+
+    @Test
+    void aFileThatHasGrownIsStillRead(@TempDir Path other) throws IOException {
+        Path file = other.resolve("mileage");
+        new DiskGenerations(file).raise(7, 42);
+        Files.write(file, new byte[20], StandardOpenOption.APPEND);
+        assertThat(new DiskGenerations(file).of(7)).isEqualTo(42);
     }
 }

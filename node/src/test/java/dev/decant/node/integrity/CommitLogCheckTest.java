@@ -52,8 +52,20 @@ class CommitLogCheckTest {
         assertThat(verdict(log)).isEqualTo(Verdict.DAMAGED);
     }
 
+    @Test
+    void aSegmentThatEndsBeforeWhatWasSyncedIsTorn() throws IOException {
+        new CommitLogProgress(folder).note(5, END);
+        assertThat(verdict(segment())).isEqualTo(Verdict.WHOLE);
+        for (int kept = 0; kept < END; kept++) {
+            byte[] cut = Arrays.copyOf(segment(), kept);
+            assertThat(verdict(cut)).as("cut at %d", kept).isEqualTo(Verdict.TORN);
+            assertThat(verdict(Arrays.copyOf(cut, END + 100))).as("zeroed from %d", kept).isEqualTo(Verdict.TORN);
+        }
+    }
+
     private Verdict verdict(byte[] log) throws IOException {
-        return CommitLogCheck.of(Files.write(folder.resolve("CommitLog-8-5.log"), log));
+        Path segment = Files.write(folder.resolve("CommitLog-8-5.log"), log);
+        return CommitLogCheck.of(segment, new CommitLogProgress(folder)::syncedBytes);
     }
 
     /** Three sections of two entries. */

@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -67,6 +69,16 @@ class DiskCheckTest {
     }
 
     @Test
+    void dataThatWasWrittenAfterItsChecksumsIsReadOnAnyDisk() throws IOException {
+        Path data = sstable("hot", 1).file("Data.db");
+        FileTime later = FileTime.from(Instant.now().plusSeconds(1));
+        Files.setLastModifiedTime(data, later);
+        assertThat(check(DiskState.INTACT)).isEqualTo(DiskState.INTACT);
+        Files.setLastModifiedTime(Files.writeString(data, "another file's rows"), later);
+        assertThat(check(DiskState.INTACT)).isEqualTo(DiskState.DAMAGED);
+    }
+
+    @Test
     void checksumsThatAreDamagedThemselvesCostNoSSTable() throws IOException {
         SSTableFiles sstable = sstable("hot", 1);
         Path checksums = ComponentChecksums.fileFor(disk, sstable);
@@ -108,7 +120,7 @@ class DiskCheckTest {
     void aRingsOnlyNodeDoesNotStartWithoutItsOnlyCopy() throws IOException {
         SSTableFiles only = sstable("hot", 1);
         flipFirstByte(only.file("Filter.db"));
-        assertThatThrownBy(() -> new DiskCheck(disk, DiskContinuityMarker.of(disk, run), false).run(DiskState.INTACT))
+        assertThatThrownBy(() -> check(DiskState.INTACT, false))
                 .hasMessageContaining("no other node has a copy");
         assertThat(only.file("Data.db")).exists();
     }
@@ -122,7 +134,11 @@ class DiskCheckTest {
     }
 
     private DiskState check(DiskState judged) throws IOException {
-        return new DiskCheck(disk, DiskContinuityMarker.of(disk, run), true).run(judged);
+        return check(judged, true);
+    }
+
+    private DiskState check(DiskState judged, boolean hasPeers) throws IOException {
+        return new DiskCheck(disk, DiskContinuityMarker.of(disk, run), new CommitLogProgress(run), hasPeers).run(judged);
     }
 
     private SSTableFiles sstable(String keyspace, int id) throws IOException {

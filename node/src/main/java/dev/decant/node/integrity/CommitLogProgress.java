@@ -1,0 +1,74 @@
+package dev.decant.node.integrity;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.decant.bulk.wire.RpcThreads;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.apache.cassandra.db.commitlog.CommitLog;
+import org.apache.cassandra.db.commitlog.CommitLogSegment;
+import org.apache.cassandra.utils.FBUtilities;
+
+/**
+ * How far each segment of the commit log has been synced, noted apart from the data. A segment whose end was cut off or
+ * zeroed, or an older copy of it, looks just like one that was never written further.
+ */
+public final class CommitLogProgress {
+    /** Ids are consecutive, and the largest commit log has a quarter as many segments. */
+    private static final int SLOTS = 1024;
+
+    private static final long NOTE_MILLIS = 10;
+
+    /** Each is the low half of an id and an offset, in one store, so that a kill cannot part them. */
+    private final ByteBuffer slots;
+
+    public CommitLogProgress(Path runDir) throws IOException {
+        try (FileChannel file = FileChannel.open(runDir.resolve("commitlog"), CREATE, READ, WRITE)) {
+            slots = file.map(FileChannel.MapMode.READ_WRITE, 0, SLOTS * Long.BYTES);
+        }
+    }
+
+    /** From now until the process ends. */
+    public void follow(CommitLog log) {
+        Field synced = FBUtilities.getProtectedField(CommitLogSegment.class, "lastSyncedOffset");
+        // A full segment counts as synced to the end of its file, which is past its last entry.
+        Field end = FBUtilities.getProtectedField(CommitLogSegment.class, "endOfBuffer");
+        Runnable note = () -> {
+            for (CommitLogSegment segment : log.segmentManager.getActiveSegments()) {
+                note(segment.id, Math.min(read(synced, segment), read(end, segment)));
+            }
+        };
+        note.run();
+        Executors.newSingleThreadScheduledExecutor(RpcThreads.named("commitlog-progress"))
+                .scheduleWithFixedDelay(note, NOTE_MILLIS, NOTE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    void note(long segment, int syncedBytes) {
+        slots.putLong(slotOf(segment), segment << Integer.SIZE | syncedBytes);
+    }
+
+    /** At least so many. Zero for a segment of which nothing is known. */
+    int syncedBytes(long segment) {
+        long slot = slots.getLong(slotOf(segment));
+        return (int) (slot >>> Integer.SIZE) == (int) segment ? (int) slot : 0;
+    }
+
+    private static int slotOf(long segment) {
+        return Math.floorMod(segment, SLOTS) * Long.BYTES;
+    }
+
+    private static int read(Field field, CommitLogSegment segment) {
+        try {
+            return field.getInt(segment);
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}
