@@ -24,14 +24,14 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.apache.cassandra.config.CassandraRelevantProperties;
-import org.apache.cassandra.schema.Schema;
-import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.exceptions.StartupException;
 import org.apache.cassandra.gms.Gossiper;
 import org.apache.cassandra.io.util.FileUtils;
 import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.schema.Schema;
+import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.service.CassandraDaemon;
 import org.apache.cassandra.service.StorageProxy;
 import org.apache.cassandra.utils.FBUtilities;
@@ -58,7 +58,8 @@ final class EmbeddedCassandra extends CassandraDaemon {
     }
 
     /** Replays the commit log and joins gossip. The node takes writes, but answers neither reads nor clients. */
-    static EmbeddedCassandra joinRing(NodeConfig config, DiskState disk, DiskErrorHandler errors, ChangeLogFolder changeLog) {
+    static EmbeddedCassandra joinRing(
+            NodeConfig config, DiskState disk, DiskErrorHandler errors, ChangeLogFolder changeLog) {
         EmbeddedCassandra daemon = new EmbeddedCassandra(config, disk, errors, changeLog);
         daemon.activate();
         SSTableVerifier.start(config.dataDir(), errors);

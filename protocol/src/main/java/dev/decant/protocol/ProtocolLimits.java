@@ -9,12 +9,7 @@ public interface ProtocolLimits {
         return Duration.ofMillis(500);
     }
 
-    /** A server that could not read the invalidation log for this long distrusts its whole cache. */
-    default Duration longLapse() {
-        return Duration.ofSeconds(60);
-    }
-
-    /** How long announcements, and the rows of runs that have gone quiet, are kept. Far longer than a long lapse. */
+    /** How long announcements, and the rows of runs that have gone quiet, are kept. */
     default Duration logKeep() {
         return Duration.ofMinutes(10);
     }

@@ -5,18 +5,18 @@ import com.google.common.util.concurrent.RateLimiter;
 import dev.decant.bulk.wire.RpcThreads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Objects;
-import org.apache.cassandra.db.Keyspace;
-import org.apache.cassandra.db.compaction.CompactionManager;
-import org.apache.cassandra.db.compaction.CompactionTask;
-import org.apache.cassandra.db.compaction.OperationType;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.Keyspace;
+import org.apache.cassandra.db.compaction.CompactionManager;
+import org.apache.cassandra.db.compaction.CompactionTask;
+import org.apache.cassandra.db.compaction.OperationType;
 import org.apache.cassandra.db.lifecycle.SSTableSet;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.notifications.INotification;
@@ -79,7 +79,8 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
 
     private static boolean lacksChecksums(Path dataDir, SSTableFiles sstable) {
         try {
-            return ComponentChecksums.load(ComponentChecksums.fileFor(dataDir, sstable)).isEmpty();
+            return ComponentChecksums.load(ComponentChecksums.fileFor(dataDir, sstable))
+                    .isEmpty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -59,7 +59,9 @@ class CommitLogCheckTest {
         for (int kept = 0; kept < END; kept++) {
             byte[] cut = Arrays.copyOf(segment(), kept);
             assertThat(verdict(cut)).as("cut at %d", kept).isEqualTo(Verdict.TORN);
-            assertThat(verdict(Arrays.copyOf(cut, END + 100))).as("zeroed from %d", kept).isEqualTo(Verdict.TORN);
+            assertThat(verdict(Arrays.copyOf(cut, END + 100)))
+                    .as("zeroed from %d", kept)
+                    .isEqualTo(Verdict.TORN);
         }
     }
 

@@ -120,8 +120,7 @@ class DiskCheckTest {
     void aRingsOnlyNodeDoesNotStartWithoutItsOnlyCopy() throws IOException {
         SSTableFiles only = sstable("hot", 1);
         flipFirstByte(only.file("Filter.db"));
-        assertThatThrownBy(() -> check(DiskState.INTACT, false))
-                .hasMessageContaining("no other node has a copy");
+        assertThatThrownBy(() -> check(DiskState.INTACT, false)).hasMessageContaining("no other node has a copy");
         assertThat(only.file("Data.db")).exists();
     }
 
@@ -138,7 +137,8 @@ class DiskCheckTest {
     }
 
     private DiskState check(DiskState judged, boolean hasPeers) throws IOException {
-        return new DiskCheck(disk, DiskContinuityMarker.of(disk, run), new CommitLogProgress(run), hasPeers).run(judged);
+        return new DiskCheck(disk, DiskContinuityMarker.of(disk, run), new CommitLogProgress(run), hasPeers)
+                .run(judged);
     }
 
     private SSTableFiles sstable(String keyspace, int id) throws IOException {

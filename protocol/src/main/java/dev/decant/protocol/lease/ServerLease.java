@@ -118,12 +118,11 @@ public final class ServerLease {
         if (renewed.isPresent() && !holds()) {
             ports.events().record(Event.LEASE_LAPSED, run, "");
         }
-        // A whole log may have appeared and been erased meanwhile, and left no gap to see.
-        boolean longLapse = renewed.filter(
-                        last -> last.isWithin(settings.limits().longLapse(), ports.loop()))
-                .isEmpty();
-        if (longLapse && Safeguard.FLUSH_AFTER_LAPSE.holds()) {
-            cache.markAllStale("after a long lapse");
+        // A log may have appeared meanwhile and left no gap to see: erased for its age, or lost with the site's disks.
+        boolean keptUp =
+                holds() && renewed.get().isWithin(settings.limits().logKeep().dividedBy(2), ports.loop());
+        if (!keptUp && Safeguard.FLUSH_AFTER_LAPSE.holds()) {
+            cache.markAllStale("after a lapse");
         }
         renewed = Optional.of(noted);
         CompletableFuture<Void> waiting = nextRenewal;

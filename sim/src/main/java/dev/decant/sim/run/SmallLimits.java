@@ -13,7 +13,6 @@ import java.time.Duration;
  */
 record SmallLimits(
         Duration heartbeat,
-        Duration longLapse,
         Duration logKeep,
         int logBacklog,
         int tablesPerAnnouncement,
@@ -40,7 +39,6 @@ record SmallLimits(
         boolean eagerPolls = random.chance(0.05);
         return new SmallLimits(
                 ofMillis(random.oneOf(500, 1000, 1000)),
-                lease.multipliedBy(3).dividedBy(2),
                 lease.multipliedBy(3),
                 random.oneOf(2, real.logBacklog()),
                 random.oneOf(1, real.tablesPerAnnouncement()),

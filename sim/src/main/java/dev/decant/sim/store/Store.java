@@ -122,6 +122,11 @@ public final class Store {
         replication.replayHints();
     }
 
+    /** Every replica of the site loses its disk. What the site keeps for itself alone, no other can give back. */
+    public void loseSitePartitions(int site) {
+        sitePartitions.get(site).clear();
+    }
+
     public boolean hasParked() {
         return !parked.isEmpty();
     }

@@ -32,6 +32,7 @@ record Faults(StoryWorld stage, Traps traps) {
                 IntStream.range(0, words.number("replicas", 1))
                         .forEach(replica ->
                                 store.ring(words.word(1)).logs().restart(stage.site(words.after("in")), replica));
+            case "lose-site-catalog" -> store.loseSitePartitions(stage.site(words.after("in")));
             case "silence" -> eachLog(words, (logs, site, node) -> logs.setSilent(site, node, true));
             case "overflow" -> eachLog(words, NodeLogs::trim);
             case "heal" -> store.heal();

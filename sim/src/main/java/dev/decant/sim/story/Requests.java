@@ -72,7 +72,13 @@ final class Requests {
         Duration retain = words.duration("retain", Duration.ZERO);
         return switch (words.verb()) {
             case "create" ->
-                ok(role.tables().create(TABLE, placementIn(words), shardsIn(words), words.option("key"), BY));
+                ok(role.tables()
+                        .create(
+                                words.option("named").orElse(TABLE),
+                                placementIn(words),
+                                shardsIn(words),
+                                words.option("key"),
+                                BY));
             case "add" -> ok(role.plans().placements().add(new Placement(words.word(1), false, false)));
             case "drop" -> ok(role.tables().delete(tableIn(words), retain, BY));
             case "table" -> role.tables().describe(TABLE).thenApply(Requests::describe);
