@@ -13,15 +13,16 @@ info:
     Writes to documents and `POST /v1/tokens` take effect each time that they are sent, and so refuse an `Idempotency-Key`.
 
     Every answer names its site in `Decant-Site` and its request in `X-Request-Id`. A request that sends `Decant-Site` is refused by the servers of any other site.
+servers: [{url: /, description: The server that serves this file.}]
 security: [{token: []}]
 tags:
   - {name: Documents, description: "Within a site, a write gets a greater version than any acknowledged or read there before it began, and reads never go back."}
-  - {name: Tables}
+  - {name: Tables, description: "A table has a placement and a shard count, and a move changes either."}
   - {name: Moves, description: "A cancel and a rollback are moves too. From `expired` on, a move's state speaks of the old copy."}
-  - {name: Batches}
-  - {name: Repairs}
-  - {name: Access}
-  - {name: Watching}
+  - {name: Batches, description: "Plans, the batches of moves that they make, and the placements that tables move between."}
+  - {name: Repairs, description: "Sites converge unasked. A repair says when they have."}
+  - {name: Access, description: "Tokens, and the record of what operators did."}
+  - {name: Watching, description: "Health, traffic and storage nodes."}
 
 paths:
   /v1/tables/{table}/docs/{key}:
@@ -31,6 +32,7 @@ paths:
       - $ref: "#/components/parameters/tableId"
     get:
       tags: [Documents]
+      operationId: getDocument
       summary: Get a document, byte for byte
       x-role: reader
       parameters:
@@ -42,31 +44,37 @@ paths:
         "200":
           description: The document.
           headers: {ETag: {description: "Its version, in quotes.", schema: {type: string}}}
-          content: {application/json: {schema: {type: object}}}
-        default: {$ref: "#/components/responses/Problem"}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
     put:
       tags: [Documents]
+      operationId: putDocument
       summary: Put a document
       x-role: writer
       requestBody:
         required: true
         description: One JSON object in UTF-8, of at most 1 MiB.
-        content: {application/json: {schema: {type: object}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}
       responses:
         "200": {$ref: "#/components/responses/Written"}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
     delete:
       tags: [Documents]
+      operationId: deleteDocument
       summary: Delete a document, whether or not it exists
       x-role: writer
       responses:
         "200": {$ref: "#/components/responses/Written"}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/tables/{table}/docs:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:
       tags: [Documents]
+      operationId: scanDocuments
       summary: Scan a table, or one segment of it
       description: A key that exists throughout appears exactly once, as fresh as a get. Cursors and segments stay good on any server, through any number of moves. A cursor is good only for the table that gave it, and for no later one of that name.
       x-role: reader
@@ -92,13 +100,15 @@ paths:
                     items:
                       type: object
                       required: [key, version, doc]
-                      properties: {key: {type: string}, version: {$ref: "#/components/schemas/Version"}, doc: {type: [object, string], description: A string only with `exact`.}}
+                      properties: {key: {type: string}, version: {$ref: "#/components/schemas/Version"}, doc: {oneOf: [{$ref: "#/components/schemas/Document"}, {type: string}], description: A string only with `exact`.}}
                   cursor: {$ref: "#/components/schemas/Cursor"}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/batch:
     post:
       tags: [Documents]
+      operationId: executeOps
       summary: Get, put and delete many documents
       description: At most 1,000 ops and 16 MiB. Not atomic. An invalid op fails alone, and ops on one key apply in order. A put or delete takes a writer. A restore takes an operator, and stores a document with the version that it had, unless its key has a greater one.
       x-role: reader
@@ -121,7 +131,7 @@ paths:
                       table: {type: string}
                       tableId: {$ref: "#/components/schemas/TableId"}
                       key: {type: string}
-                      doc: {type: [object, string], description: "An object for a put. For a restore, a string as an `exact` scan gave it."}
+                      doc: {oneOf: [{$ref: "#/components/schemas/Document"}, {type: string}], description: "An object for a put. For a restore, a string as an `exact` scan gave it."}
                       version: {$ref: "#/components/schemas/Version", description: Only for a restore.}
       responses:
         "200":
@@ -140,14 +150,16 @@ paths:
                       properties:
                         status: {type: integer}
                         version: {$ref: "#/components/schemas/Version"}
-                        doc: {type: object}
+                        doc: {$ref: "#/components/schemas/Document"}
                         code: {$ref: "#/components/schemas/Code"}
                         detail: {type: string}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/tables:
     get:
       tags: [Tables]
+      operationId: listTables
       summary: List tables, by name
       x-role: reader
       parameters:
@@ -165,19 +177,23 @@ paths:
                 properties:
                   tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
                   cursor: {$ref: "#/components/schemas/Cursor"}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/tables/{table}:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:
       tags: [Tables]
+      operationId: getTable
       summary: Describe a table, as this server sees it
       x-role: reader
       responses:
         "200": {$ref: "#/components/responses/Table"}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
     put:
       tags: [Tables]
+      operationId: createTable
       summary: Create a table
       description: It is usable on a server once that server shows its `primary`. `200` if it is there with that shape already, and `409` if with another.
       x-role: operator
@@ -187,16 +203,15 @@ paths:
         required: true
         content:
           application/json:
-            schema:
-              type: object
-              required: [placement, shards]
-              properties: {placement: {type: string}, shards: {$ref: "#/components/schemas/Shards"}}
+            schema: {$ref: "#/components/schemas/Shape"}
       responses:
         "200": {$ref: "#/components/responses/Table"}
         "202": {$ref: "#/components/responses/Table"}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
     delete:
       tags: [Tables]
+      operationId: deleteTable
       summary: Delete a table
       description: The name can be used again once it is not found. The new table starts empty.
       x-role: operator
@@ -207,12 +222,14 @@ paths:
         "202":
           description: The deletion has begun.
           content: {application/json: {schema: {type: object, required: [name, retain], properties: {name: {type: string}, retain: {$ref: "#/components/schemas/Duration"}}}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/tables/{table}/deleted:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:
       tags: [Tables]
+      operationId: listDeletedTables
       summary: List the deleted tables of this name that can still be scanned
       x-role: operator
       responses:
@@ -235,12 +252,14 @@ paths:
                         deletedAt: {type: string, format: date-time}
                         deletedBy: {type: string}
                         retain: {$ref: "#/components/schemas/Duration"}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/tables/{table}/moves:
     parameters: [{$ref: "#/components/parameters/table"}]
     post:
       tags: [Moves]
+      operationId: startMove
       summary: Start a move
       description: The placement or the shards must differ from the primary's. `409` while the server knows of a move of this table that is not yet promoted.
       x-role: operator
@@ -259,22 +278,26 @@ paths:
                 hold: {type: boolean, description: Stop at consistent until promoted by hand.}
       responses:
         "202": {$ref: "#/components/responses/Move"}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/tables/{table}/moves/{id}:
     parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/id"}]
     get:
       tags: [Moves]
+      operationId: getMove
       summary: Describe a move, for at least 30 days after it ended
       x-role: reader
       responses:
         "200": {$ref: "#/components/responses/Move"}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/tables/{table}/moves/{id}/cancel:
     parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/id"}]
     post:
       tags: [Moves]
+      operationId: cancelMove
       summary: Cancel a move, or roll it back
       description: Starts a new move, back to the storage that was primary before this one. Before promotion the abandoned copy is purged at once. `409` once the old copy has expired.
       x-role: operator
@@ -282,52 +305,62 @@ paths:
         - {name: Idempotency-Key, in: header, description: "A move that was undone gets `409` once a new move has been ordered. With any key, so does one whose undoing was rolled back: then no late repeat does harm.", schema: {type: string}}
       responses:
         "202": {$ref: "#/components/responses/Move"}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/tables/{table}/moves/{id}/promote:
     parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/id"}]
     post:
       tags: [Moves]
+      operationId: promoteMove
       summary: Let a held move go on to promotion
       x-role: operator
       responses:
         "202": {$ref: "#/components/responses/Move"}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/tables/{table}/moves/{id}/expire:
     parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/id"}]
     post:
       tags: [Moves]
+      operationId: expireMove
       summary: Give up the rollback, and have the old copy erased now
       description: Ends the wait for `retain`. Every site still confirms each later step. `409` until the move is promoted.
       x-role: operator
       responses:
         "202": {$ref: "#/components/responses/Move"}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/tables/{table}/moves/{id}/pause:
     parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/id"}]
     post:
       tags: [Moves]
+      operationId: pauseMove
       summary: Pause a move
       x-role: operator
       responses:
         "202": {$ref: "#/components/responses/Move"}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/tables/{table}/moves/{id}/resume:
     parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/id"}]
     post:
       tags: [Moves]
+      operationId: resumeMove
       summary: Resume a paused move
       x-role: operator
       responses:
         "202": {$ref: "#/components/responses/Move"}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/moves:
     get:
       tags: [Moves]
+      operationId: listMoves
       summary: List the moves of all tables
       x-role: reader
       parameters:
@@ -346,11 +379,13 @@ paths:
                 properties:
                   moves: {type: array, items: {$ref: "#/components/schemas/Move"}}
                   cursor: {$ref: "#/components/schemas/Cursor"}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/plans:
     post:
       tags: [Batches]
+      operationId: proposePlan
       summary: Propose a plan
       description: Measures every table, and changes nothing.
       x-role: operator
@@ -369,20 +404,24 @@ paths:
         "200":
           description: A plan file to read, edit and apply.
           content: {application/json: {schema: {type: object, required: [plan, moves, bytes, seconds], properties: {plan: {type: string}, moves: {type: integer}, bytes: {type: integer}, seconds: {type: integer}}}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/batches:
     get:
       tags: [Batches]
+      operationId: listBatches
       summary: List batches
       x-role: reader
       responses:
         "200":
           description: The latest first.
           content: {application/json: {schema: {type: object, required: [batches], properties: {batches: {type: array, items: {$ref: "#/components/schemas/Batch"}}}}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
     post:
       tags: [Batches]
+      operationId: applyPlan
       summary: Apply a plan
       description: The same plan gives the same batch. If any line is bad nothing starts, and the problem lists them as `problems`.
       x-role: operator
@@ -402,68 +441,80 @@ paths:
         "202":
           description: The batch.
           content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/batches/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
       tags: [Batches]
+      operationId: getBatch
       summary: Describe a batch
       x-role: reader
       responses:
         "200":
           description: The batch.
           content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/batches/{name}/pause:
     parameters: [{$ref: "#/components/parameters/name"}]
     post:
       tags: [Batches]
+      operationId: pauseBatch
       summary: Pause a batch
       x-role: operator
       responses:
         "202":
           description: The batch.
           content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/batches/{name}/resume:
     parameters: [{$ref: "#/components/parameters/name"}]
     post:
       tags: [Batches]
+      operationId: resumeBatch
       summary: Resume a batch
       x-role: operator
       responses:
         "202":
           description: The batch.
           content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/batches/{name}/cancel:
     parameters: [{$ref: "#/components/parameters/name"}]
     post:
       tags: [Batches]
+      operationId: cancelBatch
       summary: Cancel the moves of a batch that are not yet promoted
       x-role: operator
       responses:
         "202":
           description: The batch.
           content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/pace:
     get:
       tags: [Batches]
+      operationId: getPace
       summary: Show the cap on copying
       x-role: reader
       responses:
         "200":
           description: The cap.
           content: {application/json: {schema: {$ref: "#/components/schemas/Pace"}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
     put:
       tags: [Batches]
+      operationId: setPace
       summary: Cap all copying in each site
       x-role: operator
       requestBody:
@@ -474,23 +525,27 @@ paths:
         "200":
           description: The cap.
           content: {application/json: {schema: {$ref: "#/components/schemas/Pace"}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/placements:
     get:
       tags: [Batches]
+      operationId: listPlacements
       summary: List placements
       x-role: reader
       responses:
         "200":
           description: With what they hold.
           content: {application/json: {schema: {type: object, required: [placements], properties: {placements: {type: array, items: {$ref: "#/components/schemas/Placement"}}}}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/placements/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     put:
       tags: [Batches]
+      operationId: addPlacement
       summary: Add a placement
       description: Makes its keyspace, on a ring that the servers' configuration names. Needs every site.
       x-role: operator
@@ -507,20 +562,24 @@ paths:
         "202":
           description: Every server can use it.
           content: {application/json: {schema: {$ref: "#/components/schemas/Placement"}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
     delete:
       tags: [Batches]
+      operationId: removePlacement
       summary: Remove a drained placement
       x-role: operator
       responses:
         "202":
           description: It takes no more tables.
           content: {application/json: {schema: {$ref: "#/components/schemas/Placement"}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/repairs:
     post:
       tags: [Repairs]
+      operationId: startRepair
       summary: Start a repair
       description: When it is done, what was acknowledged in any site before it began is readable in every site.
       x-role: operator
@@ -532,32 +591,38 @@ paths:
         "202":
           description: The repair has begun.
           content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/repairs/{id}:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
       tags: [Repairs]
+      operationId: getRepair
       summary: Describe a repair
       x-role: reader
       responses:
         "200":
           description: The repair.
           content: {application/json: {schema: {type: object, required: [state], properties: {state: {enum: [running, done, failed]}}}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/tokens:
     get:
       tags: [Access]
+      operationId: listTokens
       summary: List tokens
       x-role: operator
       responses:
         "200":
           description: All of them, revoked ones too.
           content: {application/json: {schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}}}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
     post:
       tags: [Access]
+      operationId: issueToken
       summary: Issue a token
       description: It works at once in every site within reach. `409 token-exists` if a valid token has the name.
       x-role: operator
@@ -575,22 +640,26 @@ paths:
                 expiresIn: {type: string, pattern: "^[0-9.]+(ms|s|m|h|d)$", description: "At most 366d. Left out, it never expires."}
       responses:
         "201": {$ref: "#/components/responses/Token"}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/tokens/{id}:
     parameters: [{$ref: "#/components/parameters/id"}]
     delete:
       tags: [Access]
+      operationId: revokeToken
       summary: Revoke a token, for good
       description: Every server of a site refuses it at most 10 seconds after that site has heard.
       x-role: operator
       responses:
         "200": {$ref: "#/components/responses/Token"}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/audit:
     get:
       tags: [Access]
+      operationId: listAuditEntries
       summary: List operators' actions, newest first
       x-role: operator
       parameters:
@@ -621,11 +690,13 @@ paths:
                         status: {type: [integer, "null"], description: Null if nobody knows how it ended.}
                         requestId: {type: string}
                         server: {type: string}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/nodes:
     get:
       tags: [Watching]
+      operationId: listNodes
       summary: List the storage nodes of every site
       description: Of the rings that run Decant's own nodes. A node that has been silent for 12 s is down, also if it is only cut off from this site.
       x-role: reader
@@ -639,11 +710,13 @@ paths:
                 required: [nodes]
                 properties:
                   nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /v1/status:
     get:
       tags: [Watching]
+      operationId: getStatus
       summary: Show sites, placements and the last seconds' traffic
       description: A token with a prefix gets only the names of sites and placements, and the age of each site's news.
       x-role: reader
@@ -651,34 +724,41 @@ paths:
         "200":
           description: As this server's site has heard it.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /metrics:
     get:
       tags: [Watching]
+      operationId: getMetrics
       summary: This process's metrics, for Prometheus
       x-role: reader
       responses:
         "200": {description: The text format., content: {text/plain: {schema: {type: string}}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /healthz:
     get:
       tags: [Watching]
+      operationId: getHealth
       summary: Whether the process is alive
       security: []
       responses:
         "200": {description: It is., content: {application/json: {schema: {type: object}}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
   /readyz:
     get:
       tags: [Watching]
+      operationId: getReadiness
       summary: Whether it holds its lease, and is not stopping
       security: []
       responses:
         "200": {description: It does., content: {application/json: {schema: {type: object}}}}
-        default: {$ref: "#/components/responses/Problem"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
 
 components:
   securitySchemes:
@@ -711,6 +791,7 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
 
   schemas:
+    Document: {type: object, additionalProperties: true}
     Version: {type: string, description: "Versions of one key compare as plain strings, and the greater wins."}
     TableId: {type: string, description: Tells a table from others that have had its name. No move changes it.}
     Cursor: {type: [string, "null"], description: Only null ends a listing.}
@@ -718,6 +799,10 @@ components:
     Duration: {type: string, pattern: "^[0-9.]+(ms|s|m|h|d)$", default: 24h}
     Role: {enum: [reader, writer, operator]}
     State: {enum: [queued, created, mirroring, copied, consistent, promoted, expired, dropped, purged, superseded]}
+    Shape:
+      type: object
+      required: [placement, shards]
+      properties: {placement: {type: string}, shards: {$ref: "#/components/schemas/Shards"}}
     Storage:
       type: object
       required: [id, placement, ring, shards]
@@ -836,6 +921,7 @@ components:
               processes:
                 type: array
                 items:
+                  type: object
                   allOf: [{$ref: "#/components/schemas/Traffic"}]
                   required: [name, role, url, ready, ageSeconds]
                   properties: {name: {type: string}, role: {enum: [server, mover]}, url: {type: string}, ready: {type: boolean}, ageSeconds: {type: number}}
@@ -850,14 +936,14 @@ components:
           type: object
           description: All but `purged`, which counts among the promoted, add up to the total.
           required: [total, waiting, moving, promoted, purged, cancelled, refused]
-          additionalProperties: {type: integer}
+          properties: {total: {type: integer}, waiting: {type: integer}, moving: {type: integer}, promoted: {type: integer}, purged: {type: integer}, cancelled: {type: integer}, refused: {type: integer}}
         progress: {type: object, properties: {bytes: {type: integer}, totalBytes: {type: integer}, fraction: {type: number}}}
         etaSeconds: {type: [integer, "null"]}
         waitingFor: {type: [string, "null"]}
         problems:
           type: array
           description: The first lines that were refused after it began.
-          items: {type: object, properties: {line: {type: integer}, message: {type: string}}}
+          items: {$ref: "#/components/schemas/LineProblem"}
     Preview:
       type: object
       required: [name, applied, bytes, seconds, moves]
@@ -868,7 +954,7 @@ components:
         seconds: {type: integer}
         moves:
           type: array
-          items: {type: object, properties: {line: {type: integer}, table: {type: string}, from: {type: object}, to: {type: object}, bytes: {type: integer}}}
+          items: {type: object, properties: {line: {type: integer}, table: {type: string}, from: {$ref: "#/components/schemas/Shape"}, to: {$ref: "#/components/schemas/Shape"}, bytes: {type: integer}}}
     Pace:
       type: object
       properties: {maxBytesPerSecond: {type: [integer, "null"], description: Null for no cap.}}
@@ -892,10 +978,12 @@ components:
         status: {type: integer}
         code: {$ref: "#/components/schemas/Code"}
         detail: {type: string, description: What to change.}
+        problems: {type: array, items: {$ref: "#/components/schemas/LineProblem"}, description: Only with `bad-plan`.}
+    LineProblem: {type: object, properties: {line: {type: integer}, message: {type: string}}}
     Code:
       description: Stable. New ones may be added.
       oneOf:
-        - {pattern: "^invalid-", title: "400", description: "The part that the code names is not well formed: `invalid-table`, `-key`, `-document`, `-body`, `-op`, `-query`, `-cursor`, `-limit`, `-segment`, `-shards` and so on."}
+        - {type: string, pattern: "^invalid-", title: "400", description: "The part that the code names is not well formed: `invalid-table`, `-key`, `-document`, `-body`, `-op`, `-query`, `-cursor`, `-limit`, `-segment`, `-shards` and so on."}
         - {const: malformed-request, title: "400", description: It is not HTTP/1.1.}
         - {const: unsupported-condition, title: "400", description: "Sites take writes with no consensus, so a condition such as `If-Match` cannot be kept."}
         - {const: unsupported-header, title: "400", description: The call cannot do what a header asks for.}

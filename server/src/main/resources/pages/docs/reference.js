@@ -50,7 +50,7 @@ function call(path, method, operation) {
       row('', element('code', {}, it.name), `${sketch(it.schema)}, in the ${it.in}`, prose(it.description)))),
     operation.requestBody && message('Body', operation.requestBody),
     Object.entries(operation.responses)
-      .filter(([status]) => status !== 'default')
+      .filter(([status]) => !status.endsWith('XX'))
       .flatMap(([status, response]) => message(status, response)));
 }
 

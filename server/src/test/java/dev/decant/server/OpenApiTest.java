@@ -61,6 +61,15 @@ class OpenApiTest {
         }
     }
 
+    @Test
+    void namesEveryOperationForGeneratedClients() {
+        assertThat(file.get("paths").findParents("responses"))
+                .extracting(operation -> operation.path("operationId").asText())
+                .isNotEmpty()
+                .allMatch(id -> id.matches("[a-z][A-Za-z]+"))
+                .doesNotHaveDuplicates();
+    }
+
     private List<String> queryOf(JsonNode item, JsonNode operation) {
         return Stream.of(item, operation)
                 .flatMap(it -> it.path("parameters").valueStream())
