@@ -1,7 +1,6 @@
 package dev.decant.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.decant.cli.terminal.Exit;
 import dev.decant.cli.terminal.Failures;
@@ -30,6 +29,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -45,8 +45,9 @@ import picocli.CommandLine.ScopeType;
         usageHelpWidth = 100,
         abbreviateSynopsis = true,
         sortOptions = false,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class Decant {
+    private static final List<Class<?>> NOUNS = List.of(
             StatusVerb.class,
             TableVerbs.class,
             DocVerbs.class,
@@ -70,9 +71,8 @@ import picocli.CommandLine.ScopeType;
             DoctorVerb.class,
             Lab.class,
             Completion.class,
-            HelpCommand.class,
-        })
-public final class Decant {
+            HelpCommand.class);
+
     private static final String FIRST_STEPS = """
 
             First steps:
@@ -89,15 +89,38 @@ public final class Decant {
             System.err.println("decant: an argument does not fit this locale's encoding. Try LC_ALL=C.UTF-8");
             System.exit(Exit.USAGE.code());
         }
-        System.exit(commandLine()
+        int exit = commandLine(args)
                 .setOut(new PrintWriter(System.out, true, UTF_8))
                 .setErr(new PrintWriter(System.err, true, UTF_8))
-                .execute(args));
+                .execute(args);
+        stopHttpClients();
+        System.exit(exit);
     }
 
-    static CommandLine commandLine() {
+    /** The JVM waits 0.3 s at its exit for any thread in native code, and Java 17's HttpClient has no close(). */
+    private static void stopHttpClients() {
+        Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().matches("HttpClient-\\d+-SelectorManager"))
+                .forEach(Thread::interrupt);
+    }
+
+    /** Building every verb takes half a second. Only help, completion and a mistyped noun need them all. */
+    private static List<Class<?>> nounsFor(String... args) {
+        List<Class<?>> named = NOUNS.stream()
+                .filter(noun -> noun != HelpCommand.class && noun != Completion.class)
+                .filter(noun -> args.length > 0
+                        && args[0].equals(noun.getAnnotation(Command.class).name()))
+                .toList();
+        return named.isEmpty() ? NOUNS : named;
+    }
+
+    static CommandLine commandLine(String... args) {
         var root = new CommandLine(new Decant());
-        Lab.addWhatIsInstalled(requireNonNull(root.getSubcommands().get("lab")));
+        nounsFor(args).forEach(root::addSubcommand);
+        CommandLine lab = root.getSubcommands().get("lab");
+        if (lab != null) {
+            Lab.addWhatIsInstalled(lab);
+        }
         root.registerConverter(Duration.class, Units::parseDuration)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

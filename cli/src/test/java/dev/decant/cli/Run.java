@@ -14,7 +14,7 @@ record Run(int exit, String out, String err) {
     static Run of(String... args) {
         var out = new StringWriter();
         var err = new StringWriter();
-        int exit = Decant.commandLine()
+        int exit = Decant.commandLine(args)
                 .setOut(new PrintWriter(out, true))
                 .setErr(new PrintWriter(err, true))
                 .execute(args);

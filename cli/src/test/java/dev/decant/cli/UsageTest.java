@@ -74,6 +74,12 @@ class UsageTest {
     }
 
     @Test
+    void onlyTheNamedNounIsBuilt() {
+        assertThat(Decant.commandLine("doc", "get").getSubcommands()).containsOnlyKeys("doc");
+        assertThat(Run.of("help", "doc").exits(Exit.OK).out()).contains("decant doc get");
+    }
+
+    @Test
     void completionKnowsVerbsAndOptions() {
         assertThat(Run.of("completion").exits(Exit.OK).out()).contains("rollback", "--idempotency-key");
     }
