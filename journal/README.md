@@ -116,3 +116,4 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 ## The shape of the code
 
 - [0305](0305-layout-and-names.md) The protocol is a module of its own, and classes have plain names. It has the old and new names.
+- [0306](0306-a-command-that-starts-sooner.md) A command builds only its own verbs. It starts in half the time, which misses the aim.

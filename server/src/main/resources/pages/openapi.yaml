@@ -225,6 +225,27 @@ paths:
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
+  /v1/tables/{table}/usage:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      tags: [Tables]
+      operationId: getTableUsage
+      summary: Estimate a table's size and traffic
+      x-role: reader
+      responses:
+        "200":
+          description: The figures that plans go by.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [bytes, requestsPerSecond]
+                properties:
+                  bytes: {type: integer, description: "Of one copy in this site, before compression."}
+                  requestsPerSecond: {type: number, description: "In all sites, and up to a minute old. Each server counts only its 32 busiest tables, from 1 request a second."}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
   /v1/tables/{table}/deleted:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:
@@ -365,6 +386,7 @@ paths:
       x-role: reader
       parameters:
         - {name: state, in: query, schema: {$ref: "#/components/schemas/State"}}
+        - {name: batch, in: query, description: Only those that this batch has started., schema: {type: string}}
         - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"

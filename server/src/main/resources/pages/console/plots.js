@@ -67,7 +67,8 @@ function plot(history, series) {
     h("text", { x: LEFT, y: HEIGHT - 3 }, `${duration(seconds)} ago`),
     h("text", { x: WIDTH, y: HEIGHT - 3, "text-anchor": "end" }, "now"),
   ];
-  return h("svg.plot", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img" }, rules, times, curves);
+  const label = `A plot of the last ${duration(seconds)}`;
+  return h("svg.plot", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": label }, rules, times, curves);
 }
 
 /** A line must not bridge a time of which nothing is known. */

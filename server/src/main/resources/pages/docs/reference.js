@@ -34,7 +34,7 @@ function sketch(reference, indent = '') {
 function message(title, reference) {
   const found = follow(reference);
   const schema = bodySchema(found);
-  return [element('h4', {}, title), ...paragraphs(found.description), schema && element('pre', {}, sketch(schema))];
+  return [element('h4', {}, title), ...paragraphs(found.description), schema && element('pre', {tabIndex: 0}, sketch(schema))];
 }
 
 function call(path, method, operation) {

@@ -51,6 +51,7 @@ class CommandLineIT {
                 .contains("1,500 documents");
         assertThat(decant("doc export shop").exits(OK).out()).isEmpty();
         decant("doc import shop %s --key id", input).exits(OK);
+        assertThat(decant("table show shop").exits(OK).out()).containsPattern("about [1-9][0-9.]* kB, \\d+ requests/s");
         decant("doc put shop .. {\"extra\":true}").exits(OK);
         assertThat(decant("doc get shop .. --json")
                         .exits(OK)

@@ -81,9 +81,13 @@ class ConsoleIT {
     @Test
     void aBatchAppearsWithItsPlotsAndIsCancelled() throws IOException {
         client.tables().create("songs", "hot", 4).execute();
+        client.tables().create("poems", "hot", 4).execute();
         browser.click("Tables");
+        browser.sees("poems hot/4");
+        client.batches().apply("batch other\npoems shards=2").execute();
+        browser.sees("hot/4 → hot/2");
         browser.type("input[type=search]", "songs");
-        browser.sees("songs hot/4");
+        browser.sees("songs hot/4 0 B 0");
         browser.click("Overview");
 
         client.batches()
@@ -94,6 +98,11 @@ class ConsoleIT {
         browser.photograph("overview");
 
         browser.click("quiet-songs");
+        browser.sees("songs hot/4 → cold/4");
+        browser.stopsSeeing("poems");
+        assertThat(browser.count("section > .bar > div:not([style='width: 0%;'])"))
+                .isZero();
+        browser.photograph("batch");
         confirm("Cancel batch");
         browser.stopsSeeing("running");
         browser.stopsSeeing("cancelling");

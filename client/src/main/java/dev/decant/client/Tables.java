@@ -16,6 +16,9 @@ public final class Tables {
     /** A deleted table, whose documents can be read for as long as it is retained. */
     public record Deleted(String name, String id, String deletedAt, String deletedBy, String retain) {}
 
+    /** Estimates: the size of one copy, and the requests of all sites. */
+    public record Usage(long bytes, double requestsPerSecond) {}
+
     Tables(Transport transport) {
         this.transport = transport;
     }
@@ -31,6 +34,10 @@ public final class Tables {
 
     public Call<Table> get(String name) {
         return transport.call(Request.get("tables", name), Table.class);
+    }
+
+    public Call<Usage> usage(String name) {
+        return transport.call(Request.get("tables", name, "usage"), Usage.class);
     }
 
     public Listing<Table> list() {

@@ -4,8 +4,10 @@ import { h } from "../dom.js";
 import { ago, bytes, duration, number, percent } from "../format.js";
 import { badge, bar, card, grid, pageHeading, waitingFor } from "../parts.js";
 import { trafficPlots } from "../plots.js";
+import { loadMoves, moveGrid } from "./moves.js";
 
-const TONES = { promoted: "good", moving: "busy", cancelled: "warn", refused: "bad", waiting: "idle" };
+const TONES = { promoted: "good", moving: "second", cancelled: "warn", refused: "bad", waiting: "idle" };
+const ENDED = ["promoted", "cancelled", "refused"];
 
 export const hasEnded = (batch) => ["done", "cancelled"].includes(batch.state);
 
@@ -26,11 +28,17 @@ export const batchList = {
 };
 
 export const batchPage = {
-  load: ({ name }) => get(url`/v1/batches/${name}`),
+  load: ({ name, query }) => Promise.all([get(url`/v1/batches/${name}`), loadMoves({ ...query, batch: name })]),
 
-  render(batch, status) {
+  render([batch, page], status, { name, query }) {
     const problems = grid(batch.problems, { Line: ({ line }) => line, Reason: ({ message }) => message });
-    return [batchCard(batch), trafficPlots(status), batch.problems.length > 0 && card("Refused", null, problems)];
+    return [
+      pageHeading("Batch"),
+      batchCard(batch),
+      trafficPlots(status),
+      batch.problems.length > 0 && card("Refused", null, problems),
+      card("Moves", "those that it has started, the latest first", moveGrid(page, url`batches/${name}`, query)),
+    ];
   },
 };
 
@@ -69,4 +77,6 @@ function steering({ name, state, moves }) {
 }
 
 const link = ({ name }) => h("a", { href: url`#/batches/${name}` }, name);
-const countsBar = (moves) => bar(...Object.entries(TONES).map(([kind, tone]) => [moves[kind] / moves.total, tone]));
+
+/** Only moves that have ended fill it: all of a batch may be moving from its first second. */
+const countsBar = (moves) => bar(...ENDED.map((kind) => [moves[kind] / moves.total, TONES[kind]]));

@@ -8,11 +8,12 @@ const PAGE = 50;
 
 export const route = ({ from, to }) => `${shape(from)} → ${shape(to)}`;
 export const stateBadges = (move) => h("span.badges", badge(move.state), move.paused && badge("paused"));
+export const loadMoves = (query) => get(`/v1/moves?${new URLSearchParams({ ...query, limit: PAGE })}`);
 
 export const moveList = {
-  load: ({ query }) => get(`/v1/moves?${new URLSearchParams({ ...query, limit: PAGE })}`),
+  load: ({ query }) => loadMoves(query),
 
-  render({ moves, cursor }, status, { query }) {
+  render(page, status, { query }) {
     const filters = [undefined, "queued", ...STEPS].map((state) =>
       h(
         "a",
@@ -20,20 +21,20 @@ export const moveList = {
         state ?? "all",
       ),
     );
-    const columns = {
-      Table: ({ table, id }) => h("a", { href: url`#/tables/${table}?move=${id}` }, table),
-      Route: route,
-      State: stateBadges,
-      Copied: ({ progress: { fraction } }) => h("div.meter", bar([fraction, "busy"]), percent(fraction)),
-      "Waiting for": ({ waitingFor }) => waitingFor,
-    };
-    const none = cursor ? "None on this page." : "No such moves.";
-    return [
-      pageHeading("Moves", h("div.filters", filters)),
-      h("section.card", grid(moves, columns, none), nextPage("moves", query, cursor)),
-    ];
+    return [pageHeading("Moves", h("div.filters", filters)), h("section.card", moveGrid(page, "moves", query))];
   },
 };
+
+export function moveGrid({ moves, cursor }, section, query) {
+  const columns = {
+    Table: ({ table, id }) => h("a", { href: url`#/tables/${table}?move=${id}` }, table),
+    Route: route,
+    State: stateBadges,
+    Copied: ({ progress: { fraction } }) => h("div.meter", bar([fraction, "second"]), percent(fraction)),
+    "Waiting for": ({ waitingFor }) => waitingFor,
+  };
+  return [grid(moves, columns, cursor ? "None on this page." : "No such moves."), nextPage(section, query, cursor)];
+}
 
 export function nextPage(section, query, cursor) {
   return cursor && h("a.more", { href: `#/${section}?${new URLSearchParams({ ...query, cursor })}` }, "Next page →");

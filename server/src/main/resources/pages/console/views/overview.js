@@ -1,7 +1,7 @@
 import { get, getIfAllowed } from "../api.js";
 import { h } from "../dom.js";
 import { ago, bytes, number } from "../format.js";
-import { bar, card, grid } from "../parts.js";
+import { bar, card, grid, pageHeading } from "../parts.js";
 import { trafficPlots } from "../plots.js";
 import { batchCard, hasEnded } from "./batches.js";
 import { siteCards } from "./sites.js";
@@ -20,6 +20,7 @@ export const overview = {
   render(batches, status) {
     if (!status.traffic) return h("p.notice", "This token is only for some tables. See Tables and Moves.");
     return [
+      pageHeading("Overview"),
       h("div.stack", batches?.batches.filter((batch) => !hasEnded(batch)).map(batchCard)),
       trafficPlots(status),
       siteCards(status),

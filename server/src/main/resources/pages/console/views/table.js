@@ -3,6 +3,7 @@ import { action } from "../dialog.js";
 import { h } from "../dom.js";
 import { bytes, clock, number, percent, shape } from "../format.js";
 import { badge, bar, card, facts, grid, pageHeading, waitingFor } from "../parts.js";
+import { measure, sizeOf, trafficOf } from "../usage.js";
 import { route, stateBadges, STEPS } from "./moves.js";
 import { factHistory, timeline } from "./timeline.js";
 
@@ -18,6 +19,7 @@ export const tablePage = {
       query.move && get(url`/v1/tables/${name}/moves/${query.move}`),
       getIfAllowed(url`/v1/audit?table=${name}&limit=10`),
     ]);
+    measure([table]);
     return { table, move: chosen || table.move, audit };
   },
 
@@ -27,6 +29,7 @@ export const tablePage = {
       table.primary ? badge(shape(table.primary)) : badge("being created", "busy"),
       table.primary && !isUnderWay(table.move) && startButton(table, status.placements),
     ),
+    facts({ Size: sizeOf(table), "Requests/s": trafficOf(table) }),
     move && moveCard(move, table, status.sites),
     h("div.columns", move && factHistory(move), h("div.stack", storageCard(table), audit && auditCard(audit))),
   ],
@@ -39,7 +42,7 @@ function moveCard(move, table, sites) {
   return card(
     [route(move), stateBadges(move)],
     isLatest ? h("div.buttons", steering(move)) : latest,
-    bar([fraction, isUnderWay(move) ? "busy" : "good"]),
+    bar([fraction, isUnderWay(move) ? "second" : "good"]),
     facts({
       Copied: `${percent(fraction)}, ${number(rows)} rows, ${bytes(move.progress.bytes)}`,
       Order: `${move.kind} by ${move.orderedBy} in ${move.orderedIn}`,

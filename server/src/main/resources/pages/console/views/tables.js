@@ -2,13 +2,18 @@ import { get, url } from "../api.js";
 import { h } from "../dom.js";
 import { shape } from "../format.js";
 import { grid, pageHeading } from "../parts.js";
+import { measure, sizeOf, trafficOf } from "../usage.js";
 import { nextPage, route, stateBadges } from "./moves.js";
 
 const PAGE = 25;
 
 /** The server searches, by prefix in its sorted index of names, so the cost does not grow with the catalog. */
 export const tableSearch = {
-  load: ({ query }) => get(`/v1/tables?${new URLSearchParams({ ...query, limit: PAGE })}`),
+  async load({ query }) {
+    const page = await get(`/v1/tables?${new URLSearchParams({ ...query, limit: PAGE })}`);
+    measure(page.tables);
+    return page;
+  },
 
   render({ tables, cursor }, status, { query }) {
     const search = h("input.search", {
@@ -21,6 +26,8 @@ export const tableSearch = {
     const columns = {
       Table: ({ name }) => h("a", { href: url`#/tables/${name}` }, name),
       Primary: ({ primary }) => (primary ? shape(primary) : "being created"),
+      Size: sizeOf,
+      "Requests/s": trafficOf,
       Copies: ({ storages }) => storages.length,
       "Latest move": ({ move }) => move && route(move),
       State: ({ move }) => move && stateBadges(move),

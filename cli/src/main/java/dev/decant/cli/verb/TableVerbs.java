@@ -10,11 +10,13 @@ import dev.decant.client.Move;
 import dev.decant.client.Shape;
 import dev.decant.client.Storage;
 import dev.decant.client.Table;
+import dev.decant.client.Tables;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -72,10 +74,11 @@ public final class TableVerbs {
 
     @Command(
             aliases = {"view", "inspect"},
-            description = "Show a table's storages and its latest move.")
+            description = "Show a table's size, traffic, storages and latest move.")
     void show(
             @Parameters(paramLabel = "TABLE", description = "The table's name.") String name, @Mixin Session session) {
-        session.show(session.client().tables().get(name).execute(), TableVerbs::details);
+        Tables tables = session.client().tables();
+        session.show(tables.get(name).execute(), table -> details(table, usageOf(tables, name)));
     }
 
     @Command(description = "Delete a table. While it is retained, 'doc export --deleted' still reads it.")
@@ -150,6 +153,16 @@ public final class TableVerbs {
                                 : CompletableFuture.failedFuture(failure));
     }
 
+    /** It takes storage nodes to answer, and the rest is worth showing when they do not. */
+    private static String usageOf(Tables tables, String name) {
+        return tables.usage(name)
+                .map(it -> "about %s, %.0f requests/s".formatted(Units.bytes(it.bytes()), it.requestsPerSecond()))
+                .async()
+                .exceptionally(failure -> "unknown")
+                .completeOnTimeout("unknown", 2, TimeUnit.SECONDS)
+                .join();
+    }
+
     private static Reading creation(Table table) {
         return table.primary() != null ? Reading.of("ready") : new Reading("creating", null, "every site must confirm");
     }
@@ -164,9 +177,12 @@ public final class TableVerbs {
         return columns;
     }
 
-    private static Columns details(Table table) {
-        var columns =
-                new Columns().row("table", table.name()).row("id", table.id()).row("primary", primary(table));
+    private static Columns details(Table table, String usage) {
+        var columns = new Columns()
+                .row("table", table.name())
+                .row("id", table.id())
+                .row("primary", primary(table))
+                .row("usage", usage);
         for (Storage storage : table.storages()) {
             columns.row(
                     "storage",

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
+import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterSurveyor {
     /** A survey is reused for this many times as long as it took, which bounds what a watching console can cost. */
     private static final int REUSE = 20;
+
+    /** An estimate of one copy's size, and the requests of all sites as {@link TableUsage} counts them. */
+    public record TableLoad(long bytes, double requestsPerSecond) {}
 
     private final Ports ports;
     private final Settings settings;
@@ -62,6 +66,15 @@ public final class ClusterSurveyor {
             });
         }
         return latest;
+    }
+
+    /** Of one table, with no survey. */
+    public CompletableFuture<TableLoad> loadOf(String table) {
+        return catalog.load(table)
+                .thenCompose(facts -> sizer.size(facts.current()
+                        .flatMap(TableIncarnation::primary)
+                        .orElseThrow(() -> RequestRefused.noTable(table))))
+                .thenCombine(usage.rates(), (bytes, rates) -> new TableLoad(bytes, rates.getOrDefault(table, 0.0)));
     }
 
     private CompletableFuture<ClusterSurvey> take(TableUsage.Readings readings) {

@@ -94,17 +94,21 @@ public final class TableUsage {
     }
 
     CompletableFuture<Readings> read() {
-        Readings readings = new Readings(new HashMap<>(), new HashMap<>());
-        return MetadataReads.all(ports, RATES, limits.partitionPageLines())
-                .thenAccept(servers -> servers.forEach(line -> RecordCodec.read(
-                        line.value(),
-                        in -> in.list(it ->
-                                readings.requestsPerSecond().merge(it.text(), (double) it.number(), Double::sum)))))
-                .thenCompose(rates -> MetadataReads.all(ports, LAST_USED, limits.partitionPageLines()))
+        return rates().thenCompose(rates -> MetadataReads.all(ports, LAST_USED, limits.partitionPageLines())
                 .thenApply(uses -> {
+                    Readings readings = new Readings(rates, new HashMap<>());
                     uses.forEach(use -> readings.lastUsedMicros().put(use.key(), use.stamp()));
                     return readings;
-                });
+                }));
+    }
+
+    CompletableFuture<Map<String, Double>> rates() {
+        return MetadataReads.all(ports, RATES, limits.partitionPageLines()).thenApply(servers -> {
+            Map<String, Double> rates = new HashMap<>();
+            servers.forEach(line -> RecordCodec.read(
+                    line.value(), in -> in.list(it -> rates.merge(it.text(), (double) it.number(), Double::sum))));
+            return rates;
+        });
     }
 
     private static byte[] encode(Map<String, Long> rates) {

@@ -139,10 +139,10 @@ public final class MoveCommands {
         return steer(table, id, move -> toggle(move).filter(it -> move.isPaused()));
     }
 
-    /** The latest first: those in that state, of tables with that prefix, from an earlier page's {@code next} or "". */
+    /** The latest first: those in that state and batch, of tables with that prefix, from an earlier page's {@code next} or "". */
     public CompletableFuture<ResultPage<MoveStatus>> list(
-            Optional<String> state, String prefix, String from, int limit) {
-        int scan = state.isEmpty() && prefix.isEmpty() ? limit : Math.max(limit, LISTING_SCAN);
+            Optional<String> state, Optional<String> batch, String prefix, String from, int limit) {
+        int scan = state.isEmpty() && batch.isEmpty() && prefix.isEmpty() ? limit : Math.max(limit, LISTING_SCAN);
         return ports.metadata().read(CatalogIndexes.MOVES, from, scan + 1).thenCompose(lines -> {
             List<MetadataRow> page = lines.stream().limit(scan).toList();
             return Async.map(page, line -> listed(line, prefix)).thenApply(found -> {
@@ -151,6 +151,8 @@ public final class MoveCommands {
                 while (next < page.size() && moves.size() < limit) {
                     found.get(next++)
                             .filter(it -> state.map(it.state()::equals).orElse(true))
+                            .filter(it -> batch.map(it.order().terms().batch()::equals)
+                                    .orElse(true))
                             .ifPresent(moves::add);
                 }
                 return new ResultPage<>(

@@ -36,7 +36,7 @@ public record MoveRoutes(MoveCommands moves) implements RouteGroup {
     @Override
     public void addTo(Routes routes) {
         routes.get("/v1/moves", Role.READER, this::list)
-                .withQuery("state", "prefix", "limit", "cursor")
+                .withQuery("state", "batch", "prefix", "limit", "cursor")
                 .in(Lane.LISTING)
                 .checkingPrefixItself();
         routes.post("/v1/tables/{table}/moves", Role.OPERATOR, answer(202, this::start))
@@ -87,9 +87,10 @@ public record MoveRoutes(MoveCommands moves) implements RouteGroup {
         if (state.isPresent() && !STATES.contains(state.get())) {
             throw Problem.invalid("invalid-state", "state must be one of " + String.join(", ", STATES));
         }
+        Optional<String> batch = call.query("batch").filter(it -> !it.isEmpty());
         return LISTING.page(
                 call,
-                (prefix, from, limit) -> moves.list(state, prefix, from, limit),
+                (prefix, from, limit) -> moves.list(state, batch, prefix, from, limit),
                 move -> MoveJson.of(move, call.grant()));
     }
 }

@@ -7,6 +7,7 @@ import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
+import dev.decant.server.http.Route;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import java.time.Duration;
@@ -15,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Proposing plans, and capping the rate at which they are carried out. */
+/** Showing what plans go by, proposing them, and capping the rate at which they are carried out. */
 public record PlanRoutes(PlanCommands plans) implements RouteGroup {
 
     record Goal(String kind, String placement, String to, Duration idle) {}
@@ -30,9 +31,14 @@ public record PlanRoutes(PlanCommands plans) implements RouteGroup {
 
     @Override
     public void addTo(Routes routes) {
+        routes.get("/v1/tables/{table}/usage", Role.READER, this::usage).in(Route.Lane.LISTING);
         routes.post("/v1/plans", Role.OPERATOR, this::propose);
         routes.get("/v1/pace", Role.READER, this::pace);
         routes.put("/v1/pace", Role.OPERATOR, this::setPace);
+    }
+
+    private CompletableFuture<Reply> usage(ApiCall call) {
+        return plans.surveyor().loadOf(call.table()).thenApply(load -> Reply.json(200, load));
     }
 
     private CompletableFuture<Reply> propose(ApiCall call) {
