@@ -17,6 +17,7 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.store.Call;
+import dev.decant.sim.store.CallOutcome;
 import dev.decant.sim.store.Ring;
 import java.time.Duration;
 import java.time.Instant;
@@ -94,16 +95,32 @@ class SettlingTest {
         create(1);
         world.store().replication().cutOff(WEST, true, true);
         ask(EAST, server -> server.documents().put(TableRef.named("t0"), Key.of("key"), DOCUMENT));
-        MoveRequest request = new MoveRequest(
-                Optional.of("cold"), Optional.empty(), Order.Terms.retaining(Duration.ZERO), Optional.empty());
-        String id = ask(EAST, server -> server.moves().start(TableRef.named("t0"), request, "test"))
-                .id();
+        String id = startMove();
 
         world.runFor(Duration.ofMinutes(1));
         assertThat(ask(EAST, server -> server.moves().status("t0", id)).waitingFor())
                 .get()
                 .asString()
                 .contains("west to finish the copy", "recent writes");
+    }
+
+    @Test
+    void aMoveCarriesAStrandedWriteWhileItsLoadStillRuns() {
+        create(1);
+        world.store()
+                .setFaultInjector(call -> Optional.of(CallOutcome.PARKED).filter(it -> call.verb() == Call.Verb.LOAD));
+        // Too briefly for a mover to notice, so the repair's next round is half a minute away.
+        world.store().replication().cutOff(WEST, true, true);
+        put(0, "key");
+        world.runFor(Duration.ofMillis(100));
+        world.store().replication().loseHints();
+        world.store().replication().cutOff(WEST, false, false);
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(isInEast(0, "key")).isFalse();
+
+        startMove();
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(isInEast(0, "key")).isTrue();
     }
 
     @Test
@@ -208,6 +225,13 @@ class SettlingTest {
                         64,
                         table -> server.tables().create("t" + table, "hot", 16, Optional.empty(), "test")));
         world.runFor(Duration.ofSeconds(30));
+    }
+
+    private String startMove() {
+        MoveRequest request = new MoveRequest(
+                Optional.of("cold"), Optional.empty(), Order.Terms.retaining(Duration.ZERO), Optional.empty());
+        return ask(EAST, server -> server.moves().start(TableRef.named("t0"), request, "test"))
+                .id();
     }
 
     private Instant cutAndLoseHints(Runnable meanwhile) {

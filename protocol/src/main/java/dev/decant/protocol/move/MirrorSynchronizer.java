@@ -14,6 +14,7 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -122,7 +123,7 @@ final class MirrorSynchronizer {
     /** The marks come after the load, or all that it loaded would count as changed. */
     private CompletableFuture<Baseline> loadAndMark(Storage from, Optional<Baseline> wayHere) {
         CompletableFuture<CopyTotals> loaded = task.order().rank().made(to)
-                ? load(from)
+                ? settlingMeanwhile(from, load(from))
                 : CompletableFuture.completedFuture(wayHere.map(Baseline::tally).orElse(CopyTotals.NONE));
         return loaded.thenCompose(tally -> {
             ChangeReader source = readerOf(from, tally);
@@ -144,6 +145,33 @@ final class MirrorSynchronizer {
         // These writes reach every site, so each site copies only its share.
         List<String> sites = settings.sites();
         return run(label, RangePass.Kind.COPY, from, HashRange.slice(sites.indexOf(settings.site()), sites.size()));
+    }
+
+    /**
+     * Writes that only this site has should not wait for a long load, nor for the repair's next round. Nothing rests on
+     * this: the verification settles them again, and also what the logs cannot list.
+     */
+    private CompletableFuture<CopyTotals> settlingMeanwhile(Storage from, CompletableFuture<CopyTotals> load) {
+        if (settings.sites().size() > 1) {
+            Async.sleep(ports.loop(), limits.lately()).thenRun(() -> {
+                if (!load.isDone() && task.isWanted()) {
+                    settleListed(from).exceptionally(failure -> {
+                        PeriodicTask.reportIfBug(ports, task.subject(), failure);
+                        settlingMeanwhile(from, load);
+                        return null;
+                    });
+                }
+            });
+        }
+        return load;
+    }
+
+    private CompletableFuture<?> settleListed(Storage storage) {
+        ChangeReader reader = readerOf(storage, CopyTotals.NONE);
+        return reader.repairCursors()
+                .thenCompose(cursors -> reader.mark()
+                        .thenCompose(until -> reader.list(
+                                cursors, until, Source.LOCAL_WRITE::equals, hashes -> copier.settle(storage, hashes))));
     }
 
     /** The verification passes over shards that it has no marks for, and then proves nothing about the way back. */
