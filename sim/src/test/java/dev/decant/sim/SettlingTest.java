@@ -124,6 +124,34 @@ class SettlingTest {
     }
 
     @Test
+    void theRepairAfterACutBeginsWithNoBurst() {
+        create(1);
+        cutAndLoseHints(() -> IntStream.range(0, 6_000).forEach(key -> put(0, "key" + key)));
+
+        long before = count(RepairCounts::keys);
+        for (int seconds = 0; before < 6_000; seconds++) {
+            assertThat(seconds).isLessThan(120);
+            world.runFor(Duration.ofSeconds(1));
+            // 64 at the steady pace, 128 at the urgent one, and a statement of each that has just begun.
+            assertThat(count(RepairCounts::keys) - before).isLessThanOrEqualTo(400);
+            before = count(RepairCounts::keys);
+        }
+    }
+
+    @Test
+    void theLastWritesOfACutDoNotWaitForAnImportIntoTheirTable() {
+        create(1);
+        cutAndLoseHints(() -> {
+            IntStream.range(0, 12_000).forEach(key -> put(0, "key" + key));
+            world.runFor(Duration.ofMinutes(1));
+            IntStream.range(0, 20).forEach(key -> put(0, "last" + key));
+        });
+
+        world.runFor(Duration.ofSeconds(15));
+        assertThat(IntStream.range(0, 20)).allMatch(key -> isInEast(0, "last" + key));
+    }
+
+    @Test
     void aKeyWhoseRepairFailedIsTriedAgain() {
         create(1_000);
         cutAndLoseHints(() -> put(999, "key"));

@@ -8,6 +8,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -97,6 +99,14 @@ public final class Pace {
     public CompletableFuture<Chunk> runLarge(
             long tableBytes, long expectedBytes, Supplier<CompletableFuture<Chunk>> chunk) {
         return large.run(tableBytes, () -> expectedBytes, chunk);
+    }
+
+    /**
+     * A small chunk that learns its price as it begins, and pays it then to the consumer that it is given. It gives the
+     * bytes that it still owes. Nothing is guessed or given back, so no credit builds up for a burst.
+     */
+    public CompletableFuture<Chunk> runPriced(Function<LongConsumer, CompletableFuture<Chunk>> chunk) {
+        return small.run(0, () -> 0, () -> chunk.apply(price -> charge(small, price)));
     }
 
     /** Pays for work that is not a chunk, behind the small ones that are waiting. */

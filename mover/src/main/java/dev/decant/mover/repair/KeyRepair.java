@@ -14,7 +14,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -30,7 +31,8 @@ final class KeyRepair {
     /** More is an import, whose repair can wait for clients. */
     private static final long MOST_KEYS_PER_SECOND = 4096;
 
-    private static final long USUAL_STATEMENT_BYTES = 128 << 10;
+    private static final long USUAL_KEY_BYTES = 1024;
+    private static final Chunk PAID = new Chunk(0, 0, 0);
     private static final int FAILURES_PER_ROUND = 8;
     private static final int SIZES_REMEMBERED = 20_000;
 
@@ -71,7 +73,7 @@ final class KeyRepair {
         lastFailure = Optional.empty();
         failures = 0;
         // While a site is away, one statement a round is enough to find that out.
-        CompletableFuture<?> probe = hasFailed && pending.size() > 0 ? settleNext() : Async.done();
+        CompletableFuture<?> probe = hasFailed && pending.size() > 0 ? settleNext(keys -> {}) : Async.done();
         return probe.thenCompose(probed -> failures > 0
                         ? Async.done()
                         : Async.forEach(
@@ -84,28 +86,36 @@ final class KeyRepair {
     private CompletableFuture<?> drain(Pace pace, BooleanSupplier wanted) {
         BooleanSupplier more = () -> pending.size() > 0 && failures < FAILURES_PER_ROUND && wanted.getAsBoolean();
         // Keys are taken only when a statement's turn has come, so none waits in the slower of the two paces.
-        Supplier<CompletableFuture<Chunk>> statement = () -> more.getAsBoolean()
-                ? settleNext().thenApply(done -> pace == steady ? new Chunk(0, done.rows(), done.rows()) : done)
-                : CompletableFuture.completedFuture(new Chunk(0, 0, 0));
-        long usual = pace == steady ? LEAST_KEYS_PER_SECOND : USUAL_STATEMENT_BYTES;
+        Function<LongConsumer, CompletableFuture<Chunk>> statement = pay -> {
+            if (!more.getAsBoolean()) {
+                return CompletableFuture.completedFuture(PAID);
+            }
+            return pace == steady
+                    ? settleNext(pay).thenApply(bytes -> PAID)
+                    : settleNext(keys -> pay.accept(RepairContext.BYTES_PER_STATEMENT + keys * USUAL_KEY_BYTES))
+                            .thenApply(beyondUsual -> new Chunk(0, 0, beyondUsual));
+        };
         return Async.map(
                 IntStream.range(0, Math.min(pending.size(), STATEMENTS_AT_ONCE))
                         .boxed()
                         .toList(),
-                lane -> Async.repeatWhile(more, () -> pace.runSmall(usual, statement)));
+                lane -> Async.repeatWhile(more, () -> pace.runPriced(statement)));
     }
 
-    /** Gives the keys that it asked for, and their price in bytes. */
-    private CompletableFuture<Chunk> settleNext() {
+    /**
+     * Gives the bytes by which the rows were larger than usual.
+     *
+     * @param asking is told the number of keys before they are read
+     */
+    private CompletableFuture<Long> settleNext(LongConsumer asking) {
         ShardId shard = pending.next();
-        int[] asked = {0};
         return sizes.computeIfAbsent(
                         shard.storage(),
                         first -> new AdaptivePageSize(
                                 context.limits(), context.ports().events(), KEYS_PER_STATEMENT))
                 .read(most -> {
                     List<Long> hashes = pending.take(shard, most);
-                    asked[0] = hashes.size();
+                    asking.accept(hashes.size());
                     return hashes.isEmpty()
                             ? CompletableFuture.completedFuture(new RowPage(List.of(), 0))
                             : settle(shard, hashes);
@@ -117,8 +127,7 @@ final class KeyRepair {
                                 Optional.of(String.valueOf(Async.cause(failure).getMessage()));
                         failures++;
                     }
-                    return new Chunk(
-                            0, asked[0], RepairContext.BYTES_PER_STATEMENT + (page == null ? 0 : page.bytes()));
+                    return page == null ? 0 : Math.max(0, page.bytes() - page.rows().size() * USUAL_KEY_BYTES);
                 });
     }
 

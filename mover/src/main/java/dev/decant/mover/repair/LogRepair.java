@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
  * this site wrote at a quorum of every site, and only then stores the cursors. It costs what was written.
  */
 final class LogRepair implements RepairScheduler.Task {
-    /** About 20 MB. With more than this, a round ends early and the next follows at once. */
+    /** About 35 MB. With more than this, a round ends early and the next follows at once. */
     private static final int MOST_PENDING_KEYS = 250_000;
 
     /** Nodes that lose their logs together come back one by one. They share a full repair, which starts over for each. */
