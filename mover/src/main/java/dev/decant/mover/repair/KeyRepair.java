@@ -127,7 +127,9 @@ final class KeyRepair {
                                 Optional.of(String.valueOf(Async.cause(failure).getMessage()));
                         failures++;
                     }
-                    return page == null ? 0 : Math.max(0, page.bytes() - page.rows().size() * USUAL_KEY_BYTES);
+                    return page == null
+                            ? 0
+                            : Math.max(0, page.bytes() - page.rows().size() * USUAL_KEY_BYTES);
                 });
     }
 

@@ -171,9 +171,14 @@ final class MirrorSynchronizer {
         return reader.repairCursors()
                 .thenCompose(cursors -> reader.mark()
                         .thenCompose(until -> reader.list(
-                                cursors, until, Source.LOCAL_WRITE::equals,
-   // Full pages are a backlog, which would be read twice. The repair takes its newest keys first.
-   hashes -> hashes.size() < limits.pageChanges() ? copier.settle(storage, hashes) : Async.done())));
+                                cursors,
+                                until,
+                                Source.LOCAL_WRITE::equals,
+                                // Full pages are a backlog, which would be read twice. The repair takes its newest keys
+                                // first.
+                                hashes -> hashes.size() < limits.pageChanges()
+                                        ? copier.settle(storage, hashes)
+                                        : Async.done())));
     }
 
     /** The verification passes over shards that it has no marks for, and then proves nothing about the way back. */
