@@ -37,6 +37,7 @@
     <argLine/>
 
     <!-- Netty, Guava and Jackson are not managed here: node/ must keep the versions that Cassandra pins. -->
+    <archunit.version>1.4.2</archunit.version>
     <cassandra.version>5.0.9</cassandra.version>
     <driver.version>4.19.4</driver.version>
     <driver.netty.version>4.1.138.Final</driver.netty.version>

@@ -107,6 +107,18 @@ class ArchitectureTest {
                 .check(DECANT);
     }
 
+    /** {@code BackDoorsTest} narrows that inside node/. */
+    @Test
+    void onlyTheNodeUsesCassandrasServer() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage(packages("node"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.apache.cassandra..")
+                .check(DECANT);
+    }
+
     @Test
     void packagesAreNamedForWhatTheyDo() {
         classes()

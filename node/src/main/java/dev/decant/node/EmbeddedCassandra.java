@@ -6,7 +6,6 @@ import dev.decant.node.bulk.ChangeRecorder;
 import dev.decant.node.bulk.CommitLogSmoother;
 import dev.decant.node.bulk.WriteHook;
 import dev.decant.node.catchup.DiskState;
-import dev.decant.node.catchup.PeerRequests;
 import dev.decant.node.catchup.ReadGate;
 import dev.decant.node.catchup.RunStatus;
 import dev.decant.node.catchup.StaleDiskDetector;
@@ -14,6 +13,8 @@ import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.hints.HintPacing;
 import dev.decant.node.integrity.DiskErrorHandler;
 import dev.decant.node.integrity.SSTableVerifier;
+import dev.decant.node.internals.Overrides;
+import dev.decant.node.internals.PeerRequests;
 import dev.decant.node.reads.BoundedQueryHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,12 +29,10 @@ import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.exceptions.StartupException;
 import org.apache.cassandra.gms.Gossiper;
-import org.apache.cassandra.io.util.FileUtils;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.schema.Schema;
 import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.service.CassandraDaemon;
-import org.apache.cassandra.service.StorageProxy;
 import org.apache.cassandra.utils.FBUtilities;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +63,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
         daemon.activate();
         SSTableVerifier.start(config.dataDir(), errors);
         // Past this count, hints for a site that is cut off would make the node refuse its own site's writes.
-        StorageProxy.instance.setMaxHintsInProgress(Integer.MAX_VALUE);
+        Overrides.liftLimitOnHintsInProgress();
         SpeculativeReads.install();
         BoundedQueryHandler.install();
         return daemon;
@@ -79,15 +78,12 @@ final class EmbeddedCassandra extends CassandraDaemon {
         RunStatus.publish(gate);
         HintPacing.install();
         CommitLogSmoother.forgetLastRun();
-        FileUtils.setFSErrorHandler(errors);
+        Overrides.handleDiskErrorsWith(errors);
         super.runStartupChecks();
         if (SystemKeyspace.getLocalHostId() == null) {
             // The same on every disk, so that an emptied node is still itself to drivers, and still gets its hints.
             String name = DatabaseDescriptor.getClusterName() + FBUtilities.getBroadcastAddressAndPort();
-            UUID hostId = UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
-            SystemKeyspace.persistLocalMetadata(() -> hostId);
-            // That leaves the id out if there is a commit log to replay.
-            SystemKeyspace.setLocalHostId(hostId);
+            Overrides.saveHostId(UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)));
         }
     }
 
@@ -148,7 +144,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
     void openToReplicas() {
         // Cassandra's first run of this comes some seconds later, and until then it would wait long for a silent
         // replica.
-        SPECULATION_THRESHOLD_UPDATER.run();
+        Overrides.refreshSpeculationDelays();
         gate.open();
     }
 

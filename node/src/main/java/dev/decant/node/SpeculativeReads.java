@@ -1,5 +1,6 @@
 package dev.decant.node;
 
+import dev.decant.node.internals.Overrides;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -40,7 +41,7 @@ final class SpeculativeReads {
         boolean wasDrawnOut = patience.isDrawnOut();
         patience.record(table.metric.coordinatorReadLatency.getCount(), table.metric.speculativeRetries.getCount());
         if (patience.isDrawnOut()) {
-            table.sampleReadLatencyMicros = patience.micros();
+            Overrides.setSpeculationDelay(table, patience.micros());
         } else if (wasDrawnOut) {
             table.updateSpeculationThreshold();
         }

@@ -1,6 +1,7 @@
 package dev.decant.node;
 
-import dev.decant.node.catchup.PeerRequests;
+import dev.decant.node.internals.MessageHooks;
+import dev.decant.node.internals.PeerRequests;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,7 +13,6 @@ import org.apache.cassandra.locator.GossipingPropertyFileSnitch;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.locator.Replica;
 import org.apache.cassandra.locator.ReplicaCollection;
-import org.apache.cassandra.net.MessagingService;
 import org.apache.cassandra.net.Verb;
 
 /**
@@ -35,18 +35,9 @@ public final class SteeringSnitch extends GossipingPropertyFileSnitch {
     @Override
     public void gossiperStarting() {
         super.gossiperStarting();
-        MessagingService.instance().outboundSink.add((message, to) -> {
-            if (message.verb() == Verb.READ_REQ) {
-                owingSince.computeIfAbsent(to, unused -> System.nanoTime());
-            }
-            return true;
-        });
-        MessagingService.instance().inboundSink.add(message -> {
-            if (message.verb() == Verb.READ_RSP) {
-                answered(message.from());
-            }
-            return true;
-        });
+        MessageHooks.beforeSending(
+                Verb.READ_REQ, (message, to) -> owingSince.computeIfAbsent(to, unused -> System.nanoTime()));
+        MessageHooks.beforeHandling(Verb.READ_RSP, message -> answered(message.from()));
         ScheduledExecutors.scheduledFastTasks.scheduleWithFixedDelay(
                 this::probeTheSilent, PROBE_MILLIS, PROBE_MILLIS, TimeUnit.MILLISECONDS);
     }

@@ -3,6 +3,7 @@ package dev.decant.node.bulk;
 import dev.decant.bulk.BulkNode.ChangePage;
 import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.changes.NodeChangeLog;
+import dev.decant.node.internals.Overrides;
 import dev.decant.protocol.port.ChangeLog.Mark;
 import dev.decant.protocol.port.ChangeLog.Source;
 import java.util.List;
@@ -34,7 +35,7 @@ public final class ChangeRecorder {
 
     /** Call it before the commit log is replayed: that brings back the entries which a kill has lost. */
     public static ChangeRecorder start(ChangeLogFolder folder) {
-        Keyspace.setInitialized();
+        Overrides.allowKeyspacesToOpen();
         List<ColumnFamilyStore> stores = Schema.instance.getUserKeyspaces().stream()
                 .flatMap(keyspace -> Keyspace.open(keyspace).getColumnFamilyStores().stream())
                 .filter(store -> RowTable.isOne(store.metadata()))

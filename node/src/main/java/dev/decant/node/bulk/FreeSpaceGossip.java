@@ -1,5 +1,6 @@
 package dev.decant.node.bulk;
 
+import dev.decant.node.internals.Overrides;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +31,7 @@ final class FreeSpaceGossip {
         long room = Math.min(PLENTY_MIB, DataDisks.roomForMoves() >> 20);
         if (room != told) {
             told = room;
-            StatusGossip.gossip(STATE, Long.toString(room));
+            Overrides.gossip(STATE, Long.toString(room));
         }
     }
 

@@ -3,6 +3,7 @@ package dev.decant.node.bulk;
 import com.google.common.collect.Streams;
 import dev.decant.bulk.LoggedChange;
 import dev.decant.node.changes.ChangeLogFolder;
+import dev.decant.node.internals.SSTableInternals;
 import dev.decant.protocol.port.ChangeLog.Source;
 import dev.decant.protocol.row.HashRange;
 import java.io.IOException;
@@ -113,7 +114,8 @@ final class SSTableChanges implements INotificationConsumer {
     /** With the inputs of a compaction that has ended, until it has given notice. */
     private Set<String> present() {
         return watched.stream()
-                .flatMap(store -> Streams.stream(store.getTracker().getView().allKnownSSTables()))
+                .flatMap(store -> Streams.stream(
+                        SSTableInternals.liveOrCompacting(store.getTracker().getView())))
                 .map(SSTableChanges::name)
                 .collect(Collectors.toSet());
     }

@@ -2,6 +2,7 @@ package dev.decant.node.bulk;
 
 import dev.decant.bulk.NodeStatus;
 import dev.decant.bulk.NodeStatus.Figures;
+import dev.decant.node.internals.Overrides;
 import java.io.File;
 import java.net.UnknownHostException;
 import java.time.Duration;
@@ -19,7 +20,6 @@ import org.apache.cassandra.db.compaction.CompactionManager;
 import org.apache.cassandra.gms.ApplicationState;
 import org.apache.cassandra.gms.EndpointState;
 import org.apache.cassandra.gms.Gossiper;
-import org.apache.cassandra.gms.VersionGenerator;
 import org.apache.cassandra.gms.VersionedValue;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.metrics.StorageMetrics;
@@ -66,12 +66,7 @@ public final class StatusGossip {
                         filesSetAside.getAsInt())
                 .mapToObj(Long::toString)
                 .collect(Collectors.joining(" "));
-        gossip(STATE, state + " " + figures);
-    }
-
-    static void gossip(ApplicationState key, String value) {
-        Gossiper.instance.addLocalApplicationState(
-                key, VersionedValue.unsafeMakeVersionedValue(value, VersionGenerator.getNextVersion()));
+        Overrides.gossip(STATE, state + " " + figures);
     }
 
     private long requestRate() {

@@ -2,9 +2,8 @@ package dev.decant.node.bulk;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.decant.node.internals.MessageHooks;
 import dev.decant.protocol.port.ChangeLog.Source;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.EnumSet;
 import java.util.Set;
 import org.apache.cassandra.db.ColumnFamilyStore;
@@ -20,7 +19,6 @@ import org.apache.cassandra.io.sstable.SSTableReadsListener;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.net.Message;
-import org.apache.cassandra.net.MessagingService;
 import org.apache.cassandra.net.Verb;
 import org.apache.cassandra.schema.TableId;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +42,7 @@ public final class WriteHook implements StorageHook {
      * applies on any other thread counts as local. Call it before any other filter is added, so that it runs last.
      */
     public static void markWritesOf(Set<InetAddressAndPort> otherSites) {
-        MessagingService.instance().inboundSink.add(message -> {
+        MessageHooks.filterInbound(message -> {
             // A write that a neighbour forwards is answered to its coordinator.
             boolean isRemote = WRITES.contains(message.verb()) && otherSites.contains(message.respondTo());
             if (isRemote) {
@@ -54,12 +52,10 @@ public final class WriteHook implements StorageHook {
         });
     }
 
-    private static <T> void handleAsRemote(Message<T> message) {
+    private static void handleAsRemote(Message<?> message) {
         SOURCE.set(Source.REMOTE_WRITE);
         try {
-            message.verb().<T>handler().doVerb(message);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            MessageHooks.handle(message);
         } finally {
             SOURCE.set(Source.LOCAL_WRITE);
         }

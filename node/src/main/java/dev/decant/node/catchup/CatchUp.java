@@ -3,6 +3,7 @@ package dev.decant.node.catchup;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.decant.node.internals.PeerRequests;
 import dev.decant.protocol.catchup.CatchUpProtocol;
 import dev.decant.protocol.port.ReplicaPeers;
 import dev.decant.protocol.port.Unavailable;

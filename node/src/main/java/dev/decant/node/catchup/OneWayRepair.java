@@ -31,7 +31,7 @@ record OneWayRepair(InetAddressAndPort peer, String keyspace, List<Range<Token>>
     static List<OneWayRepair> of(String keyspace, List<InetAddressAndPort> peers) {
         EndpointsByRange replicas = StorageService.instance.getRangeToAddressMap(keyspace);
         InetAddressAndPort self = FBUtilities.getBroadcastAddressAndPort();
-        List<Range<Token>> own = replicas.keySet().stream()
+        List<Range<Token>> own = replicas.asMap().keySet().stream()
                 .filter(range -> replicas.get(range).contains(self))
                 .toList();
         return peers.stream()

@@ -1,8 +1,8 @@
 package dev.decant.node.catchup;
 
+import dev.decant.node.internals.MessageHooks;
 import java.util.function.Predicate;
 import org.apache.cassandra.net.Message;
-import org.apache.cassandra.net.MessagingService;
 import org.apache.cassandra.net.Verb;
 
 /**
@@ -20,11 +20,11 @@ public final class ReadGate {
 
     /** Call it before the node listens. */
     public void shut() {
-        MessagingService.instance().inboundSink.add(allButReads);
+        MessageHooks.filterInbound(allButReads);
     }
 
     public void open() {
-        MessagingService.instance().inboundSink.remove(allButReads);
+        MessageHooks.removeInboundFilter(allButReads);
         open = true;
     }
 

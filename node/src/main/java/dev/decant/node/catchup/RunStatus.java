@@ -1,5 +1,6 @@
 package dev.decant.node.catchup;
 
+import dev.decant.node.internals.EchoQuery;
 import dev.decant.protocol.port.ReplicaPeers.Status;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;

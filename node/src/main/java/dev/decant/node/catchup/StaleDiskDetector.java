@@ -2,6 +2,7 @@ package dev.decant.node.catchup;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
+import dev.decant.node.internals.EchoQuery;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

@@ -1,10 +1,11 @@
 package dev.decant.node.hints;
 
+import dev.decant.node.internals.MessageHooks;
+import dev.decant.node.internals.Overrides;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.net.Message;
 import org.apache.cassandra.net.MessagingService;
@@ -23,19 +24,10 @@ public final class HintPacing {
 
     public static void install() {
         HintPacing pacing = new HintPacing();
-        DatabaseDescriptor.setHintedHandoffThrottleInKiB(0);
-        MessagingService.instance().outboundSink.add((message, to) -> {
-            if (message.verb() == Verb.HINT_REQ) {
-                pacing.awaitTurn(message, to);
-            }
-            return true;
-        });
-        MessagingService.instance().inboundSink.add(message -> {
-            if (message.verb() == Verb.HINT_RSP) {
-                pacing.flowTo(message.from()).answered(message.id(), System.nanoTime());
-            }
-            return true;
-        });
+        Overrides.liftHintThrottle();
+        MessageHooks.beforeSending(Verb.HINT_REQ, pacing::awaitTurn);
+        MessageHooks.beforeHandling(
+                Verb.HINT_RSP, message -> pacing.flowTo(message.from()).answered(message.id(), System.nanoTime()));
     }
 
     /** On the thread that replays this peer's hints, which does nothing else. */

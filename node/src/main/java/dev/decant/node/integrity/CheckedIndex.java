@@ -3,15 +3,12 @@ package dev.decant.node.integrity;
 import static dev.decant.node.integrity.ComponentChecksums.PAGE_BYTES;
 import static java.util.Objects.requireNonNull;
 
-import java.lang.reflect.Field;
+import dev.decant.node.internals.SSTableInternals;
 import org.apache.cassandra.io.compress.CorruptBlockException;
 import org.apache.cassandra.io.sstable.CorruptSSTableException;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.io.sstable.format.bti.BtiFormat.Components;
-import org.apache.cassandra.io.sstable.format.bti.BtiTableReader;
-import org.apache.cassandra.io.sstable.format.bti.PartitionIndex;
 import org.apache.cassandra.io.util.ChannelProxy;
-import org.apache.cassandra.io.util.FileHandle;
 import org.apache.cassandra.io.util.Rebufferer;
 import org.apache.cassandra.io.util.RebuffererFactory;
 import org.apache.cassandra.io.util.WrappingRebufferer;
@@ -20,15 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks each page of an SSTable's two indexes as it is read, as Cassandra does for the data. The other components are
  * read only once, when the SSTable is opened.
- *
- * <p>Cassandra has no hook for this, so it takes the place of a private field.
  */
 final class CheckedIndex implements RebuffererFactory {
-    private static final Field ROW_INDEX = field(BtiTableReader.class, "rowIndexFile");
-    private static final Field PARTITION_INDEX = field(BtiTableReader.class, "partitionIndex");
-    private static final Field PARTITION_INDEX_FILE = field(PartitionIndex.class, "fh");
-    private static final Field SOURCE = field(FileHandle.class, "rebuffererFactory");
-
     private final RebuffererFactory unchecked;
     private final int[] checksums;
 
@@ -38,31 +28,15 @@ final class CheckedIndex implements RebuffererFactory {
     }
 
     static void install(SSTableReader reader, ComponentChecksums checksums) {
-        try {
-            install(ROW_INDEX.get(reader), checksums.of(Components.ROW_INDEX.name()));
-            install(
-                    PARTITION_INDEX_FILE.get(PARTITION_INDEX.get(reader)),
-                    checksums.of(Components.PARTITION_INDEX.name()));
-        } catch (IllegalAccessException e) {
-            throw new IllegalStateException(e);
-        }
+        SSTableInternals.wrapRowIndex(reader, source -> around(source, checksums.of(Components.ROW_INDEX.name())));
+        SSTableInternals.wrapPartitionIndex(
+                reader, source -> around(source, checksums.of(Components.PARTITION_INDEX.name())));
     }
 
-    private static void install(Object file, int @Nullable [] checksums) throws IllegalAccessException {
-        RebuffererFactory source = (RebuffererFactory) SOURCE.get(file);
-        if (source.fileLength() > 0 && !(source instanceof CheckedIndex)) {
-            SOURCE.set(file, new CheckedIndex(source, requireNonNull(checksums)));
-        }
-    }
-
-    private static Field field(Class<?> owner, String name) {
-        try {
-            Field field = owner.getDeclaredField(name);
-            field.setAccessible(true);
-            return field;
-        } catch (NoSuchFieldException e) {
-            throw new IllegalStateException("this version of Cassandra reads its indexes in another way", e);
-        }
+    private static RebuffererFactory around(RebuffererFactory source, int @Nullable [] checksums) {
+        return source.fileLength() == 0 || source instanceof CheckedIndex
+                ? source
+                : new CheckedIndex(source, requireNonNull(checksums));
     }
 
     @Override

@@ -1,13 +1,12 @@
 package dev.decant.node.reads;
 
+import dev.decant.node.internals.MessageHooks;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.apache.cassandra.db.ReadResponse;
-import org.apache.cassandra.exceptions.RequestFailureReason;
 import org.apache.cassandra.locator.InetAddressAndPort;
-import org.apache.cassandra.net.Message;
 import org.apache.cassandra.net.MessagingService;
 import org.apache.cassandra.net.Verb;
 
@@ -30,16 +29,13 @@ final class RemoteReads implements AutoCloseable {
     }
 
     static void install() {
-        MessagingService.instance().outboundSink.add((message, to) -> {
+        MessageHooks.filterOutbound((message, to) -> {
             RemoteReads reads = message.verb() == Verb.READ_REQ ? OF_THREAD.get() : null;
             return reads == null || reads.maySend(new Request(message.id(), to));
         });
-        MessagingService.instance().inboundSink.add(message -> {
-            if (message.verb() == Verb.READ_RSP) {
-                answered(new Request(message.id(), message.from()), (ReadResponse) message.payload);
-            }
-            return true;
-        });
+        MessageHooks.beforeHandling(
+                Verb.READ_RSP,
+                message -> answered(new Request(message.id(), message.from()), (ReadResponse) message.payload));
     }
 
     private boolean maySend(Request request) {
@@ -72,15 +68,8 @@ final class RemoteReads implements AutoCloseable {
         }
     }
 
-    /** As if the replica had refused. That removes the request's callback, so Cassandra drops the real answer. */
     private static void fail(Request request) {
-        // Made as an answer first, since the builder wants a timeout and a failure has none.
-        Message<?> refusal = Message.builder(Verb.READ_RSP, RequestFailureReason.READ_SIZE)
-                .ofVerb(Verb.FAILURE_RSP)
-                .withId(request.id())
-                .from(request.replica())
-                .build();
-        MessagingService.instance().inboundSink.accept(refusal);
+        MessageHooks.failAsTooLarge(request.id(), request.replica());
     }
 
     /** A callback that still waited for a slow replica would keep the other replicas' answers on the heap, uncounted. */

@@ -3,6 +3,7 @@ package dev.decant.node.bulk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.bulk.LoggedChange;
+import dev.decant.node.StorageEngine;
 import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.changes.ChangeLogFolder.History;
 import dev.decant.protocol.port.ChangeLog.Mark;
@@ -20,13 +21,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.cql3.statements.schema.CreateTableStatement;
 import org.apache.cassandra.db.CassandraWriteContext;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.db.Mutation;
-import org.apache.cassandra.db.commitlog.CommitLog;
 import org.apache.cassandra.db.partitions.PartitionUpdate;
 import org.apache.cassandra.index.transactions.UpdateTransaction;
 import org.apache.cassandra.io.sstable.IScrubber;
@@ -53,19 +52,6 @@ class ChangeRecorderTest {
     private static final Storage OTHER = new Storage("b".repeat(32), "hot", 1);
     private static final AtomicInteger KEYSPACES = new AtomicInteger();
 
-    private static final String CONFIG = """
-            partitioner: Murmur3Partitioner
-            endpoint_snitch: SimpleSnitch
-            listen_address: 127.0.0.1
-            rpc_address: 127.0.0.1
-            seed_provider: [{class_name: org.apache.cassandra.locator.SimpleSeedProvider, parameters: [{seeds: 127.0.0.1}]}]
-            crypto_provider: [{class_name: org.apache.cassandra.security.JREProvider}]
-            commitlog_sync: batch
-            storage_compatibility_mode: NONE
-            sstable: {selected_format: bti}
-            memtable: {configurations: {default: {class_name: TrieMemtable}}}
-            """;
-
     private static Path root;
 
     private RowTable table;
@@ -80,14 +66,7 @@ class ChangeRecorderTest {
     @BeforeAll
     static void startCassandra(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
         root = dir;
-        System.setProperty("cassandra.storage_hook", WriteHook.class.getName());
-        System.setProperty("cassandra.storagedir", dir.toString());
-        System.setProperty("cassandra.triggers_dir", dir.toString());
-        Path config = Files.writeString(dir.resolve("cassandra.yaml"), CONFIG);
-        System.setProperty("cassandra.config", config.toUri().toString());
-        DatabaseDescriptor.daemonInitialization();
-        CommitLog.instance.start();
-        Keyspace.setInitialized();
+        StorageEngine.start(dir);
     }
 
     @BeforeEach

@@ -1,4 +1,4 @@
-package dev.decant.node.catchup;
+package dev.decant.node.internals;
 
 import java.net.UnknownHostException;
 import java.util.ArrayList;
@@ -51,7 +51,7 @@ public final class PeerRequests {
     }
 
     /** Empty if no answer comes in time. */
-    public static CompletableFuture<Optional<Message<?>>> ask(InetAddressAndPort peer, Message<?> question) {
+    static CompletableFuture<Optional<Message<?>>> ask(InetAddressAndPort peer, Message<?> question) {
         // Cassandra's stop waits, for up to a minute, for a moment at which no question is open.
         if (StorageService.instance.isShutdown()) {
             return CompletableFuture.completedFuture(Optional.empty());

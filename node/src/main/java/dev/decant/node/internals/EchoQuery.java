@@ -1,4 +1,4 @@
-package dev.decant.node.catchup;
+package dev.decant.node.internals;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -10,14 +10,14 @@ import org.apache.cassandra.net.NoPayload;
 import org.apache.cassandra.net.Verb;
 
 /** A question of Decant's own between nodes. Cassandra takes no new kinds of message, so it rides on an echo. */
-record EchoQuery(String topic) {
+public record EchoQuery(String topic) {
     /** Empty if no answer comes in time. */
-    CompletableFuture<Optional<byte[]>> ask(InetAddressAndPort peer, byte[] question) {
+    public CompletableFuture<Optional<byte[]>> ask(InetAddressAndPort peer, byte[] question) {
         return PeerRequests.ask(peer, with(question, Message.out(Verb.ECHO_REQ, NoPayload.noPayload)))
                 .thenApply(answer -> answer.flatMap(this::carriedBy));
     }
 
-    void answerWith(BiFunction<InetAddressAndPort, byte[], byte[]> answerer) {
+    public void answerWith(BiFunction<InetAddressAndPort, byte[], byte[]> answerer) {
         MessagingService.instance().inboundSink.add(message -> {
             Optional<byte[]> question = message.verb() == Verb.ECHO_REQ ? carriedBy(message) : Optional.empty();
             question.map(bytes -> with(answerer.apply(message.from(), bytes), message.emptyResponse()))

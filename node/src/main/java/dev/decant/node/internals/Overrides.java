@@ -1,0 +1,61 @@
+package dev.decant.node.internals;
+
+import java.util.UUID;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.Keyspace;
+import org.apache.cassandra.db.SystemKeyspace;
+import org.apache.cassandra.gms.ApplicationState;
+import org.apache.cassandra.gms.Gossiper;
+import org.apache.cassandra.gms.VersionGenerator;
+import org.apache.cassandra.gms.VersionedValue;
+import org.apache.cassandra.io.FSErrorHandler;
+import org.apache.cassandra.io.util.FileUtils;
+import org.apache.cassandra.service.CassandraDaemon;
+import org.apache.cassandra.service.StorageProxy;
+
+/** Sets what Cassandra means to set by itself, and has no setting for. */
+public final class Overrides {
+    private Overrides() {}
+
+    /** In the place of the handler that follows {@code disk_failure_policy}. Call it after Cassandra has installed that one. */
+    public static void handleDiskErrorsWith(FSErrorHandler handler) {
+        FileUtils.setFSErrorHandler(handler);
+    }
+
+    /** Only on a disk that has no host id yet, and before Cassandra draws a random one. */
+    public static void saveHostId(UUID id) {
+        SystemKeyspace.persistLocalMetadata(() -> id);
+        // That leaves the id out if there is a commit log to replay.
+        SystemKeyspace.setLocalHostId(id);
+    }
+
+    /** Cassandra allows it a moment later, just before it replays the commit log. */
+    public static void allowKeyspacesToOpen() {
+        Keyspace.setInitialized();
+    }
+
+    public static void liftLimitOnHintsInProgress() {
+        StorageProxy.instance.setMaxHintsInProgress(Integer.MAX_VALUE);
+    }
+
+    public static void liftHintThrottle() {
+        DatabaseDescriptor.setHintedHandoffThrottleInKiB(0);
+    }
+
+    /** Holds until Cassandra puts its own figure back, which it does every few seconds. */
+    public static void setSpeculationDelay(ColumnFamilyStore table, long micros) {
+        table.sampleReadLatencyMicros = micros;
+    }
+
+    /** Has Cassandra work out its own figure for every table now. */
+    public static void refreshSpeculationDelays() {
+        CassandraDaemon.SPECULATION_THRESHOLD_UPDATER.run();
+    }
+
+    /** For the states that Cassandra leaves to others, whose values it has no factory for. */
+    public static void gossip(ApplicationState key, String value) {
+        Gossiper.instance.addLocalApplicationState(
+                key, VersionedValue.unsafeMakeVersionedValue(value, VersionGenerator.getNextVersion()));
+    }
+}

@@ -1,0 +1,33 @@
+package dev.decant.node.internals;
+
+import org.apache.cassandra.db.MessageParams;
+import org.apache.cassandra.db.SinglePartitionReadCommand;
+import org.apache.cassandra.db.filter.LocalReadSizeTooLargeException;
+import org.apache.cassandra.net.ParamType;
+
+/** A copy of a read that replicas hold to {@code local_read_size_fail_threshold}, and whose local part can be overridden. */
+public abstract class SizeTrackedRead extends SinglePartitionReadCommand {
+    protected SizeTrackedRead(SinglePartitionReadCommand read) {
+        super(
+                read.isDigestQuery(),
+                read.digestVersion(),
+                read.acceptsTransient(),
+                read.metadata(),
+                read.nowInSec(),
+                read.columnFilter(),
+                read.rowFilter(),
+                read.limits(),
+                read.partitionKey(),
+                read.clusteringIndexFilter(),
+                read.indexQueryPlan(),
+                /* trackWarnings= */ true,
+                read.dataRange());
+    }
+
+    /** To be thrown on the thread that reads. The coordinator then treats the read as one over the threshold. */
+    protected static RuntimeException tooLarge(long bytes, String why) {
+        // Cassandra answers a rejected read with no rows. Only this parameter tells that from an empty shard.
+        MessageParams.add(ParamType.LOCAL_READ_SIZE_FAIL, bytes);
+        return new LocalReadSizeTooLargeException(why);
+    }
+}
