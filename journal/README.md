@@ -115,5 +115,7 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 
 ## The shape of the code
 
+- [0300](0300-warnings-and-nulls.md) Every warning fails the build, and nulls are declared.
+- [0301](0301-back-doors-in-one-package.md) The back doors into Cassandra are in one package, and the rest is listed.
 - [0305](0305-layout-and-names.md) The protocol is a module of its own, and classes have plain names. It has the old and new names.
 - [0306](0306-a-command-that-starts-sooner.md) A command builds only its own verbs. It starts in half the time, which misses the aim.
