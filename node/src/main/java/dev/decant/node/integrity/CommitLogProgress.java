@@ -5,8 +5,8 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.decant.bulk.wire.RpcThreads;
+import dev.decant.node.internals.CommitLogInternals;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -14,7 +14,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.apache.cassandra.db.commitlog.CommitLog;
 import org.apache.cassandra.db.commitlog.CommitLogSegment;
-import org.apache.cassandra.utils.FBUtilities;
 
 /**
  * How far each segment of the commit log has been synced, noted apart from the data. A segment whose end was cut off or
@@ -37,12 +36,9 @@ public final class CommitLogProgress {
 
     /** From now until the process ends. */
     public void follow(CommitLog log) {
-        Field synced = FBUtilities.getProtectedField(CommitLogSegment.class, "lastSyncedOffset");
-        // A full segment counts as synced to the end of its file, which is past its last entry.
-        Field end = FBUtilities.getProtectedField(CommitLogSegment.class, "endOfBuffer");
         Runnable note = () -> {
-            for (CommitLogSegment segment : log.segmentManager.getActiveSegments()) {
-                note(segment.id, Math.min(read(synced, segment), read(end, segment)));
+            for (CommitLogSegment segment : CommitLogInternals.activeSegments(log)) {
+                note(segment.id, CommitLogInternals.syncedBytes(segment));
             }
         };
         note.run();
@@ -62,13 +58,5 @@ public final class CommitLogProgress {
 
     private static int slotOf(long segment) {
         return Math.floorMod(segment, SLOTS) * Long.BYTES;
-    }
-
-    private static int read(Field field, CommitLogSegment segment) {
-        try {
-            return field.getInt(segment);
-        } catch (IllegalAccessException e) {
-            throw new IllegalStateException(e);
-        }
     }
 }
