@@ -99,6 +99,9 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 
 - [0210](0210-a-node-that-trusted-its-disk.md) A node checks its indexes and filters too, and sets damaged files aside.
 - [0211](0211-two-lost-disks.md) A pull counts only if the peer did not restart meanwhile.
+- [0220](0220-room-is-measured-and-reserved.md) A table's size comes from its files' indexes, and a load reserves its room.
+- [0221](0221-a-purge-that-ends-and-frees.md) A purge is stamped above the newest timestamp in the storage's files, so that it ends and frees the space.
+- [0222](0222-seeing-a-dead-node.md) Each node gossips its state, so that a dead one shows without the catalog.
 - [0230](0230-bytes-counted-where-they-are-read.md) A node counts the bytes of a read as it reads, and refuses what does not fit.
 - [0231](0231-room-for-each-token.md) One token may hold only twice the room that it leaves free.
 
@@ -112,6 +115,10 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 - [0252](0252-backup-is-an-export.md) A backup is a scan, cut into parts with checksums.
 - [0260](0260-versions-and-codes.md) All that is stored or sent has a version and explicit codes.
 - [0261](0261-scenarios-for-a-move-that-waits.md) The lag scenarios let a move wait, and check what `consistent` claims.
+
+## Checks
+
+- [0290](0290-checking-the-new-lifecycle.md) The simulator and every long scenario on the new moves and repair, with the failures and what is still open.
 
 ## The shape of the code
 

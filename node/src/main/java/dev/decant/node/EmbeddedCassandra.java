@@ -45,7 +45,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
     private final DiskErrorHandler errors;
     private final ChangeLogFolder changeLog;
     private final ReadGate gate = new ReadGate();
-    private @Nullable StaleDiskDetector witnesses;
+    private @Nullable StaleDiskDetector staleDiskDetector;
     private @Nullable ChangeRecorder changes;
 
     private EmbeddedCassandra(NodeConfig config, DiskState disk, DiskErrorHandler errors, ChangeLogFolder changeLog) {
@@ -74,7 +74,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
     public void runStartupChecks() {
         markRemoteWrites();
         gate.shut();
-        becomeWitness();
+        startRememberingPeersDisks();
         RunStatus.publish(gate);
         HintPacing.install();
         CommitLogSmoother.forgetLastRun();
@@ -117,9 +117,9 @@ final class EmbeddedCassandra extends CassandraDaemon {
         }
     }
 
-    private void becomeWitness() {
+    private void startRememberingPeersDisks() {
         try {
-            witnesses = new StaleDiskDetector(
+            staleDiskDetector = new StaleDiskDetector(
                     config.dataDir(),
                     PeerRequests.resolve(config.neighbours()),
                     PeerRequests.resolve(config.distant()));
@@ -128,8 +128,8 @@ final class EmbeddedCassandra extends CassandraDaemon {
         }
     }
 
-    StaleDiskDetector witnesses() {
-        return requireNonNull(witnesses);
+    StaleDiskDetector staleDiskDetector() {
+        return requireNonNull(staleDiskDetector);
     }
 
     void awaitAlive(List<InetAddressAndPort> peers, Duration atMost) throws InterruptedException {

@@ -48,18 +48,18 @@ public final class NodeMain {
         TimeSlices.favourRequests();
         DiskOwner owner = new DiskOwner(config.dataDir(), config.name());
         owner.refuseAnothersDisk();
-        DiskContinuityMarker pulse = DiskContinuityMarker.of(config.dataDir(), config.runDir());
+        DiskContinuityMarker marker = DiskContinuityMarker.of(config.dataDir(), config.runDir());
         CommitLogProgress progress = new CommitLogProgress(config.runDir());
-        DiskCheck check = new DiskCheck(config.dataDir(), pulse, progress, config.hasPeers());
+        DiskCheck check = new DiskCheck(config.dataDir(), marker, progress, config.hasPeers());
         boolean isFounding = config.founding() && isEmpty(config.dataDir());
-        DiskState disk = isFounding ? DiskState.INTACT : check.run(pulse.judge());
+        DiskState disk = isFounding ? DiskState.INTACT : check.run(marker.judge());
         owner.claim();
         VersionCheck.mark(config.dataDir());
         StartupProperties.prepare(config, disk);
         // A later run that thought it was founding would believe an empty disk.
         ProcessRestart restart = new ProcessRestart(FOUNDING);
         Quarantine quarantine = new Quarantine(config.dataDir());
-        DiskErrorHandler errors = new DiskErrorHandler(pulse, quarantine, restart, config.hasPeers());
+        DiskErrorHandler errors = new DiskErrorHandler(marker, quarantine, restart, config.hasPeers());
         EmbeddedCassandra daemon;
         try {
             daemon = EmbeddedCassandra.joinRing(config, disk, errors, openChangeLog(config, isFounding, disk));
@@ -76,10 +76,10 @@ public final class NodeMain {
         StatusGossip status = new StatusGossip(config.members(), quarantine::size);
         List<InetAddressAndPort> neighbours = PeerRequests.resolve(config.neighbours());
         List<InetAddressAndPort> distant = PeerRequests.resolve(config.distant());
-        new CatchUp(pulse, daemon.witnesses(), neighbours, distant).run(disk);
+        new CatchUp(marker, daemon.staleDiskDetector(), neighbours, distant).run(disk);
         progress.follow(CommitLog.instance);
-        pulse.start();
-        daemon.witnesses().start();
+        marker.start();
+        daemon.staleDiskDetector().start();
         daemon.openToReplicas();
 
         // Until it has seen its neighbours, the node could only refuse its clients.

@@ -62,18 +62,19 @@ final class SSTableLoader {
             byToken.put(to.table().partition(storage, storage.shardOf(range.from())), range);
         }
         ReusableBuffer page = new ReusableBuffer();
-        SourceRowStream feed = new SourceRowStream(load, List.copyOf(byToken.values()), to.table(), nodes, () -> page);
+        SourceRowStream rowStream =
+                new SourceRowStream(load, List.copyOf(byToken.values()), to.table(), nodes, () -> page);
         SortedMap<DecoratedKey, Supplier<Row>> partitions = new TreeMap<>();
         byToken.forEach((key, range) -> {
             int shard = storage.shardOf(range.from());
             partitions.put(
                     key,
-                    () -> feed.hasNext() && feed.peek().shard() == shard
-                            ? feed.next().row()
+                    () -> rowStream.hasNext() && rowStream.peek().shard() == shard
+                            ? rowStream.next().row()
                             : null);
         });
         write(to, Set.of(storage.id()), partitions, load.expectedBytes());
-        return feed.tally();
+        return rowStream.tally();
     }
 
     private Optional<Tally> share(Destination to, Load load) {
@@ -91,15 +92,15 @@ final class SSTableLoader {
     }
 
     private Optional<Held> hold(RowTable table, Load load) {
-        SourceRowStream feed = new SourceRowStream(load, load.ranges(), table, nodes, ReusableBuffer::new);
+        SourceRowStream rowStream = new SourceRowStream(load, load.ranges(), table, nodes, ReusableBuffer::new);
         List<SourceRowStream.Entry> entries = new ArrayList<>();
-        while (feed.hasNext()) {
-            entries.add(feed.next());
-            if (feed.tally().weight() > MOST_HELD_BYTES) {
+        while (rowStream.hasNext()) {
+            entries.add(rowStream.next());
+            if (rowStream.tally().weight() > MOST_HELD_BYTES) {
                 return Optional.empty();
             }
         }
-        return Optional.of(new Held(load.to().storage(), entries, feed.tally()));
+        return Optional.of(new Held(load.to().storage(), entries, rowStream.tally()));
     }
 
     /** Two loads may bring the same shard, and even the same row. */

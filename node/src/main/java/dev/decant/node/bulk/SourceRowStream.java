@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 import org.apache.cassandra.db.rows.Row;
 import org.apache.cassandra.utils.ByteBufferUtil;
 
-/** A load's rows, checked, span by span in the order given. Each page comes from any replica that will give it. */
+/** A load's rows, checked, range by range in the order given. Each page comes from any replica that will give it. */
 final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
     /** A row, and the shard of the target that it belongs in. */
     record Entry(int shard, Row row) {}

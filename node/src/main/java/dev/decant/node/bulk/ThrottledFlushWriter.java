@@ -6,7 +6,7 @@ import org.apache.cassandra.io.sstable.SSTableMultiWriter;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.schema.TableId;
 
-/** Shows a {@link IoThrottle} each row that a flush writes. */
+/** Shows an {@link IoThrottle} each row that a flush writes. */
 record ThrottledFlushWriter(SSTableMultiWriter writer, IoThrottle ioThrottle) implements SSTableMultiWriter {
     @Override
     public void append(UnfilteredRowIterator partition) {

@@ -7,7 +7,7 @@ import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.schema.TableMetadata;
 
 /**
- * Shows a {@link IoThrottle} each row that a compaction reads, as Cassandra's own limiter acts only between partitions.
+ * Shows an {@link IoThrottle} each row that a compaction reads, as Cassandra's own limiter acts only between partitions.
  * Afterwards it tells the {@link GradualFileDeleter} of the file.
  */
 record ThrottledScanner(ISSTableScanner scanner, IoThrottle ioThrottle, GradualFileDeleter deleter)

@@ -34,8 +34,8 @@ public final class CatchUp implements ReplicaPeers {
     private static final NoSpamLogger NOW_AND_THEN = NoSpamLogger.getLogger(LOG, 10, TimeUnit.SECONDS);
     private static final Duration PAUSE = Duration.ofMillis(250);
 
-    private final DiskContinuityMarker pulse;
-    private final StaleDiskDetector witnesses;
+    private final DiskContinuityMarker marker;
+    private final StaleDiskDetector staleDiskDetector;
     private final List<InetAddressAndPort> neighbours;
     private final List<InetAddressAndPort> distant;
     private @Nullable UUID schema;
@@ -43,12 +43,12 @@ public final class CatchUp implements ReplicaPeers {
 
     /** Neighbours are the other nodes of this site; the distant are those of all other sites. */
     public CatchUp(
-            DiskContinuityMarker pulse,
-            StaleDiskDetector witnesses,
+            DiskContinuityMarker marker,
+            StaleDiskDetector staleDiskDetector,
             List<InetAddressAndPort> neighbours,
             List<InetAddressAndPort> distant) {
-        this.pulse = pulse;
-        this.witnesses = witnesses;
+        this.marker = marker;
+        this.staleDiskDetector = staleDiskDetector;
         this.neighbours = neighbours;
         this.distant = distant;
     }
@@ -158,12 +158,12 @@ public final class CatchUp implements ReplicaPeers {
 
     @Override
     public CompletableFuture<Boolean> haveSeenALaterDisk() {
-        if (!witnesses.haveSeenALaterDisk()) {
+        if (!staleDiskDetector.haveSeenALaterDisk()) {
             return completedFuture(false);
         }
         LOG.warn("The disk is an old one: another node has seen this one get further");
         try {
-            pulse.condemn();
+            marker.markDamaged();
             return completedFuture(true);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);

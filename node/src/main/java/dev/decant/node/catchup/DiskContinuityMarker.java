@@ -22,10 +22,10 @@ import java.util.stream.Stream;
 /**
  * Proves that a disk is as the node left it, even after {@code kill -9}, so that it need not be compared with its peers.
  *
- * <p>A node that has caught up writes the time a hundred times a second, both on its data disk and to a witness
- * elsewhere on the machine. An older copy of the disk has an older beat than the witness. Files that were restored,
+ * <p>A node that has caught up writes the time a hundred times a second, both on its data disk and to a second file
+ * elsewhere on the machine. An older copy of the disk has an older time than the second file. Files that were restored,
  * edited or deleted in place have a change time, which no program can set, later than the last beat. A reboot voids the
- * witness, since the whole machine may have been restored.
+ * second file, since the whole machine may have been restored.
  */
 public final class DiskContinuityMarker implements AutoCloseable {
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
@@ -54,10 +54,10 @@ public final class DiskContinuityMarker implements AutoCloseable {
 
     private final Path dataDir;
     private final Path onDisk;
-    private final Path witness;
+    private final Path offDisk;
     private final UUID boot;
-    private final ScheduledExecutorService heart = Executors.newSingleThreadScheduledExecutor(task -> {
-        Thread thread = new Thread(task, "pulse");
+    private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor(task -> {
+        Thread thread = new Thread(task, "continuity-marker");
         thread.setDaemon(true);
         return thread;
     });
@@ -65,7 +65,7 @@ public final class DiskContinuityMarker implements AutoCloseable {
     DiskContinuityMarker(Path dataDir, Path runDir, UUID boot) {
         this.dataDir = dataDir;
         this.onDisk = dataDir.resolve("pulse");
-        this.witness = runDir.resolve("pulse");
+        this.offDisk = runDir.resolve("pulse");
         this.boot = boot;
     }
 
@@ -80,16 +80,16 @@ public final class DiskContinuityMarker implements AutoCloseable {
     /** Call it before anything touches the disk. If the node dies before {@link #start}, the next verdict is no better. */
     public DiskState judge() throws IOException {
         DiskState verdict = verdict();
-        // The witness must not outlive this start: a disk that is put back later would lack what this run takes in.
+        // The second file must not outlive this start: a disk that is put back later would lack what this run takes in.
         if (verdict == DiskState.DAMAGED) {
-            condemn();
+            markDamaged();
         }
-        Files.deleteIfExists(witness);
+        Files.deleteIfExists(offDisk);
         return verdict;
     }
 
     /** The disk is damaged at every start, until it has caught up. */
-    public synchronized void condemn() throws IOException {
+    public synchronized void markDamaged() throws IOException {
         Files.deleteIfExists(onDisk);
         // Before any damaged file is taken away, or a loss of power could keep the one change and not the other.
         syncFolder();
@@ -97,7 +97,7 @@ public final class DiskContinuityMarker implements AutoCloseable {
 
     private DiskState verdict() throws IOException {
         Optional<Beat> kept = Beat.read(onDisk);
-        Optional<Beat> last = Beat.read(witness).filter(beat -> beat.boot().equals(boot));
+        Optional<Beat> last = Beat.read(offDisk).filter(beat -> beat.boot().equals(boot));
         if (kept.isEmpty() || (last.isPresent() && changedAfter(last.get().wallMillis()))) {
             return DiskState.DAMAGED;
         }
@@ -109,7 +109,8 @@ public final class DiskContinuityMarker implements AutoCloseable {
 
     private boolean changedAfter(long millis) throws IOException {
         try (Stream<Path> tree = Files.walk(dataDir, FileVisitOption.FOLLOW_LINKS)) {
-            // Nothing rests on hints, and to condemn a disk for them would cost a full repair of all that it holds.
+            // Nothing rests on hints, and to call a disk damaged for them would cost a full repair of all that it
+            // holds.
             for (Path path :
                     tree.filter(it -> !it.startsWith(dataDir.resolve("hints"))).toList()) {
                 FileTime changed = (FileTime) Files.getAttribute(path, "unix:ctime");
@@ -125,19 +126,19 @@ public final class DiskContinuityMarker implements AutoCloseable {
     /** From now on the disk lacks nothing. Whoever finds otherwise holds this object's lock until the process has ended. */
     public synchronized void start() throws IOException {
         MappedByteBuffer kept = map(onDisk);
-        MappedByteBuffer witnessed = map(witness);
+        MappedByteBuffer offDiskCopy = map(offDisk);
         Runnable beat = () -> {
             Beat now = now();
-            // The disk first, so that a kill between the two leaves it ahead of the witness and not behind.
+            // The disk first, so that a kill between the two leaves it ahead of the second file and not behind.
             now.writeTo(kept);
-            now.writeTo(witnessed);
+            now.writeTo(offDiskCopy);
         };
         now().writeTo(kept);
         // Were the file lost with the power, the disk would pass for an emptied one.
         kept.force();
         syncFolder();
         beat.run();
-        heart.scheduleWithFixedDelay(beat, BEAT_MILLIS, BEAT_MILLIS, TimeUnit.MILLISECONDS);
+        writer.scheduleWithFixedDelay(beat, BEAT_MILLIS, BEAT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void syncFolder() throws IOException {
@@ -159,7 +160,7 @@ public final class DiskContinuityMarker implements AutoCloseable {
     /** Stops as a kill would. */
     @Override
     public void close() throws InterruptedException {
-        heart.shutdown();
-        heart.awaitTermination(1, TimeUnit.MINUTES);
+        writer.shutdown();
+        writer.awaitTermination(1, TimeUnit.MINUTES);
     }
 }

@@ -13,11 +13,11 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The greatest mileage that this disk knows of each node, its own among them. An entry never crosses a sector, so a
+ * The greatest generation that this disk knows of each node, its own among them. An entry never crosses a sector, so a
  * loss of power leaves it old or new, but whole.
  */
 final class DiskGenerations {
-    /** A node is the witness of about a dozen others. */
+    /** A node remembers the generations of about a dozen others. */
     private static final int ENTRIES = 256;
 
     private static final int ENTRY_BYTES = 2 * Long.BYTES;
@@ -44,13 +44,13 @@ final class DiskGenerations {
     }
 
     /** A full book takes no further nodes. */
-    synchronized void raise(long node, long mileage) {
+    synchronized void raise(long node, long generation) {
         if (!offsets.containsKey(node) && offsets.size() < ENTRIES) {
             offsets.put(node, offsets.size() * ENTRY_BYTES);
             file.putLong(offsets.get(node), node).putLong(offsets.get(node) + Long.BYTES, 0);
         }
-        if (offsets.containsKey(node) && mileage > of(node)) {
-            file.putLong(offsets.get(node) + Long.BYTES, mileage);
+        if (offsets.containsKey(node) && generation > of(node)) {
+            file.putLong(offsets.get(node) + Long.BYTES, generation);
         }
     }
 

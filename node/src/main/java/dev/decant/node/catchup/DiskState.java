@@ -6,6 +6,6 @@ public enum DiskState {
     INTACT,
     /** Nothing shows either way, as after a reboot. */
     UNPROVEN,
-    /** It was emptied, replaced or changed while the node was down, some file fails its checksum, or a witness has seen a later one. */
+    /** It was emptied, replaced or changed while the node was down, some file fails its checksum, or a peer has seen a later one. */
     DAMAGED
 }

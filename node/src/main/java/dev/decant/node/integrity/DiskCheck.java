@@ -36,15 +36,15 @@ public final class DiskCheck {
     private static final int HINTS_HEADER_BYTES = HINTS_FIELDS_BYTES + 10;
 
     private final Path dataDir;
-    private final DiskContinuityMarker pulse;
+    private final DiskContinuityMarker marker;
     private final CommitLogProgress progress;
     private final Quarantine quarantine;
     private final boolean hasPeers;
 
     /** @param hasPeers whether the ring has any other node, from which to get what a damaged file held */
-    public DiskCheck(Path dataDir, DiskContinuityMarker pulse, CommitLogProgress progress, boolean hasPeers) {
+    public DiskCheck(Path dataDir, DiskContinuityMarker marker, CommitLogProgress progress, boolean hasPeers) {
         this.dataDir = dataDir;
-        this.pulse = pulse;
+        this.marker = marker;
         this.progress = progress;
         this.quarantine = new Quarantine(dataDir);
         this.hasPeers = hasPeers;
@@ -56,7 +56,7 @@ public final class DiskCheck {
         boolean damaged = hasDamagedCommitLog(judged) || judged == DiskState.DAMAGED || hasDamagedSSTable();
         if (damaged) {
             // First, so that a start which ends halfway is not taken for one that found nothing.
-            pulse.condemn();
+            marker.markDamaged();
             forgetUnfinishedCompactions();
             setAsideBadSSTables();
             setAsideCommitLogWithoutSchema();

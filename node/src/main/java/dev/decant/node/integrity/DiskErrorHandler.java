@@ -27,16 +27,16 @@ public final class DiskErrorHandler implements FSErrorHandler {
     private static final Logger LOG = LoggerFactory.getLogger(DiskErrorHandler.class);
     private static final NoSpamLogger NOW_AND_THEN = NoSpamLogger.getLogger(LOG, 1, TimeUnit.MINUTES);
 
-    private final DiskContinuityMarker pulse;
+    private final DiskContinuityMarker marker;
     private final Quarantine quarantine;
     private final boolean hasPeers;
     private final ProcessRestart restart;
 
     /** @param hasPeers whether the ring has any other node, from which to get what a damaged file held */
     public DiskErrorHandler(
-            DiskContinuityMarker pulse, Quarantine quarantine, ProcessRestart restart, boolean hasPeers) {
+            DiskContinuityMarker marker, Quarantine quarantine, ProcessRestart restart, boolean hasPeers) {
         this.restart = restart;
-        this.pulse = pulse;
+        this.marker = marker;
         this.quarantine = quarantine;
         this.hasPeers = hasPeers;
     }
@@ -65,7 +65,7 @@ public final class DiskErrorHandler implements FSErrorHandler {
         } else {
             // A node that cannot write ends, so that the others pass it over at once. But not one that is about to
             // start again, whose files may have just been moved.
-            synchronized (pulse) {
+            synchronized (marker) {
                 JVMStabilityInspector.killCurrentJVM(e, false);
             }
         }
@@ -99,10 +99,10 @@ public final class DiskErrorHandler implements FSErrorHandler {
 
     private void restart(String why, DiskAction setAside) {
         // Held to the end, or a catch-up that finishes just now would vouch for the disk again.
-        synchronized (pulse) {
+        synchronized (marker) {
             LOG.error("Starting again, to catch up from the other nodes: {}", why);
             recordOrLog(() -> {
-                pulse.condemn();
+                marker.markDamaged();
                 setAside.run();
             });
             restart.now();

@@ -74,7 +74,8 @@ class DiskContinuityMarkerTest {
     @Test
     void aDiskRolledBackBeneathTheFileSystemIsNotIntact() throws Exception {
         runAndDie();
-        // A later run on another disk moves the witness on, and leaves this disk's files and their times as they were.
+        // A later run on another disk moves the second file on, and leaves this disk's files and their times as they
+        // were.
         try (DiskContinuityMarker later = new DiskContinuityMarker(elsewhere, run, boot)) {
             later.start();
         }
@@ -105,8 +106,8 @@ class DiskContinuityMarkerTest {
     }
 
     private void runAndDie() throws IOException, InterruptedException {
-        try (DiskContinuityMarker pulse = new DiskContinuityMarker(data, run, boot)) {
-            pulse.start();
+        try (DiskContinuityMarker marker = new DiskContinuityMarker(data, run, boot)) {
+            marker.start();
         }
         Thread.sleep(3 * DiskContinuityMarker.SLACK_MILLIS);
     }

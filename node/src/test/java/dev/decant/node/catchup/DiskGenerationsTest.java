@@ -20,11 +20,11 @@ class DiskGenerationsTest {
     }
 
     @Test
-    void theGreatestMileageOfEachNodeOutlivesARestart(@TempDir Path data) throws IOException {
-        DiskGenerations book = new DiskGenerations(data.resolve("mileage"));
-        book.raise(7, 100);
-        book.raise(-8, 200);
-        book.raise(7, 50);
+    void theGreatestGenerationOfEachNodeOutlivesARestart(@TempDir Path data) throws IOException {
+        DiskGenerations generations = new DiskGenerations(data.resolve("mileage"));
+        generations.raise(7, 100);
+        generations.raise(-8, 200);
+        generations.raise(7, 50);
 
         DiskGenerations again = new DiskGenerations(data.resolve("mileage"));
         again.raise(9, 300);
