@@ -67,7 +67,7 @@ final class SpaceReclaimer {
     }
 
     private final ColumnFamilyStore store;
-    private final SSTableContents contents = new SSTableContents();
+    private final SSTableContents fileContents = new SSTableContents();
     private final IdlePriorityExecutor rewriter = new IdlePriorityExecutor("bulk-rewrite", 1);
 
     /** The storages that may still take space, and when each was last asked for. */
@@ -132,7 +132,7 @@ final class SpaceReclaimer {
     }
 
     private void deleteDeadFiles() {
-        contents.of(store).forEach((file, contents) -> {
+        fileContents.of(store).forEach((file, contents) -> {
             if (!contents.isEmpty() && asked.keySet().containsAll(contents.keySet())) {
                 new SSTableGarbageCollector(store, file).deleteIfHidden();
             }
@@ -146,7 +146,7 @@ final class SpaceReclaimer {
         Set<String> untried = new HashSet<>();
         Set<String> survivors = new HashSet<>();
         List<Candidate> candidates = new ArrayList<>();
-        contents.of(store).forEach((file, contents) -> {
+        fileContents.of(store).forEach((file, contents) -> {
             Long rewritten = rewrittenAsOf.get(file);
             long purgedBytes = 0;
             for (String id : Sets.intersection(contents.keySet(), due.keySet())) {
