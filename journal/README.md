@@ -94,6 +94,7 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 - [0270](0270-a-change-log-that-outlives-a-kill.md) The change log adds no sync to a write, and still outlives `kill -9`.
 - [0271](0271-comparing-both-ways-and-settling-by-key.md) Digests compare two storages both ways, and rows are settled by key.
 - [0280](0280-repair-what-changed.md) The repair reads what the change logs list, and not every table.
+- [0295](0295-change-logs-on-real-machines.md) On 56 machines a rollback took as long as its move, and a backlog was repaired more than twice.
 
 ## Disks and memory
 
