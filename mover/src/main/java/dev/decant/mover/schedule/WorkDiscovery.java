@@ -23,9 +23,6 @@ import java.util.concurrent.CompletableFuture;
 public final class WorkDiscovery {
     private static final Duration SECOND = Duration.ofSeconds(1);
 
-    /** Their reads share a statement. With more, the mover would take itself for busy, and hold back its moves' calls. */
-    private static final int SCANNED_AT_ONCE = 4;
-
     private final Ports ports;
     private final Limits limits;
     private final MoveScheduler mover;
@@ -103,8 +100,7 @@ public final class WorkDiscovery {
         if (!Safeguard.CATALOG_SCAN.holds()) {
             return Async.done();
         }
-        Duration rest = SECOND.multipliedBy(SCANNED_AT_ONCE).dividedBy(limits.scannedTablesPerSecond());
-        int[] scanned = {0};
+        Duration perTable = SECOND.dividedBy(limits.scannedTablesPerSecond());
         return MetadataReads.walk(
                 (from, limit) -> ports.metadata().read(CatalogIndexes.DIRECTORY, from, limit),
                 "",
@@ -117,10 +113,8 @@ public final class WorkDiscovery {
                                 1,
                                 table -> {
                                     mover.wake(table);
-                                    return ++scanned[0] % SCANNED_AT_ONCE == 0
-                                            ? Async.sleep(ports.loop(), rest)
-                                            : Async.done();
+                                    return Async.sleep(ports.loop(), perTable);
                                 })
-                        .thenApply(ended -> true));
+                        .thenApply(scanned -> true));
     }
 }
