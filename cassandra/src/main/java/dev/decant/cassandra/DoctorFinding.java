@@ -3,7 +3,7 @@ package dev.decant.cassandra;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Something that the {@link Doctor} found.
+ * Something that the {@link CassandraDoctor} found.
  *
  * @param where a ring with its nodes, or with a keyspace
  * @param advice what goes wrong, and what to set instead

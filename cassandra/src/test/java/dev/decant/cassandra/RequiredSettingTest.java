@@ -82,6 +82,6 @@ class RequiredSettingTest {
         Schema.Part part = new Schema.Part("keyspace", Map.of("a", 3, "b", 3), "rows", "", "");
         Map<String, String> found =
                 Map.of("class", "org.apache.cassandra.locator." + strategy, sites[0], sites[1], sites[2], sites[3]);
-        return Doctor.examineReplication("here", part, found).stream().map(DoctorFinding::severity);
+        return CassandraDoctor.examineReplication("here", part, found).stream().map(DoctorFinding::severity);
     }
 }

@@ -2,8 +2,8 @@ package dev.decant.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.decant.cli.terminal.Exit;
-import dev.decant.cli.terminal.Failures;
+import dev.decant.cli.terminal.ExitCode;
+import dev.decant.cli.terminal.FailureMessages;
 import dev.decant.cli.terminal.Units;
 import dev.decant.cli.verb.ApplyVerb;
 import dev.decant.cli.verb.AuditVerb;
@@ -70,7 +70,7 @@ public final class Decant {
             InitVerb.class,
             DoctorVerb.class,
             Lab.class,
-            Completion.class,
+            ShellCompletion.class,
             HelpCommand.class);
 
     private static final String FIRST_STEPS = """
@@ -87,7 +87,7 @@ public final class Decant {
         // The JVM has already replaced what the locale could not decode: going on would store another key or text.
         if (Arrays.stream(args).anyMatch(arg -> arg.indexOf(0xFFFD) >= 0)) {
             System.err.println("decant: an argument does not fit this locale's encoding. Try LC_ALL=C.UTF-8");
-            System.exit(Exit.USAGE.code());
+            System.exit(ExitCode.USAGE.code());
         }
         int exit = commandLine(args)
                 .setOut(new PrintWriter(System.out, true, UTF_8))
@@ -107,7 +107,7 @@ public final class Decant {
     /** Building every verb takes half a second. Only help, completion and a mistyped noun need them all. */
     private static List<Class<?>> nounsFor(String... args) {
         List<Class<?>> named = NOUNS.stream()
-                .filter(noun -> noun != HelpCommand.class && noun != Completion.class)
+                .filter(noun -> noun != HelpCommand.class && noun != ShellCompletion.class)
                 .filter(noun -> args.length > 0
                         && args[0].equals(noun.getAnnotation(Command.class).name()))
                 .toList();
@@ -124,11 +124,11 @@ public final class Decant {
         root.registerConverter(Duration.class, Units::parseDuration)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
-                .setParameterExceptionHandler(Failures::onBadUsage)
-                .setExecutionExceptionHandler(Failures::onFailure);
-        Examples.handDown(root);
+                .setParameterExceptionHandler(FailureMessages::onBadUsage)
+                .setExecutionExceptionHandler(FailureMessages::onFailure);
+        HelpExamples.handDown(root);
         var exits = new LinkedHashMap<String, String>();
-        Arrays.stream(Exit.values()).forEach(exit -> exits.put(String.valueOf(exit.code()), exit.meaning()));
+        Arrays.stream(ExitCode.values()).forEach(exit -> exits.put(String.valueOf(exit.code()), exit.meaning()));
         // Set here rather than in the annotation, which every verb inherits.
         root.getCommandSpec()
                 .usageMessage()

@@ -1,8 +1,8 @@
 package dev.decant.cli;
 
-import static dev.decant.cli.terminal.Exit.FAILED;
-import static dev.decant.cli.terminal.Exit.OK;
-import static dev.decant.cli.terminal.Exit.REFUSED;
+import static dev.decant.cli.terminal.ExitCode.FAILED;
+import static dev.decant.cli.terminal.ExitCode.OK;
+import static dev.decant.cli.terminal.ExitCode.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 

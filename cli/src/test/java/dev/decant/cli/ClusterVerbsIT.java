@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.client.DecantClient;
 import dev.decant.client.DecantException;
 import dev.decant.client.Documents;
@@ -44,7 +44,7 @@ class ClusterVerbsIT {
     @BeforeAll
     static void up() {
         cluster("up --sites 2 --nodes 1 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal")
-                .exits(Exit.OK);
+                .exits(ExitCode.OK);
         cluster = LocalCluster.attach(dir);
         east = cluster.client("us-east").documents("t");
         west = cluster.client("us-west").documents("t");
@@ -56,12 +56,12 @@ class ClusterVerbsIT {
 
     @AfterEach
     void heal() {
-        cluster("heal").exits(Exit.OK);
+        cluster("heal").exits(ExitCode.OK);
     }
 
     @AfterAll
     static void downLeavesNoProcess() {
-        cluster("down").exits(Exit.OK);
+        cluster("down").exits(ExitCode.OK);
         assertThat(processesIn(dir)).isEmpty();
     }
 
@@ -85,33 +85,33 @@ class ClusterVerbsIT {
 
     @Test
     void aCutSiteServesOnAndIsHeardAfterHealing() {
-        cluster("cut us-east").exits(Exit.OK);
+        cluster("cut us-east").exits(ExitCode.OK);
         east.put("cut", "{}").execute();
         assertStaysInTheEast("cut");
 
-        cluster("heal").exits(Exit.OK);
+        cluster("heal").exits(ExitCode.OK);
         eventually().until(() -> west.get("cut").execute().isPresent());
     }
 
     @Test
     void aDelayHoldsBackOnlyWhatCrossesSites() {
         long crossedBefore = cluster.crossSiteBytes();
-        cluster("delay 10m").exits(Exit.OK);
+        cluster("delay 10m").exits(ExitCode.OK);
         east.put("delay", "{\"text\":\"%s\"}".formatted("x".repeat(100_000))).execute();
         assertStaysInTheEast("delay");
 
-        cluster("delay 80ms").exits(Exit.OK);
+        cluster("delay 80ms").exits(ExitCode.OK);
         eventually().until(() -> west.get("delay").execute().isPresent());
         assertThat(cluster.crossSiteBytes()).isGreaterThan(crossedBefore + 100_000);
     }
 
     @Test
     void whatALagHeldBackArrivesWhenItEnds() {
-        cluster("lag hot 10m").exits(Exit.OK);
+        cluster("lag hot 10m").exits(ExitCode.OK);
         east.put("lag", "{}").execute();
         assertStaysInTheEast("lag");
 
-        cluster("lag hot 0s").exits(Exit.OK);
+        cluster("lag hot 0s").exits(ExitCode.OK);
         eventually().until(() -> west.get("lag").execute().isPresent());
     }
 
@@ -124,40 +124,41 @@ class ClusterVerbsIT {
                 .timeout(A_WHILE)
                 .build()
                 .documents("t");
-        cluster("isolate " + EAST_SERVER).exits(Exit.OK);
+        cluster("isolate " + EAST_SERVER).exits(ExitCode.OK);
 
         assertThatThrownBy(() -> impatient.put("isolate", "{}").execute())
                 .isInstanceOf(DecantException.Unanswered.class);
         assertThatThrownBy(() -> impatient.put("isolate", "not JSON").execute())
                 .isInstanceOf(DecantException.Refused.class);
 
-        cluster("heal").exits(Exit.OK);
+        cluster("heal").exits(ExitCode.OK);
         eventually().until(() -> east.put("isolate", "{}").execute() != null);
     }
 
     @Test
     void aSkewedServerStampsWithItsOwnClock() {
-        cluster("skew us-west-server-1 -1h").exits(Exit.OK);
+        cluster("skew us-west-server-1 -1h").exits(ExitCode.OK);
         cluster.kill("us-west-server-1");
-        cluster("start us-west-server-1").exits(Exit.OK);
+        cluster("start us-west-server-1").exits(ExitCode.OK);
         cluster.awaitReady("us-west-server-1");
 
         String earlier = east.put("skew-east", "{}").execute();
         String later = west.put("skew-west", "{}").execute();
         assertThat(later).isLessThan(earlier);
 
-        cluster("skew us-west-server-1 0s").exits(Exit.OK);
+        cluster("skew us-west-server-1 0s").exits(ExitCode.OK);
         assertThat(west.put("skew-ended", "{}").execute()).isGreaterThan(earlier);
     }
 
     @Test
     void startRevivesADeadProcessAndNoOther() {
         ClusterProcess before = cluster.process("us-east-mover-1");
-        assertThat(cluster("start " + before.name()).exits(Exit.FAILED).err()).contains("is still running");
+        assertThat(cluster("start " + before.name()).exits(ExitCode.FAILED).err())
+                .contains("is still running");
 
         cluster.kill(before.name());
         assertThat(cluster("status").out()).containsPattern(before.name() + " .* dead");
-        cluster("start " + before.name()).exits(Exit.OK);
+        cluster("start " + before.name()).exits(ExitCode.OK);
         cluster.awaitReady(before.name());
 
         assertThat(cluster.process(before.name()).pid()).isNotEqualTo(before.pid());
@@ -165,10 +166,11 @@ class ClusterVerbsIT {
 
     @Test
     void mistakesAreNamed() {
-        assertThat(cluster("up").exits(Exit.FAILED).err()).contains("a cluster is running");
-        assertThat(cluster("cut mars").exits(Exit.FAILED).err()).contains("us-east, us-west");
-        assertThat(cluster("lag warm 1s").exits(Exit.FAILED).err()).contains("the rings are hot");
-        assertThat(cluster("isolate us-east-hot-1").exits(Exit.FAILED).err()).contains("is a storage node");
+        assertThat(cluster("up").exits(ExitCode.FAILED).err()).contains("a cluster is running");
+        assertThat(cluster("cut mars").exits(ExitCode.FAILED).err()).contains("us-east, us-west");
+        assertThat(cluster("lag warm 1s").exits(ExitCode.FAILED).err()).contains("the rings are hot");
+        assertThat(cluster("isolate us-east-hot-1").exits(ExitCode.FAILED).err())
+                .contains("is a storage node");
     }
 
     @Test

@@ -3,12 +3,12 @@ package dev.decant.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.ClusterShape;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.layout.Service;
+import dev.decant.cluster.layout.ServiceProcess;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -99,13 +99,13 @@ class DeadNodeIT {
     private static String decant(String... verb) {
         String[] where = {"--dir", cluster.dir().toString()};
         return Run.of(Stream.of(verb, where).flatMap(Stream::of).toArray(String[]::new))
-                .exits(Exit.OK)
+                .exits(ExitCode.OK)
                 .out();
     }
 
     private static String metrics() throws Exception {
         ClusterProcess mover = cluster.processes(Role.MOVER).get(0);
-        URI url = URI.create("http://" + mover.address() + ":" + Service.Kind.MOVER.port(0) + "/metrics");
+        URI url = URI.create("http://" + mover.address() + ":" + ServiceProcess.Kind.MOVER.port(0) + "/metrics");
         HttpRequest request = HttpRequest.newBuilder(url)
                 .header("Authorization", "Bearer " + cluster.token())
                 .build();

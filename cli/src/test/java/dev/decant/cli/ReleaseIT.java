@@ -3,7 +3,7 @@ package dev.decant.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.decant.cluster.faults.Addresses;
+import dev.decant.cluster.faults.LoopbackAddresses;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -41,7 +41,7 @@ class ReleaseIT {
     @Test
     void installsStartsAndMovesATable() throws Exception {
         assumeTrue(Files.exists(ARCHIVE), "-Dquick builds no archive");
-        String host = Addresses.draw(new Random()).of(0, 0);
+        String host = LoopbackAddresses.draw(new Random()).of(0, 0);
         Files.writeString(
                 dir.resolve("trial.yaml"), TOPOLOGY.replace("HOST", host).replace("DIR", dir.toString()));
         sh("mkdir opt && tar -xzf " + ARCHIVE + " -C opt --strip-components 1");

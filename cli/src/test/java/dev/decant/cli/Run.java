@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 
@@ -21,7 +21,7 @@ record Run(int exit, String out, String err) {
         return new Run(exit, out.toString(), err.toString());
     }
 
-    Run exits(Exit expected) {
+    Run exits(ExitCode expected) {
         assertThat(exit).as("the exit code of %s", this).isEqualTo(expected.code());
         assertThat(err).doesNotContain("\tat ", "Exception");
         return this;

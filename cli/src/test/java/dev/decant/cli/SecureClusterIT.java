@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterShape;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.layout.Ring;
-import dev.decant.cluster.layout.Service;
+import dev.decant.cluster.layout.ServiceProcess;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -88,7 +88,7 @@ class SecureClusterIT {
                 .stream()
                 .map(CompletableFuture::join)
                 .toList();
-        assertThat(exits).contains(Exit.OK.code());
+        assertThat(exits).contains(ExitCode.OK.code());
         decant("table create raced --placement luke --shards 2");
         decant("doc put raced key {\"stars\":4}");
         decant("repair start raced --wait");
@@ -141,7 +141,7 @@ class SecureClusterIT {
             }
         }
         String server = cluster.process("us-east-server-1").address();
-        try (Socket plain = new Socket(server, Service.Kind.SERVER.port(0))) {
+        try (Socket plain = new Socket(server, ServiceProcess.Kind.SERVER.port(0))) {
             plain.getOutputStream().write("GET /healthz HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
             assertThat(new String(plain.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1))
                     .doesNotContain("HTTP");
@@ -177,7 +177,7 @@ class SecureClusterIT {
     }
 
     private static Run decant(String words) {
-        return attempt(words).exits(Exit.OK);
+        return attempt(words).exits(ExitCode.OK);
     }
 
     private static Run attempt(String words) {

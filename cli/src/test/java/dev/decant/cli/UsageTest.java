@@ -2,7 +2,7 @@ package dev.decant.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,7 +25,7 @@ class UsageTest {
             apply /nowhere.plan --url http://127.0.0.1:1 --token t     | no such file: /nowhere.plan
             """)
     void aMistakeSaysWhatToChange(String command, String advice) {
-        Run run = Run.of(command.split(" ")).exits(Exit.USAGE);
+        Run run = Run.of(command.split(" ")).exits(ExitCode.USAGE);
 
         assertThat(run.err()).contains(advice);
         assertThat(run.out()).isEmpty();
@@ -35,7 +35,7 @@ class UsageTest {
     void silenceHasItsOwnExitCodeAndIsJsonToo() {
         Run run = Run.of("status", "--url", "http://127.0.0.1:1", "--token", "t", "--json");
 
-        assertThat(run.exits(Exit.UNREACHABLE).json().at("/error/detail").asText())
+        assertThat(run.exits(ExitCode.UNREACHABLE).json().at("/error/detail").asText())
                 .contains("cannot connect");
     }
 
@@ -68,7 +68,7 @@ class UsageTest {
 
     @Test
     void aVerbsHelpShowsItsOwnExamples() {
-        assertThat(Run.of("move", "start", "--help").exits(Exit.OK).out())
+        assertThat(Run.of("move", "start", "--help").exits(ExitCode.OK).out())
                 .contains("decant move start reviews --shards 64 --hold")
                 .doesNotContain("decant move promote");
     }
@@ -76,12 +76,12 @@ class UsageTest {
     @Test
     void onlyTheNamedNounIsBuilt() {
         assertThat(Decant.commandLine("doc", "get").getSubcommands()).containsOnlyKeys("doc");
-        assertThat(Run.of("help", "doc").exits(Exit.OK).out()).contains("decant doc get");
+        assertThat(Run.of("help", "doc").exits(ExitCode.OK).out()).contains("decant doc get");
     }
 
     @Test
     void completionKnowsVerbsAndOptions() {
-        assertThat(Run.of("completion").exits(Exit.OK).out()).contains("rollback", "--idempotency-key");
+        assertThat(Run.of("completion").exits(ExitCode.OK).out()).contains("rollback", "--idempotency-key");
     }
 
     private static Stream<CommandLine> operatorsNouns() {

@@ -1,8 +1,8 @@
 package dev.decant.cluster;
 
-import dev.decant.cluster.faults.Addresses;
+import dev.decant.cluster.faults.LoopbackAddresses;
 import dev.decant.cluster.layout.Ring;
-import dev.decant.cluster.layout.Service;
+import dev.decant.cluster.layout.ServiceProcess;
 import dev.decant.cluster.layout.Topology;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -12,18 +12,18 @@ import java.util.Map;
 /** Gives each process of a shape its name and its loopback address. */
 final class AddressAssignment {
     private final ClusterShape shape;
-    private final Addresses addresses;
-    private final int[] taken = new int[Addresses.MAX_SITES];
+    private final LoopbackAddresses addresses;
+    private final int[] taken = new int[LoopbackAddresses.MAX_SITES];
 
-    AddressAssignment(ClusterShape shape, Addresses addresses) {
+    AddressAssignment(ClusterShape shape, LoopbackAddresses addresses) {
         this.shape = shape;
         this.addresses = addresses;
     }
 
     Topology topology() {
         List<Ring> rings = shape.ringNames().stream().map(this::ring).toList();
-        List<Service> services = new ArrayList<>(services(Service.Kind.SERVER, shape.servers()));
-        services.addAll(services(Service.Kind.MOVER, shape.movers()));
+        List<ServiceProcess> services = new ArrayList<>(services(ServiceProcess.Kind.SERVER, shape.servers()));
+        services.addAll(services(ServiceProcess.Kind.MOVER, shape.movers()));
         Map<String, String> placements = new LinkedHashMap<>();
         ClusterShape.PLACEMENTS.forEach(placement -> placements.put(placement, shape.ringOf(placement)));
         return new Topology(
@@ -47,11 +47,12 @@ final class AddressAssignment {
         return new Ring(name, nodes);
     }
 
-    private List<Service> services(Service.Kind kind, int perSite) {
-        List<Service> services = new ArrayList<>();
+    private List<ServiceProcess> services(ServiceProcess.Kind kind, int perSite) {
+        List<ServiceProcess> services = new ArrayList<>();
         for (String site : shape.siteNames()) {
             for (int n = 1; n <= perSite; n++) {
-                services.add(new Service(kind, site + "-" + kind + "-" + n, site, nextAddress(site), kind.port(0)));
+                services.add(
+                        new ServiceProcess(kind, site + "-" + kind + "-" + n, site, nextAddress(site), kind.port(0)));
             }
         }
         return services;

@@ -3,7 +3,7 @@ package dev.decant.cluster;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.decant.cluster.layout.Ring;
-import dev.decant.cluster.layout.Service;
+import dev.decant.cluster.layout.ServiceProcess;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +45,8 @@ public record ClusterProcess(
                 node.cql());
     }
 
-    static ClusterProcess service(Service service, boolean secure) {
-        boolean server = service.kind() == Service.Kind.SERVER;
+    static ClusterProcess service(ServiceProcess service, boolean secure) {
+        boolean server = service.kind() == ServiceProcess.Kind.SERVER;
         return new ClusterProcess(
                 service.name(),
                 server ? Role.SERVER : Role.MOVER,

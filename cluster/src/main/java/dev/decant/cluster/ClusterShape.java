@@ -1,6 +1,6 @@
 package dev.decant.cluster;
 
-import dev.decant.cluster.faults.Addresses;
+import dev.decant.cluster.faults.LoopbackAddresses;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -204,11 +204,12 @@ public final class ClusterShape {
     }
 
     void check() {
-        requireWithin("--sites", sites, 1, Addresses.MAX_SITES);
-        requireWithin("--nodes", nodes, 1, Addresses.MAX_PER_SITE);
-        requireWithin("--servers", servers, 0, Addresses.MAX_PER_SITE);
-        requireWithin("--movers", movers, 0, Addresses.MAX_PER_SITE);
-        requireWithin("a site's processes", (storageNodes() + serversAndMovers()) / sites, 1, Addresses.MAX_PER_SITE);
+        requireWithin("--sites", sites, 1, LoopbackAddresses.MAX_SITES);
+        requireWithin("--nodes", nodes, 1, LoopbackAddresses.MAX_PER_SITE);
+        requireWithin("--servers", servers, 0, LoopbackAddresses.MAX_PER_SITE);
+        requireWithin("--movers", movers, 0, LoopbackAddresses.MAX_PER_SITE);
+        requireWithin(
+                "a site's processes", (storageNodes() + serversAndMovers()) / sites, 1, LoopbackAddresses.MAX_PER_SITE);
         requireWithin("the lease in seconds", lease.toSeconds(), 1, 3600);
         if (nodeHeapMiB != 0) {
             requireWithin("--node-heap", nodeHeapMiB, 192, 31 * 1024);

@@ -1,27 +1,27 @@
 package dev.decant.cluster;
 
-import dev.decant.cluster.layout.Jvm;
-import dev.decant.cluster.layout.Service;
+import dev.decant.cluster.layout.JvmSize;
+import dev.decant.cluster.layout.ServiceProcess;
 
 /** Shares one machine among all the processes of a local cluster. */
 record HeapSizing(ClusterShape shape, MachineResources machine) {
     /** A node takes as much again outside its heap, and the page cache needs what is left. */
-    Jvm node() {
+    JvmSize node() {
         int heap = shape.nodeHeapMiB() > 0
                 ? shape.nodeHeapMiB()
                 : clamp(machine.memoryMiB() / 5 / shape.storageNodes(), 256, 2048);
-        return new Jvm(heap, clamp(2L * machine.cores() / shape.storageNodes(), 2, 8), isFrugal());
+        return new JvmSize(heap, clamp(2L * machine.cores() / shape.storageNodes(), 2, 8), isFrugal());
     }
 
-    Jvm of(Service service) {
+    JvmSize of(ServiceProcess service) {
         int count = shape.serversAndMovers();
-        int most = service.kind() == Service.Kind.SERVER ? 256 : 768;
-        return new Jvm(
+        int most = service.kind() == ServiceProcess.Kind.SERVER ? 256 : 768;
+        return new JvmSize(
                 clamp(machine.memoryMiB() / 12 / count, 192, most), clamp(machine.cores() / count, 2, 4), isFrugal());
     }
 
-    Jvm link() {
-        return new Jvm(128, clamp(machine.cores() / 8, 1, 2), isFrugal());
+    JvmSize link() {
+        return new JvmSize(128, clamp(machine.cores() / 8, 1, 2), isFrugal());
     }
 
     private boolean isFrugal() {

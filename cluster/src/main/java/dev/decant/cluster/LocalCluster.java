@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.decant.cassandra.StoreConfig;
 import dev.decant.client.DecantClient;
 import dev.decant.cluster.ClusterProcess.Role;
-import dev.decant.cluster.faults.Addresses;
 import dev.decant.cluster.faults.FaultSwitches;
+import dev.decant.cluster.faults.LoopbackAddresses;
 import dev.decant.cluster.layout.ServiceFiles;
 import dev.decant.server.json.Json;
 import java.io.IOException;
@@ -275,7 +275,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         processes(Role.STORAGE).stream()
                 .filter(node -> ring.equals(node.ring()))
-                .forEach(node -> switches.lag(Addresses.process(node.address()), oneWay));
+                .forEach(node -> switches.lag(LoopbackAddresses.process(node.address()), oneWay));
     }
 
     /** Ends every cut, isolation and lag. */
@@ -317,7 +317,7 @@ public final class LocalCluster implements AutoCloseable {
         if (member.role() == Role.STORAGE) {
             throw new ClusterException(name + " is a storage node; name an API server or a mover");
         }
-        return Addresses.process(member.address());
+        return LoopbackAddresses.process(member.address());
     }
 
     private ChildProcess child(String name) {

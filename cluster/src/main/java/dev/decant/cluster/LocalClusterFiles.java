@@ -1,8 +1,8 @@
 package dev.decant.cluster;
 
 import dev.decant.cassandra.StoreConfig;
-import dev.decant.cluster.faults.Addresses;
 import dev.decant.cluster.faults.FaultHooks;
+import dev.decant.cluster.faults.LoopbackAddresses;
 import dev.decant.cluster.faults.WanProxy;
 import dev.decant.cluster.layout.CredentialRotation;
 import dev.decant.cluster.layout.Credentials;
@@ -10,8 +10,8 @@ import dev.decant.cluster.layout.LaunchOptions;
 import dev.decant.cluster.layout.NodeFiles;
 import dev.decant.cluster.layout.ProcessFiles;
 import dev.decant.cluster.layout.Ring;
-import dev.decant.cluster.layout.Service;
 import dev.decant.cluster.layout.ServiceFiles;
+import dev.decant.cluster.layout.ServiceProcess;
 import dev.decant.cluster.layout.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,7 +35,7 @@ final class LocalClusterFiles {
         this.folder = folder;
         this.shape = shape;
         this.sizing = new HeapSizing(shape, MachineResources.ofThisProcess());
-        this.topology = new AddressAssignment(shape, Addresses.draw(new SecureRandom())).topology();
+        this.topology = new AddressAssignment(shape, LoopbackAddresses.draw(new SecureRandom())).topology();
         this.credentials = Credentials.keptIn(folder.secrets(), shape.secure());
     }
 
@@ -53,10 +53,10 @@ final class LocalClusterFiles {
     }
 
     private void writeProcesses() throws IOException {
-        List<Path> jars = Jars.frozen(Jars.ofDecant(), folder.jars());
+        List<Path> jars = ClassPaths.frozen(ClassPaths.ofDecant(), folder.jars());
         writeNodes();
         writeLink(jars);
-        for (Service service : topology.services()) {
+        for (ServiceProcess service : topology.services()) {
             LaunchOptions launch = rigged(service.name(), service.address(), jars);
             new ServiceFiles(topology, credentials, service)
                     .render(sizing.of(service), launch, "dev.decant.cluster.faults.FaultInjectedService")
@@ -66,19 +66,20 @@ final class LocalClusterFiles {
 
     /** How this process, which makes the schema, reaches the rings. */
     StoreConfig storage() {
-        Service maker = new Service(Service.Kind.MOVER, "init", topology.sites().get(0), "localhost", 0);
+        ServiceProcess maker = new ServiceProcess(
+                ServiceProcess.Kind.MOVER, "init", topology.sites().get(0), "localhost", 0);
         return new ServiceFiles(topology, credentials, maker).storage(folder.secrets());
     }
 
     private void writeNodes() throws IOException {
-        List<Path> jars = new ArrayList<>(Jars.ofNode());
-        jars.add(Jars.ofCluster());
-        List<Path> classPath = Jars.frozen(jars, folder.jars());
+        List<Path> jars = new ArrayList<>(ClassPaths.ofNode());
+        jars.add(ClassPaths.ofCluster());
+        List<Path> classPath = ClassPaths.frozen(jars, folder.jars());
         for (Ring ring : topology.rings()) {
             for (Ring.Node node : ring.nodes()) {
                 LaunchOptions launch = rigged(node.name(), node.address(), classPath);
                 new NodeFiles(topology, credentials, ring, node, folder.data(node.name()), folder.run(node.name()))
-                        .render(sizing.node(), launch, Jars.heapMeter())
+                        .render(sizing.node(), launch, ClassPaths.heapMeter())
                         .writeTo(launch.folder());
                 if (!shape.keepsHints()) {
                     Files.writeString(

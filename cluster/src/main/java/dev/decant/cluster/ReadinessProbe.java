@@ -1,7 +1,7 @@
 package dev.decant.cluster;
 
 import dev.decant.cluster.layout.Ring;
-import dev.decant.cluster.layout.Service;
+import dev.decant.cluster.layout.ServiceProcess;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
@@ -19,8 +19,8 @@ record ReadinessProbe(Optional<SSLContext> tls) {
     boolean isReady(ClusterProcess member) {
         return switch (member.role()) {
             case STORAGE -> listens(member.address(), Ring.CQL_PORT);
-            case SERVER -> saysReady(member.address(), Service.Kind.SERVER.port(0));
-            case MOVER -> saysReady(member.address(), Service.Kind.MOVER.port(0));
+            case SERVER -> saysReady(member.address(), ServiceProcess.Kind.SERVER.port(0));
+            case MOVER -> saysReady(member.address(), ServiceProcess.Kind.MOVER.port(0));
         };
     }
 

@@ -37,9 +37,9 @@ public final class Deployment {
 
     private final World world;
     private final Shape shape;
-    private final List<Member<ServerRole>> servers = new ArrayList<>();
-    private final List<Member<MoverRole>> movers = new ArrayList<>();
-    private final List<Member<?>> members = new ArrayList<>();
+    private final List<SimulatedProcess<ServerRole>> servers = new ArrayList<>();
+    private final List<SimulatedProcess<MoverRole>> movers = new ArrayList<>();
+    private final List<SimulatedProcess<?>> members = new ArrayList<>();
     private final List<Listener> listeners = new ArrayList<>();
     private BiConsumer<Machine, ServerRole> afterServerTask = (machine, role) -> {};
 
@@ -48,10 +48,10 @@ public final class Deployment {
         this.shape = shape;
         for (String site : world.sites()) {
             for (int number = 1; number <= shape.servers(); number++) {
-                servers.add(new Member<>(world, site + "-s" + number, site, this::startServer));
+                servers.add(new SimulatedProcess<>(world, site + "-s" + number, site, this::startServer));
             }
             for (int number = 1; number <= shape.movers(); number++) {
-                movers.add(new Member<>(world, site + "-m" + number, site, this::startMover));
+                movers.add(new SimulatedProcess<>(world, site + "-m" + number, site, this::startMover));
             }
         }
         members.addAll(servers);
@@ -66,19 +66,19 @@ public final class Deployment {
         return shape;
     }
 
-    public List<Member<ServerRole>> servers() {
+    public List<SimulatedProcess<ServerRole>> servers() {
         return servers;
     }
 
-    public List<Member<ServerRole>> serversOf(int site) {
+    public List<SimulatedProcess<ServerRole>> serversOf(int site) {
         return servers.subList(site * shape.servers(), (site + 1) * shape.servers());
     }
 
-    public List<Member<MoverRole>> movers() {
+    public List<SimulatedProcess<MoverRole>> movers() {
         return movers;
     }
 
-    public List<Member<?>> members() {
+    public List<SimulatedProcess<?>> members() {
         return members;
     }
 

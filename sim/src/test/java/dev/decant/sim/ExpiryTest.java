@@ -76,7 +76,7 @@ class ExpiryTest {
         world.runFor(RETAIN);
         List<String> details = detailsOf(Event.STEP_CONFIRMED);
         world.store().setFaultRates(SLOW);
-        deployment.movers().forEach(Member::restart);
+        deployment.movers().forEach(SimulatedProcess::restart);
         world.runFor(Duration.ofMinutes(4));
         return details;
     }

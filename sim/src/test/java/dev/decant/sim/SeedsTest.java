@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.sim.campaign.Campaign;
 import dev.decant.sim.campaign.Outcome;
-import dev.decant.sim.campaign.Rules;
+import dev.decant.sim.campaign.SafeguardRemover;
 import dev.decant.sim.campaign.Seeds;
 import dev.decant.sim.campaign.SimCommand;
 import dev.decant.sim.campaign.Simulator;
@@ -62,8 +62,8 @@ class SeedsTest {
     @Test
     void tellingARunDoesNotChangeIt() {
         for (long seed = 1; seed <= 3; seed++) {
-            Outcome told = Rules.all().run(seed, new Simulator.Reader(line -> {}, true));
-            assertThat(told).isEqualTo(Rules.all().run(seed, null));
+            Outcome told = SafeguardRemover.all().run(seed, new Simulator.Reader(line -> {}, true));
+            assertThat(told).isEqualTo(SafeguardRemover.all().run(seed, null));
         }
     }
 
@@ -81,6 +81,6 @@ class SeedsTest {
     }
 
     private static Summary run(Seeds seeds) throws Exception {
-        return new Campaign(Rules.all(), seeds, 1).run(CORES, progress -> {});
+        return new Campaign(SafeguardRemover.all(), seeds, 1).run(CORES, progress -> {});
     }
 }

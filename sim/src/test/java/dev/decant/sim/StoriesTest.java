@@ -3,7 +3,7 @@ package dev.decant.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
-import dev.decant.sim.campaign.Rules;
+import dev.decant.sim.campaign.SafeguardRemover;
 import dev.decant.sim.campaign.Simulator;
 import dev.decant.sim.story.Story;
 import java.io.IOException;
@@ -28,12 +28,12 @@ class StoriesTest {
         return stories().stream()
                 .map(file -> dynamicTest(file.getFileName().toString(), () -> {
                     if (Boolean.getBoolean("rewrite")) {
-                        Files.writeString(file, Rules.all().tell(Files.readString(file), 1, null));
+                        Files.writeString(file, SafeguardRemover.all().tell(Files.readString(file), 1, null));
                     }
                     String story = Files.readString(file);
                     assertThat(story).doesNotContain(Story.BROKEN);
                     for (long seed = 1; seed <= SEEDS; seed++) {
-                        assertThat(Rules.all().tell(story, seed, null))
+                        assertThat(SafeguardRemover.all().tell(story, seed, null))
                                 .as("%s, seed %d", file, seed)
                                 .isEqualTo(story);
                     }
@@ -43,9 +43,9 @@ class StoriesTest {
     /** A different answer is not enough: a check of a promise has to fail. */
     @TestFactory
     Stream<DynamicTest> withoutAnyOneRuleEachStoryOfItBreaksAPromise() {
-        return Rules.names().stream()
+        return SafeguardRemover.names().stream()
                 .map(rule -> dynamicTest(rule, () -> {
-                    Simulator weakened = Rules.without(rule);
+                    Simulator weakened = SafeguardRemover.without(rule);
                     List<String> stories = storiesThatCatch(rule);
                     assertThat(stories)
                             .as("stories with the line: # catches %s", rule)

@@ -40,7 +40,7 @@ public final class Terminal {
         endProgress();
         out.println(line);
         if (out.checkError()) {
-            throw Exit.FAILED.because("cannot write to standard output");
+            throw ExitCode.FAILED.because("cannot write to standard output");
         }
     }
 
@@ -72,11 +72,11 @@ public final class Terminal {
     /** Returns only if a person agrees. */
     public void confirm(String action) {
         if (console == null) {
-            throw Exit.USAGE.because("this would " + action + ". Add --yes to do so without being asked");
+            throw ExitCode.USAGE.because("this would " + action + ". Add --yes to do so without being asked");
         }
         String answer = console.readLine("This will %s. Go on? [y/N] ", action);
         if (answer == null || !answer.strip().matches("(?i)y(es)?")) {
-            throw Exit.REFUSED.because("nothing changed");
+            throw ExitCode.REFUSED.because("nothing changed");
         }
     }
 

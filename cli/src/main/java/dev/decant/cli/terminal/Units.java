@@ -80,6 +80,6 @@ public final class Units {
                 }
             }
         }
-        throw Exit.USAGE.because("'" + text + "' is not a rate such as 500kB/s or 50MB/s");
+        throw ExitCode.USAGE.because("'" + text + "' is not a rate such as 500kB/s or 50MB/s");
     }
 }

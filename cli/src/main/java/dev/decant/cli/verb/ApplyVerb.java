@@ -29,7 +29,7 @@ public final class ApplyVerb implements Callable<Void> {
     @Override
     public Void call() throws IOException {
         var batches = change.client().batches();
-        String plan = Input.read(file);
+        String plan = InputFile.read(file);
         if (change.isDryRun()) {
             change.show(batches.preview(plan).execute(), BatchText::preview);
         } else {

@@ -19,7 +19,7 @@ public final class AuditVerb implements Runnable {
     private LimitOption limit;
 
     @Mixin
-    private Session session;
+    private CommandSession session;
 
     @Override
     public void run() {

@@ -3,7 +3,7 @@ package dev.decant.cli.verb;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.client.Shape;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
@@ -52,7 +52,8 @@ final class BackupFolder {
         manifest = new ChecksummedLog<>(folder.resolve("manifest"), Entry.class);
         manifest.records().forEach(this::take);
         if (header != null && header.format() != FORMAT) {
-            throw Exit.REFUSED.because(folder + " has format " + header.format() + ", which this version cannot read");
+            throw ExitCode.REFUSED.because(
+                    folder + " has format " + header.format() + ", which this version cannot read");
         }
     }
 
@@ -122,7 +123,7 @@ final class BackupFolder {
         Path file = fileOf(part);
         byte[] bytes = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
         if (!ChecksummedLog.sha256(bytes).equals(part.sha256())) {
-            throw Exit.REFUSED.because(file + ", a part of table " + part.table() + ", is damaged or missing");
+            throw ExitCode.REFUSED.because(file + ", a part of table " + part.table() + ", is damaged or missing");
         }
         return bytes;
     }

@@ -1,6 +1,6 @@
 package dev.decant.cli.verb;
 
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
@@ -31,7 +31,7 @@ final class BackupOptions {
     /** In words. */
     String selection() {
         if (table != null && prefix != null) {
-            throw Exit.USAGE.because("give --table or --prefix, not both");
+            throw ExitCode.USAGE.because("give --table or --prefix, not both");
         }
         if (table != null) {
             return "table " + table;

@@ -2,7 +2,7 @@ package dev.decant.cli.verb;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
 import dev.decant.cli.verb.BackupFolder.Header;
 import dev.decant.cli.verb.BackupFolder.SavedTable;
@@ -39,7 +39,7 @@ public final class BackupVerb implements Callable<Void> {
     private boolean skipDeleted;
 
     @Mixin
-    private Session session;
+    private CommandSession session;
 
     @Override
     public Void call() throws IOException {
@@ -69,11 +69,11 @@ public final class BackupVerb implements Callable<Void> {
             String began = Instant.now().toString();
             backup.begin(site, began, selection, selectedTables());
         } else if (!header.site().equals(site) || !header.selection().equals(selection)) {
-            throw Exit.REFUSED.because("%s is a backup of %s in %s. Ask for that, or use a new folder"
+            throw ExitCode.REFUSED.because("%s is a backup of %s in %s. Ask for that, or use a new folder"
                     .formatted(options.folder, header.selection(), header.site()));
         } else if (backup.tables().stream().allMatch(backup::isWhole)) {
             // A nightly job that reuses its folder must not be told that it has saved today's data.
-            throw Exit.REFUSED.because(
+            throw ExitCode.REFUSED.because(
                     "%s is a finished backup from %s. Use a new folder".formatted(options.folder, header.began()));
         } else {
             backup.verify(backup.tables());
@@ -90,7 +90,7 @@ public final class BackupVerb implements Callable<Void> {
                                 new SavedTable(it.name(), it.id(), it.primary().shape()))
                         .toList();
         if (tables.isEmpty()) {
-            throw Exit.REFUSED.because("found nothing to save in " + options.selection());
+            throw ExitCode.REFUSED.because("found nothing to save in " + options.selection());
         }
         return tables;
     }
@@ -104,7 +104,8 @@ public final class BackupVerb implements Callable<Void> {
                 throw failure;
             }
             if (!skipDeleted) {
-                throw Exit.FAILED.because(table.name() + " has been deleted. To finish without it, add --skip-deleted");
+                throw ExitCode.FAILED.because(
+                        table.name() + " has been deleted. To finish without it, add --skip-deleted");
             }
             session.terminal().note("Left out " + table.name() + ", which has been deleted.");
             backup.leaveOut(table);

@@ -1,6 +1,6 @@
 package dev.decant.cli.verb;
 
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
 import dev.decant.client.Batch;
 import dev.decant.client.Batches;
@@ -17,12 +17,13 @@ import picocli.CommandLine.Parameters;
                   decant batch pace 50MB/s""")
 public final class BatchVerbs {
     @Command(aliases = "ls", description = "List batches, newest first.")
-    void list(@Mixin Session session) {
+    void list(@Mixin CommandSession session) {
         session.show(batches(session).list().execute(), BatchText::summary);
     }
 
     @Command(description = "Show a batch's progress, and what it waits for.")
-    void status(@Parameters(paramLabel = "BATCH", description = "Its name.") String name, @Mixin Session session) {
+    void status(
+            @Parameters(paramLabel = "BATCH", description = "Its name.") String name, @Mixin CommandSession session) {
         session.show(batches(session).get(name).execute(), BatchText::details);
     }
 
@@ -30,7 +31,7 @@ public final class BatchVerbs {
     void watch(
             @Parameters(paramLabel = "BATCH", description = "Its name.") String name,
             @Mixin ProgressWatcher watch,
-            @Mixin Session session) {
+            @Mixin CommandSession session) {
         followToSuccess(session, watch, name);
     }
 
@@ -76,7 +77,7 @@ public final class BatchVerbs {
         }
     }
 
-    static void report(Session session, ProgressWatcher.IfAsked watch, Batch batch) {
+    static void report(CommandSession session, ProgressWatcher.IfAsked watch, Batch batch) {
         if (watch.isAsked()) {
             followToSuccess(session, watch, batch.name());
         } else {
@@ -84,20 +85,20 @@ public final class BatchVerbs {
         }
     }
 
-    private static void followToSuccess(Session session, ProgressWatcher watch, String name) {
+    private static void followToSuccess(CommandSession session, ProgressWatcher watch, String name) {
         Batch batch = follow(session, watch, name);
         session.show(batch, BatchText::details);
         int missed = batch.moves().total() - batch.moves().promoted();
         if (missed > 0) {
-            throw Exit.FAILED.because("the batch ended with " + Units.count(missed, "move") + " not promoted");
+            throw ExitCode.FAILED.because("the batch ended with " + Units.count(missed, "move") + " not promoted");
         }
     }
 
-    private static Batch follow(Session session, ProgressWatcher watch, String name) {
+    private static Batch follow(CommandSession session, ProgressWatcher watch, String name) {
         return watch.until(session.terminal(), batches(session).get(name), Batch::hasEnded, BatchText::reading);
     }
 
-    private static String unfinishedMoves(Session session, String name) {
+    private static String unfinishedMoves(CommandSession session, String name) {
         Batch.Counts moves = batches(session).get(name).execute().moves();
         return Units.count(moves.waiting() + moves.moving(), "unfinished move") + " of " + name;
     }
@@ -108,7 +109,7 @@ public final class BatchVerbs {
                 : "a cap of " + Units.bytes(pace.maxBytesPerSecond()) + "/s in each site";
     }
 
-    private static Batches batches(Session session) {
+    private static Batches batches(CommandSession session) {
         return session.client().batches();
     }
 }

@@ -3,7 +3,7 @@ package dev.decant.cli.verb;
 import picocli.CommandLine.Option;
 
 /** The session of a verb that changes something. */
-class ChangeSession extends Session {
+class ChangeSession extends CommandSession {
     @Option(names = "--dry-run", description = "Say what would happen, and change nothing.")
     private boolean dryRun;
 

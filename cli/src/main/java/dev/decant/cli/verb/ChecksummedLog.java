@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -41,7 +41,7 @@ final class ChecksummedLog<T> {
         for (int i = 0; i < lines.length - 1; i++) {
             String json = lines[i].substring(lines[i].indexOf(' ') + 1);
             if (!lines[i].equals(advance(json))) {
-                throw Exit.REFUSED.because(file + " is damaged at line " + (i + 1));
+                throw ExitCode.REFUSED.because(file + " is damaged at line " + (i + 1));
             }
             records.add(JSON.readValue(json, type));
         }
@@ -56,7 +56,7 @@ final class ChecksummedLog<T> {
         try (FileChannel out = FileChannel.open(file, CREATE, WRITE)) {
             out.lock();
             if (out.size() != lengthOnDisk) {
-                throw Exit.FAILED.because("another command is writing to " + file);
+                throw ExitCode.FAILED.because("another command is writing to " + file);
             }
             out.truncate(length).position(length);
             ByteBuffer line = UTF_8.encode(advance(JSON.writeValueAsString(record)) + "\n");

@@ -1,6 +1,6 @@
 package dev.decant.cli.verb;
 
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
 import dev.decant.client.Document;
 import dev.decant.client.Documents;
@@ -33,7 +33,7 @@ public final class DocVerbs {
         private String key;
 
         /** By id, so that a write that arrives late cannot land in the next table of the name. */
-        Documents forWriting(Session session) {
+        Documents forWriting(CommandSession session) {
             return session.client()
                     .documents(
                             table,
@@ -49,12 +49,12 @@ public final class DocVerbs {
     private record Written(String key, String version) {}
 
     @Command(description = "Print a document as it was stored; with --json, with its key and version.")
-    void get(@Mixin Which which, @Mixin Session session) {
+    void get(@Mixin Which which, @Mixin CommandSession session) {
         Document document = session.client()
                 .documents(which.table)
                 .get(which.key)
                 .execute()
-                .orElseThrow(() -> Exit.REFUSED.because("there is no document " + which));
+                .orElseThrow(() -> ExitCode.REFUSED.because("there is no document " + which));
         // Through an entry, which puts it on one line.
         session.show(Document.parse(document.toEntry()), entry -> document.json());
     }
@@ -72,7 +72,7 @@ public final class DocVerbs {
             throws IOException {
         Documents documents = which.forWriting(change);
         String source = json == null || json.equals("-") ? "@-" : json;
-        String text = source.startsWith("@") ? Input.read(Path.of(source.substring(1))) : source;
+        String text = source.startsWith("@") ? InputFile.read(Path.of(source.substring(1))) : source;
         if (change.isDryRun()) {
             change.proceedsTo((documents.get(which.key).execute().isPresent() ? "replace " : "add ") + which);
         } else {
@@ -105,7 +105,7 @@ public final class DocVerbs {
             @Mixin ChangeSession change)
             throws IOException {
         Table target = change.client().tables().get(table).execute();
-        try (BufferedReader lines = Input.open(file)) {
+        try (BufferedReader lines = InputFile.open(file)) {
             var source = new JsonLines(lines, keyField);
             if (change.isDryRun()) {
                 change.proceedsTo("import " + Units.count(source.check(), "document") + " into " + table);
@@ -137,7 +137,7 @@ public final class DocVerbs {
                             paramLabel = "ID",
                             description = "Only the table with this id. See: decant table deleted.")
                     String id,
-            @Mixin Session session)
+            @Mixin CommandSession session)
             throws IOException {
         Documents documents = session.client().documents(table, id == null ? idOf(session, table, deleted) : id);
         var tally = new DocumentCounter();
@@ -151,17 +151,17 @@ public final class DocVerbs {
         }
     }
 
-    private static String idOf(Session session, String table, boolean deleted) {
+    private static String idOf(CommandSession session, String table, boolean deleted) {
         Tables tables = session.client().tables();
         if (!deleted) {
             return tables.get(table).execute().id();
         }
         List<Tables.Deleted> retained = tables.listDeleted(table).execute();
         if (retained.isEmpty()) {
-            throw Exit.REFUSED.because("no deleted table " + table + " is retained");
+            throw ExitCode.REFUSED.because("no deleted table " + table + " is retained");
         }
         if (retained.size() > 1) {
-            throw Exit.USAGE.because(
+            throw ExitCode.USAGE.because(
                     "several deleted tables had that name, so give --id. See: decant table deleted " + table);
         }
         return retained.get(0).id();

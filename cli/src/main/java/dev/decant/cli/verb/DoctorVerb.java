@@ -2,9 +2,9 @@ package dev.decant.cli.verb;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.decant.cassandra.Doctor;
+import dev.decant.cassandra.CassandraDoctor;
 import dev.decant.cassandra.DoctorFinding;
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -25,10 +25,10 @@ public final class DoctorVerb implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        List<DoctorFinding> findings = storage.ask(Doctor::examine);
+        List<DoctorFinding> findings = storage.ask(CassandraDoctor::examine);
         boolean healthy = findings.stream().noneMatch(found -> found.severity() == DoctorFinding.Severity.BREAKS);
         storage.terminal().show(new Result(healthy, findings), DoctorVerb::text);
-        return (healthy ? Exit.OK : Exit.FAILED).code();
+        return (healthy ? ExitCode.OK : ExitCode.FAILED).code();
     }
 
     private static String text(Result result) {

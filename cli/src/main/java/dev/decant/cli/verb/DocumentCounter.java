@@ -2,7 +2,7 @@ package dev.decant.cli.verb;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
 import java.util.concurrent.locks.LockSupport;
 
@@ -32,7 +32,7 @@ final class DocumentCounter {
 
     DocumentCounter(long bytesPerSecond) {
         if (bytesPerSecond < 1) {
-            throw Exit.USAGE.because("a rate must be above 0");
+            throw ExitCode.USAGE.because("a rate must be above 0");
         }
         nanosPerByte = 1e9 / bytesPerSecond;
     }

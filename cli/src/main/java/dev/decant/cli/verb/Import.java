@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Terminal;
 import dev.decant.cli.verb.JsonLines.Line;
 import dev.decant.client.DecantClient;
@@ -35,7 +35,7 @@ final class Import {
     private final Function<Document, Op> toOp;
     private final DocumentCounter tally;
 
-    Import(Session session, Function<Document, Op> toOp, DocumentCounter tally) {
+    Import(CommandSession session, Function<Document, Op> toOp, DocumentCounter tally) {
         this.client = session.client();
         this.terminal = session.terminal();
         this.toOp = toOp;
@@ -107,7 +107,7 @@ final class Import {
                 again.add(lines.get(i));
             } else {
                 String why = result.detail() == null ? result.code() : result.detail();
-                throw Exit.FAILED.because("line " + lines.get(i).number() + ": " + why);
+                throw ExitCode.FAILED.because("line " + lines.get(i).number() + ": " + why);
             }
         }
         return again;

@@ -2,7 +2,7 @@ package dev.decant.cli.verb;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.client.Document;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -84,7 +84,7 @@ final class JsonLines {
         return new Line(number, document);
     }
 
-    private Exit.Stop bad(String why) {
-        return Exit.FAILED.because("line " + number + " " + why);
+    private ExitCode.Stop bad(String why) {
+        return ExitCode.FAILED.because("line " + number + " " + why);
     }
 }

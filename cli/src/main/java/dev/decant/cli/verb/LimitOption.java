@@ -1,6 +1,6 @@
 package dev.decant.cli.verb;
 
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Terminal;
 import dev.decant.client.Listing;
 import java.util.List;
@@ -16,7 +16,7 @@ final class LimitOption {
 
     <T> List<T> of(Listing<T> listing, Terminal terminal) {
         if (limit < 0) {
-            throw Exit.USAGE.because("--limit cannot be negative");
+            throw ExitCode.USAGE.because("--limit cannot be negative");
         }
         if (limit == 0) {
             return listing.stream().toList();

@@ -1,6 +1,6 @@
 package dev.decant.cli.verb;
 
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.client.Batches.Preview;
 import dev.decant.client.DecantException.Refused;
 import dev.decant.client.Move;
@@ -31,12 +31,12 @@ public final class MoveVerbs {
         @Parameters(index = "1", paramLabel = "MOVE", arity = "0..1", description = "Its id (default: the latest).")
         private String id;
 
-        Move find(Session session) {
+        Move find(CommandSession session) {
             Move move = id == null
                     ? session.client().tables().get(table).execute().move()
                     : session.client().moves().get(table, id).execute();
             if (move == null) {
-                throw Exit.REFUSED.because(table + " has never been moved");
+                throw ExitCode.REFUSED.because(table + " has never been moved");
             }
             return move;
         }
@@ -63,7 +63,7 @@ public final class MoveVerbs {
             @Mixin ProgressWatcher.IfAsked watch,
             @Mixin ChangeSession change) {
         if (placement == null && shards == null) {
-            throw Exit.USAGE.because("give --placement, --shards or both");
+            throw ExitCode.USAGE.because("give --placement, --shards or both");
         }
         if (change.isDryRun()) {
             change.show(rehearse(change, table, placement, shards), BatchText::preview);
@@ -78,7 +78,7 @@ public final class MoveVerbs {
     }
 
     @Command(description = "Show where a move stands, what it waits for, and whether it can be undone.")
-    void status(@Mixin Which which, @Mixin Session session) {
+    void status(@Mixin Which which, @Mixin CommandSession session) {
         session.show(which.find(session), MoveText::details);
     }
 
@@ -92,7 +92,7 @@ public final class MoveVerbs {
                             description = "${COMPLETION-CANDIDATES}.")
                     State goal,
             @Mixin ProgressWatcher watch,
-            @Mixin Session session) {
+            @Mixin CommandSession session) {
         session.show(follow(session, watch, which.find(session), goal), MoveText::details);
     }
 
@@ -100,7 +100,7 @@ public final class MoveVerbs {
     void list(
             @Option(names = "--state", paramLabel = "STATE", description = "${COMPLETION-CANDIDATES}.") State state,
             @Mixin LimitOption limit,
-            @Mixin Session session) {
+            @Mixin CommandSession session) {
         session.show(limit.of(session.client().moves().list(state), session.terminal()), MoveText::summary);
     }
 
@@ -113,7 +113,7 @@ public final class MoveVerbs {
                 : "keep " + move.table() + " on " + move.from().shape() + ", and erase its copy on "
                         + move.to().shape();
         if (change.isDryRun() && !move.undoable()) {
-            throw Exit.REFUSED.because("the old copy has expired. Going back is a new move");
+            throw ExitCode.REFUSED.because("the old copy has expired. Going back is a new move");
         }
         if (change.proceedsTo(action)) {
             report(change, watch, moves(change).cancel(move.table(), move.id()).execute(), State.PROMOTED);
@@ -132,7 +132,8 @@ public final class MoveVerbs {
     void expire(@Mixin Which which, @Mixin ProgressWatcher.IfAsked watch, @Mixin ChangeSession.Destructive change) {
         Move move = which.find(change);
         if (!move.state().hasReached(State.PROMOTED)) {
-            throw Exit.REFUSED.because("only a promoted move has an old copy, and this one is " + MoveText.state(move));
+            throw ExitCode.REFUSED.because(
+                    "only a promoted move has an old copy, and this one is " + MoveText.state(move));
         }
         if (change.proceedsTo("erase the old copy of " + move.table() + " on "
                 + move.from().shape() + ", and give up the rollback")) {
@@ -157,7 +158,7 @@ public final class MoveVerbs {
     }
 
     /** The server checks it as a plan of one line. A plan may leave a table where it is, but a move may not. */
-    private static Preview rehearse(Session session, String table, String placement, Integer shards) {
+    private static Preview rehearse(CommandSession session, String table, String placement, Integer shards) {
         String plan = "%s%s%s"
                 .formatted(
                         table,
@@ -170,13 +171,13 @@ public final class MoveVerbs {
                     .preview("batch " + UUID.randomUUID() + "\n" + plan)
                     .execute();
             if (preview.moves().stream().allMatch(move -> move.from().equals(move.to()))) {
-                throw Exit.REFUSED.because(table + " has that placement and shard count already");
+                throw ExitCode.REFUSED.because(table + " has that placement and shard count already");
             }
             return preview;
         } catch (Refused refused) {
             throw refused.problems().isEmpty()
                     ? refused
-                    : Exit.REFUSED.because(refused.problems().get(0).message());
+                    : ExitCode.REFUSED.because(refused.problems().get(0).message());
         }
     }
 
@@ -185,18 +186,19 @@ public final class MoveVerbs {
         return move.hold() ? State.CONSISTENT : State.PROMOTED;
     }
 
-    private static void report(Session session, ProgressWatcher.IfAsked watch, Move move, State goal) {
+    private static void report(CommandSession session, ProgressWatcher.IfAsked watch, Move move, State goal) {
         session.show(watch.isAsked() ? follow(session, watch, move, goal) : move, MoveText::details);
     }
 
-    private static Move follow(Session session, ProgressWatcher watch, Move move, State goal) {
+    private static Move follow(CommandSession session, ProgressWatcher watch, Move move, State goal) {
         Move last = watch.until(
                 session.terminal(),
                 moves(session).get(move.table(), move.id()),
                 now -> hasReached(now, goal) || now.state() == State.SUPERSEDED,
                 MoveText::reading);
         if (!last.state().hasReached(goal)) {
-            throw Exit.FAILED.because("a later move or a cancel took over. See: decant move status " + move.table());
+            throw ExitCode.FAILED.because(
+                    "a later move or a cancel took over. See: decant move status " + move.table());
         }
         return last;
     }
@@ -208,7 +210,7 @@ public final class MoveVerbs {
                 : move.state().hasReached(goal);
     }
 
-    private static Moves moves(Session session) {
+    private static Moves moves(CommandSession session) {
         return session.client().moves();
     }
 }

@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
           decant node list --site eu-west""")
 public final class NodeVerbs {
     @Command(aliases = "ls", description = "List the storage nodes of every site, as one site hears of them.")
-    void list(@Mixin Session session) {
+    void list(@Mixin CommandSession session) {
         session.show(session.client().nodes().execute(), NodeVerbs::summary);
     }
 

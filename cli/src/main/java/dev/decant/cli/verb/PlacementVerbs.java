@@ -1,7 +1,7 @@
 package dev.decant.cli.verb;
 
 import dev.decant.cli.terminal.Columns;
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
 import dev.decant.client.Placements.Placement;
 import java.util.List;
@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
                   decant placement remove archive""")
 public final class PlacementVerbs {
     @Command(aliases = "ls", description = "List placements, with this site's disk use.")
-    void list(@Mixin Session session) {
+    void list(@Mixin CommandSession session) {
         session.show(session.client().placements().list().execute(), PlacementVerbs::summary);
     }
 
@@ -54,9 +54,9 @@ public final class PlacementVerbs {
         Placement placement = placements.list().execute().stream()
                 .filter(p -> p.name().equals(name))
                 .findAny()
-                .orElseThrow(() -> Exit.REFUSED.because("there is no placement " + name));
+                .orElseThrow(() -> ExitCode.REFUSED.because("there is no placement " + name));
         if (change.isDryRun() && placement.tables() > 0) {
-            throw Exit.REFUSED.because(
+            throw ExitCode.REFUSED.because(
                     name + " holds " + Units.count(placement.tables(), "table") + ". See: decant plan drain " + name);
         }
         if (change.proceedsTo("remove the placement " + name)) {

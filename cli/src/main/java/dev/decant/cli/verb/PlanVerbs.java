@@ -19,12 +19,12 @@ import picocli.CommandLine.Parameters;
                   decant apply drain.plan""")
 public final class PlanVerbs {
     @Command(description = "Even out the placements' disks.")
-    void rebalance(@Mixin Session session) {
+    void rebalance(@Mixin CommandSession session) {
         print(session, session.client().batches().planRebalance());
     }
 
     @Command(name = "split-hot", description = "Give more shards to tables whose shards are too large or too busy.")
-    void splitHot(@Mixin Session session) {
+    void splitHot(@Mixin CommandSession session) {
         print(session, session.client().batches().planSplitHot());
     }
 
@@ -38,7 +38,7 @@ public final class PlanVerbs {
                     Duration idle,
             @Option(names = "--to", paramLabel = "PLACEMENT", description = "Where to (default: a cold placement).")
                     String to,
-            @Mixin Session session) {
+            @Mixin CommandSession session) {
         print(session, session.client().batches().planArchive(idle, to));
     }
 
@@ -50,11 +50,11 @@ public final class PlanVerbs {
                             paramLabel = "PLACEMENT",
                             description = "Where to (default: wherever there is room).")
                     String to,
-            @Mixin Session session) {
+            @Mixin CommandSession session) {
         print(session, session.client().batches().planDrain(placement, to));
     }
 
-    private static void print(Session session, Call<Proposal> call) {
+    private static void print(CommandSession session, Call<Proposal> call) {
         Proposal proposal = call.execute();
         session.show(proposal, p -> p.plan().stripTrailing());
         session.terminal()

@@ -1,6 +1,6 @@
 package dev.decant.cli.verb;
 
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.ProgressBar;
 import dev.decant.cli.terminal.Terminal;
 import dev.decant.cli.terminal.Units;
@@ -50,7 +50,7 @@ class ProgressWatcher {
                         return work;
                     }
                     if (timeout != null && heard - began > timeout.toNanos()) {
-                        throw Exit.STILL_RUNNING.because("still at '" + reading.phase() + "' after "
+                        throw ExitCode.STILL_RUNNING.because("still at '" + reading.phase() + "' after "
                                 + Units.seconds(timeout.toSeconds()) + ". It goes on without this command");
                     }
                 } catch (Unanswered silence) {

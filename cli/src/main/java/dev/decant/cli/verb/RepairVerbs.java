@@ -1,6 +1,6 @@
 package dev.decant.cli.verb;
 
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Repairs.State;
 import java.util.List;
@@ -41,7 +41,7 @@ public final class RepairVerbs {
     }
 
     @Command(description = "Show whether a repair is done.")
-    void status(@Parameters(paramLabel = "REPAIR", description = "Its id.") String id, @Mixin Session session) {
+    void status(@Parameters(paramLabel = "REPAIR", description = "Its id.") String id, @Mixin CommandSession session) {
         session.show(new Repair(id, session.client().repairs().state(id).execute()), Repair::toString);
     }
 
@@ -49,11 +49,11 @@ public final class RepairVerbs {
     void watch(
             @Parameters(paramLabel = "REPAIR", description = "Its id.") String id,
             @Mixin ProgressWatcher watch,
-            @Mixin Session session) {
+            @Mixin CommandSession session) {
         State state = watch.until(
                 session.terminal(), session.client().repairs().state(id), now -> now != State.RUNNING, Reading::of);
         if (state == State.FAILED) {
-            throw Exit.FAILED.because("repair " + id + " failed. The movers' logs say why");
+            throw ExitCode.FAILED.because("repair " + id + " failed. The movers' logs say why");
         }
         session.show(new Repair(id, state), Repair::toString);
     }

@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.Objects.requireNonNull;
 
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
 import dev.decant.cli.verb.BackupFolder.Part;
 import dev.decant.cli.verb.BackupFolder.SavedTable;
@@ -111,21 +111,21 @@ public final class RestoreVerb implements Callable<Void> {
     private List<SavedTable> checkedTables() throws IOException {
         String selection = options.selection();
         if (newName != null && options.table == null) {
-            throw Exit.USAGE.because("--as needs --table");
+            throw ExitCode.USAGE.because("--as needs --table");
         }
         backup = new BackupFolder(options.folder);
         if (backup.header() == null) {
-            throw Exit.REFUSED.because(options.folder + " holds no backup");
+            throw ExitCode.REFUSED.because(options.folder + " holds no backup");
         }
         List<SavedTable> tables = backup.tables().stream()
                 .filter(it -> options.selects(it.name()))
                 .toList();
         if (tables.isEmpty()) {
-            throw Exit.REFUSED.because("the backup has nothing of " + selection);
+            throw ExitCode.REFUSED.because("the backup has nothing of " + selection);
         }
         for (SavedTable table : tables) {
             if (!backup.isWhole(table)) {
-                throw Exit.REFUSED.because(
+                throw ExitCode.REFUSED.because(
                         "the backup of " + table.name() + " is unfinished, or its manifest cut short");
             }
         }
@@ -141,7 +141,7 @@ public final class RestoreVerb implements Callable<Void> {
                         .map(storage -> byStorage.get(storage.id()))
                         .filter(it -> it != null && it.table().equals(keyOf(saved)))
                         .findFirst()
-                        .orElseThrow(() -> Exit.REFUSED.because(
+                        .orElseThrow(() -> ExitCode.REFUSED.because(
                                 "table " + table.name() + " exists. Delete it, or give --table and --as")));
     }
 
@@ -158,7 +158,7 @@ public final class RestoreVerb implements Callable<Void> {
     private void fill(SavedTable saved, Progress from, DocumentCounter tally) throws IOException {
         Table table = TableVerbs.awaitReady(change, watch, nameOf(saved));
         if (table.storages().stream().map(Storage::id).noneMatch(from.storage()::equals)) {
-            throw Exit.FAILED.because(
+            throw ExitCode.FAILED.because(
                     table.name() + " was replaced or moved during the restore. Delete it, and run this again");
         }
         var writer = new Import(change, entry -> Op.restore(table.name(), entry).onlyIn(table.id()), tally);

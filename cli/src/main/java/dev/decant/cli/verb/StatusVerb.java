@@ -1,7 +1,7 @@
 package dev.decant.cli.verb;
 
 import dev.decant.cli.terminal.Columns;
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
 import dev.decant.client.Batch;
 import dev.decant.client.DecantException.Refused;
@@ -26,13 +26,13 @@ public final class StatusVerb implements Runnable {
     private static final double OLD_NEWS_SECONDS = 15;
 
     @Mixin
-    private Session session;
+    private CommandSession session;
 
     @Override
     public void run() {
         Status seen = session.client().status().execute();
         if (seen.traffic() == null) {
-            throw Exit.REFUSED.because("the status concerns all tables: use a token without a prefix");
+            throw ExitCode.REFUSED.because("the status concerns all tables: use a token without a prefix");
         }
         session.show(
                 seen, status -> String.join("\n\n", heading(status), sites(status), placements(status)) + batches());

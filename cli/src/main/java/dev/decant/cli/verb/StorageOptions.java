@@ -2,7 +2,7 @@ package dev.decant.cli.verb;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.decant.cassandra.StoreConfig;
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Terminal;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
@@ -42,7 +42,7 @@ final class StorageOptions {
             return question.apply(config);
         } catch (Unavailable | CompletionException e) {
             Throwable cause = Async.cause(e);
-            throw (cause instanceof Unavailable ? Exit.UNREACHABLE : Exit.FAILED).because(cause.getMessage());
+            throw (cause instanceof Unavailable ? ExitCode.UNREACHABLE : ExitCode.FAILED).because(cause.getMessage());
         }
     }
 
@@ -51,13 +51,13 @@ final class StorageOptions {
             JsonNode storage =
                     Json.read(Files.readAllBytes(file), JsonNode.class).path("storage");
             if (!storage.isObject()) {
-                throw Exit.USAGE.because(file + " has no \"storage\"");
+                throw ExitCode.USAGE.because(file + " has no \"storage\"");
             }
             return Json.read(Json.write(storage), StoreConfig.class);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (IllegalArgumentException e) {
-            throw Exit.USAGE.because(file + ": " + e.getMessage());
+            throw ExitCode.USAGE.because(file + ": " + e.getMessage());
         }
     }
 }

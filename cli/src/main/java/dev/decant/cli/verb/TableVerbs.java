@@ -1,7 +1,7 @@
 package dev.decant.cli.verb;
 
 import dev.decant.cli.terminal.Columns;
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
 import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Call;
@@ -68,7 +68,7 @@ public final class TableVerbs {
     void list(
             @Parameters(paramLabel = "PREFIX", arity = "0..1", description = "Only names that start so.") String prefix,
             @Mixin LimitOption limit,
-            @Mixin Session session) {
+            @Mixin CommandSession session) {
         session.show(limit.of(session.client().tables().list(prefix), session.terminal()), TableVerbs::summary);
     }
 
@@ -76,7 +76,8 @@ public final class TableVerbs {
             aliases = {"view", "inspect"},
             description = "Show a table's size, traffic, storages and latest move.")
     void show(
-            @Parameters(paramLabel = "TABLE", description = "The table's name.") String name, @Mixin Session session) {
+            @Parameters(paramLabel = "TABLE", description = "The table's name.") String name,
+            @Mixin CommandSession session) {
         Tables tables = session.client().tables();
         session.show(tables.get(name).execute(), table -> details(table, usageOf(tables, name)));
     }
@@ -112,7 +113,8 @@ public final class TableVerbs {
     }
 
     @Command(description = "List the deleted tables of a name that can still be exported, the latest first.")
-    void deleted(@Parameters(paramLabel = "TABLE", description = "The name.") String name, @Mixin Session session) {
+    void deleted(
+            @Parameters(paramLabel = "TABLE", description = "The name.") String name, @Mixin CommandSession session) {
         session.show(session.client().tables().listDeleted(name).execute(), all -> {
             var columns = Columns.headed("ID", "DELETED AT", "BY", "RETAINED FOR");
             all.forEach(it -> columns.row(it.id(), it.deletedAt(), it.deletedBy(), it.retain()));
@@ -120,20 +122,20 @@ public final class TableVerbs {
         });
     }
 
-    private static String rehearseCreation(Session session, String name, Shape shape) {
+    private static String rehearseCreation(CommandSession session, String name, Shape shape) {
         if (session.client().placements().list().execute().stream()
                 .noneMatch(p -> p.name().equals(shape.placement()))) {
-            throw Exit.REFUSED.because("there is no placement " + shape.placement());
+            throw ExitCode.REFUSED.because("there is no placement " + shape.placement());
         }
         Optional<Shape> present =
                 find(session, name).execute().map(Table::primary).map(Storage::shape);
         if (present.isPresent() && !present.get().equals(shape)) {
-            throw Exit.REFUSED.because(name + " exists on " + present.get() + ". To change that, move it");
+            throw ExitCode.REFUSED.because(name + " exists on " + present.get() + ". To change that, move it");
         }
         return present.isPresent() ? "leave " + name + " as it is, on " + shape : "create " + name + " on " + shape;
     }
 
-    static Table awaitReady(Session session, ProgressWatcher watch, String name) {
+    static Table awaitReady(CommandSession session, ProgressWatcher watch, String name) {
         return watch.until(
                 session.terminal(),
                 session.client().tables().get(name),
@@ -141,7 +143,7 @@ public final class TableVerbs {
                 TableVerbs::creation);
     }
 
-    static Call<Optional<Table>> find(Session session, String name) {
+    static Call<Optional<Table>> find(CommandSession session, String name) {
         return () -> session.client()
                 .tables()
                 .get(name)

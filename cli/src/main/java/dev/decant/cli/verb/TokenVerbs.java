@@ -3,7 +3,7 @@ package dev.decant.cli.verb;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.decant.cli.terminal.Columns;
-import dev.decant.cli.terminal.Exit;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.client.Tokens.Token;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,7 +44,7 @@ public final class TokenVerbs {
     }
 
     @Command(aliases = "ls", description = "List tokens, without their secrets.")
-    void list(@Mixin Session session) {
+    void list(@Mixin CommandSession session) {
         session.show(session.client().tokens().list().execute(), TokenVerbs::summary);
     }
 
@@ -58,7 +58,7 @@ public final class TokenVerbs {
                         || (token.name().equals(which) && state(token).equals(VALID)))
                 .toList();
         if (named.size() != 1) {
-            throw Exit.REFUSED.because(
+            throw ExitCode.REFUSED.because(
                     named.isEmpty() ? "there is no such token" : "several tokens have that name: give its id");
         }
         Token token = named.get(0);

@@ -1,17 +1,17 @@
 package dev.decant.cluster.deploy;
 
+import dev.decant.cluster.ClassPaths;
 import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.ClusterFile;
 import dev.decant.cluster.ClusterFolder;
 import dev.decant.cluster.ClusterProcess;
-import dev.decant.cluster.Jars;
 import dev.decant.cluster.layout.Credentials;
 import dev.decant.cluster.layout.LaunchOptions;
 import dev.decant.cluster.layout.NodeFiles;
 import dev.decant.cluster.layout.ProcessFiles;
 import dev.decant.cluster.layout.Ring;
-import dev.decant.cluster.layout.Service;
 import dev.decant.cluster.layout.ServiceFiles;
+import dev.decant.cluster.layout.ServiceProcess;
 import dev.decant.cluster.layout.Template;
 import dev.decant.cluster.layout.Topology;
 import java.io.IOException;
@@ -33,7 +33,7 @@ final class DeploymentWriter {
     private final Topology topology;
     private final Credentials credentials;
     private final Path out;
-    private final Path heapMeter = Jars.heapMeter().getFileName();
+    private final Path heapMeter = ClassPaths.heapMeter().getFileName();
     /** For each host's control script: the name, role and port of its processes. */
     private final Map<String, List<String>> processesByHost = new LinkedHashMap<>();
 
@@ -54,7 +54,7 @@ final class DeploymentWriter {
                 writeNode(ring, node);
             }
         }
-        for (Service service : topology.services()) {
+        for (ServiceProcess service : topology.services()) {
             writeService(service);
         }
         for (String host : processesByHost.keySet()) {
@@ -97,7 +97,7 @@ final class DeploymentWriter {
         place(files, node.address(), node.name(), "storage", Ring.CQL_PORT);
     }
 
-    private void writeService(Service service) throws IOException {
+    private void writeService(ServiceProcess service) throws IOException {
         LaunchOptions launch = launch(service.name(), List.of(Path.of(paths.release(), "lib", "*")));
         ProcessFiles files =
                 new ServiceFiles(topology, credentials, service).render(file.sizeOf(service), launch, MAIN);

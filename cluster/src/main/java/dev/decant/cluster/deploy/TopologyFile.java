@@ -6,9 +6,9 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.decant.cluster.ClusterException;
-import dev.decant.cluster.layout.Jvm;
+import dev.decant.cluster.layout.JvmSize;
 import dev.decant.cluster.layout.Ring;
-import dev.decant.cluster.layout.Service;
+import dev.decant.cluster.layout.ServiceProcess;
 import dev.decant.cluster.layout.Topology;
 import dev.decant.server.json.Json;
 import java.io.IOException;
@@ -38,13 +38,13 @@ record TopologyFile(
         Paths paths,
         Map<String, String> placements,
         String catalogRing,
-        Map<String, Jvm> sizes,
+        Map<String, JvmSize> sizes,
         Map<String, Site> sites) {
 
     private static final String NAME = "[a-z][a-z0-9-]{0,23}";
-    private static final Jvm NODE = new Jvm(8192, 0, false);
-    private static final Jvm SERVER = new Jvm(256, 2, false);
-    private static final Jvm MOVER = new Jvm(768, 2, false);
+    private static final JvmSize NODE = new JvmSize(8192, 0, false);
+    private static final JvmSize SERVER = new JvmSize(256, 2, false);
+    private static final JvmSize MOVER = new JvmSize(768, 2, false);
 
     /** The same on every host. */
     @NullUnmarked // a path that the file leaves out is null until it gets its default
@@ -75,8 +75,8 @@ record TopologyFile(
             perHost = requireNonNullElse(perHost, 1);
             require(hosts != null && !hosts.isEmpty(), "servers and movers need hosts");
             require(
-                    perHost >= 1 && perHost <= Service.Kind.MAX_PER_HOST,
-                    "perHost must be from 1 to " + Service.Kind.MAX_PER_HOST);
+                    perHost >= 1 && perHost <= ServiceProcess.Kind.MAX_PER_HOST,
+                    "perHost must be from 1 to " + ServiceProcess.Kind.MAX_PER_HOST);
         }
     }
 
@@ -131,10 +131,10 @@ record TopologyFile(
     }
 
     Topology topology() {
-        List<Service> services = new ArrayList<>();
+        List<ServiceProcess> services = new ArrayList<>();
         sites.forEach((site, parts) -> {
-            services.addAll(services(Service.Kind.SERVER, site, parts.servers()));
-            services.addAll(services(Service.Kind.MOVER, site, parts.movers()));
+            services.addAll(services(ServiceProcess.Kind.SERVER, site, parts.servers()));
+            services.addAll(services(ServiceProcess.Kind.MOVER, site, parts.movers()));
         });
         List<Ring> rings = ringNames().stream().map(this::ring).toList();
         return new Topology(name, List.copyOf(sites.keySet()), rings, placements, catalogRing, services, lease, true);
@@ -149,7 +149,8 @@ record TopologyFile(
     private Ring ring(String ring) {
         List<Ring.Node> nodes = new ArrayList<>();
         sites.forEach((site, parts) -> {
-            List<String> hosts = Hosts.expand(requireNonNullElse(parts.rings().get(ring), List.of()));
+            List<String> hosts =
+                    HostRanges.expand(requireNonNullElse(parts.rings().get(ring), List.of()));
             require(!hosts.isEmpty(), "ring " + ring + " has no host in site " + site);
             // Callers learn of a node by its address, and check its certificate against that.
             require(
@@ -162,23 +163,24 @@ record TopologyFile(
         return new Ring(ring, nodes);
     }
 
-    private static List<Service> services(Service.Kind kind, String site, HostGroup fleet) {
-        List<Service> services = new ArrayList<>();
-        for (String host : Hosts.expand(fleet.hosts())) {
+    private static List<ServiceProcess> services(ServiceProcess.Kind kind, String site, HostGroup fleet) {
+        List<ServiceProcess> services = new ArrayList<>();
+        for (String host : HostRanges.expand(fleet.hosts())) {
             for (int n = 0; n < fleet.perHost(); n++) {
-                services.add(
-                        new Service(kind, site + "-" + kind + "-" + (services.size() + 1), site, host, kind.port(n)));
+                services.add(new ServiceProcess(
+                        kind, site + "-" + kind + "-" + (services.size() + 1), site, host, kind.port(n)));
             }
         }
         return services;
     }
 
-    Jvm sizeOf(Ring ring) {
+    JvmSize sizeOf(Ring ring) {
         return sizes.getOrDefault(ring.name(), NODE);
     }
 
-    Jvm sizeOf(Service service) {
-        return sizes.getOrDefault(service.kind().toString(), service.kind() == Service.Kind.SERVER ? SERVER : MOVER);
+    JvmSize sizeOf(ServiceProcess service) {
+        return sizes.getOrDefault(
+                service.kind().toString(), service.kind() == ServiceProcess.Kind.SERVER ? SERVER : MOVER);
     }
 
     static void require(boolean holds, String otherwise) {

@@ -28,9 +28,9 @@ public final class ConnectionInterceptor extends ChannelInitializerExtension {
         public void connect(ChannelHandlerContext ctx, SocketAddress to, SocketAddress from, ChannelPromise promise) {
             InetSocketAddress peer = (InetSocketAddress) to;
             if (peer.getPort() != Ring.INTERNODE_PORT) {
-                ctx.pipeline().addFirst(new Isolation(() -> switches.isIsolated(process)));
+                ctx.pipeline().addFirst(new IsolationHandler(() -> switches.isIsolated(process)));
                 ctx.connect(peer, from, promise);
-            } else if (Addresses.site(peer.getAddress()) != Addresses.site(self.getAddress())) {
+            } else if (LoopbackAddresses.site(peer.getAddress()) != LoopbackAddresses.site(self.getAddress())) {
                 // The link tells the source site from the address that we bind.
                 ctx.connect(new InetSocketAddress(peer.getAddress(), WanProxy.PORT), self, promise);
             } else {

@@ -25,7 +25,7 @@ public final class FaultHooks {
     }
 
     static int process() {
-        return Addresses.process(System.getProperty(ADDRESS));
+        return LoopbackAddresses.process(System.getProperty(ADDRESS));
     }
 
     static FaultSwitches switches() {

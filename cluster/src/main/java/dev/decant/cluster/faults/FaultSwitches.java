@@ -14,18 +14,18 @@ import java.time.Duration;
 /**
  * The faults in force, in a file that every process of a local cluster maps. A change holds from the moment it is
  * stored, also for a process that is paused or not yet started, and no control port is open. Sites and processes go by
- * the numbers in their {@link Addresses}.
+ * the numbers in their {@link LoopbackAddresses}.
  */
 public final class FaultSwitches {
     private static final VarHandle SLOT = MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
-    private static final int PAIRS = Addresses.MAX_SITES * Addresses.MAX_SITES;
+    private static final int PAIRS = LoopbackAddresses.MAX_SITES * LoopbackAddresses.MAX_SITES;
 
     private static final int ROUND_TRIP = 0;
     private static final int CUT = ROUND_TRIP + 1;
     private static final int ISOLATED = CUT + PAIRS;
-    private static final int LAG = ISOLATED + Addresses.MAX_PROCESSES;
-    private static final int SKEW = LAG + Addresses.MAX_PROCESSES;
-    private static final int BYTES = SKEW + Addresses.MAX_PROCESSES;
+    private static final int LAG = ISOLATED + LoopbackAddresses.MAX_PROCESSES;
+    private static final int SKEW = LAG + LoopbackAddresses.MAX_PROCESSES;
+    private static final int BYTES = SKEW + LoopbackAddresses.MAX_PROCESSES;
     private static final int SLOTS = BYTES + PAIRS;
 
     private final ByteBuffer slots;
@@ -92,7 +92,7 @@ public final class FaultSwitches {
     }
 
     private static int pair(int fromSite, int toSite) {
-        return fromSite * Addresses.MAX_SITES + toSite;
+        return fromSite * LoopbackAddresses.MAX_SITES + toSite;
     }
 
     private long get(int slot) {

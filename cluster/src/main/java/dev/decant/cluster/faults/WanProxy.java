@@ -86,10 +86,11 @@ public final class WanProxy implements AutoCloseable {
     private void relay(SocketChannel caller) {
         InetAddress from = caller.remoteAddress().getAddress();
         InetAddress to = caller.localAddress().getAddress();
-        int node = Addresses.process(to.getHostAddress());
-        DelayedStream there =
-                new DelayedStream(switches, bytesInFlight, Addresses.site(from), Addresses.site(to), node);
-        DelayedStream back = new DelayedStream(switches, bytesInFlight, Addresses.site(to), Addresses.site(from), node);
+        int node = LoopbackAddresses.process(to.getHostAddress());
+        DelayedStream there = new DelayedStream(
+                switches, bytesInFlight, LoopbackAddresses.site(from), LoopbackAddresses.site(to), node);
+        DelayedStream back = new DelayedStream(
+                switches, bytesInFlight, LoopbackAddresses.site(to), LoopbackAddresses.site(from), node);
         var connecting = new Bootstrap()
                 .group(caller.eventLoop())
                 .channel(NioSocketChannel.class)

@@ -100,7 +100,7 @@ public final class CertificateAuthority {
         certify(files, node.name(), node.address(), KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth);
     }
 
-    void certifyService(ProcessFiles files, Service service) throws IOException {
+    void certifyService(ProcessFiles files, ServiceProcess service) throws IOException {
         certify(files, service.name(), service.address(), KeyPurposeId.id_kp_serverAuth);
     }
 

@@ -21,7 +21,7 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
     private static final int MAX_COMMIT_LOG_MIB = 8192;
 
     /** @param heapMeter the jamm jar, which Cassandra needs as an agent */
-    public ProcessFiles render(Jvm jvm, LaunchOptions launch, Path heapMeter) throws IOException {
+    public ProcessFiles render(JvmSize jvm, LaunchOptions launch, Path heapMeter) throws IOException {
         ProcessFiles files = new ProcessFiles();
         String yaml = cassandraYaml(jvm);
         if (credentials.secure()) {
@@ -69,7 +69,7 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
                 .text();
     }
 
-    private String cassandraYaml(Jvm jvm) {
+    private String cassandraYaml(JvmSize jvm) {
         // A peer's queue must hold the largest mutation, which is 16 MiB.
         int peerQueueMiB = Math.max(20, Math.min(128, jvm.heapMiB() / 16));
         return new Template("cassandra.yaml")

@@ -13,13 +13,13 @@ import java.util.List;
 import java.util.Map;
 
 /** The configuration of one API server or mover. */
-public record ServiceFiles(Topology topology, Credentials credentials, Service service) {
+public record ServiceFiles(Topology topology, Credentials credentials, ServiceProcess service) {
     public static final String CONFIG = "config.json";
 
     private static final int CONTACT_POINTS = 5;
 
     /** @param main takes {@code server|mover --config FILE} */
-    public ProcessFiles render(Jvm jvm, LaunchOptions launch, String main) throws IOException {
+    public ProcessFiles render(JvmSize jvm, LaunchOptions launch, String main) throws IOException {
         ProcessFiles files = new ProcessFiles();
         if (credentials.secure()) {
             credentials.authority().orElseThrow().certifyService(files, service);

@@ -17,6 +17,6 @@ public record Topology(
         List<Ring> rings,
         Map<String, String> placements,
         String catalogRing,
-        List<Service> services,
+        List<ServiceProcess> services,
         Duration lease,
         boolean bulk) {}

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.layout.Ring;
-import dev.decant.cluster.layout.Service;
+import dev.decant.cluster.layout.ServiceProcess;
 import dev.decant.cluster.layout.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,16 +26,16 @@ class TopologyFileTest {
 
         Stream<String> hosts = Stream.concat(
                 topology.rings().stream().flatMap(ring -> ring.nodes().stream()).map(Ring.Node::address),
-                topology.services().stream().map(Service::address));
+                topology.services().stream().map(ServiceProcess::address));
         assertThat(hosts.distinct()).hasSize(1000);
         assertThat(topology.services())
-                .filteredOn(service -> service.kind() == Service.Kind.SERVER)
+                .filteredOn(service -> service.kind() == ServiceProcess.Kind.SERVER)
                 .hasSize(600);
     }
 
     @Test
     void rangesNestAndKeepTheirLeadingZeros() {
-        assertThat(Hosts.expand(List.of("r{1..2}-db{09..10}", "solo")))
+        assertThat(HostRanges.expand(List.of("r{1..2}-db{09..10}", "solo")))
                 .containsExactly("r1-db09", "r1-db10", "r2-db09", "r2-db10", "solo");
     }
 

@@ -32,7 +32,7 @@ class WanProxyTest {
 
     @BeforeEach
     void connect(@TempDir Path dir) throws IOException {
-        Addresses addresses = Addresses.draw(new Random());
+        LoopbackAddresses addresses = LoopbackAddresses.draw(new Random());
         InetAddress near = InetAddress.getByName(addresses.of(0, 0));
         InetAddress far = InetAddress.getByName(addresses.of(1, 0));
         switches = new FaultSwitches(dir.resolve("switchboard"));

@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.lab.history.Table;
-import dev.decant.lab.load.Site;
+import dev.decant.lab.load.SiteConnections;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -34,7 +34,7 @@ final class BatchBench implements Callable<Integer> {
     private static final Pattern HANDSHAKE = Pattern.compile("handshake-.* tables in ([0-9]+) ms");
 
     @Mixin
-    private Setup setup;
+    private BenchOptions setup;
 
     @Option(names = "--tables", description = "How many tables there are. Default: ${DEFAULT-VALUE}.")
     private int tables = 70_000;
@@ -109,15 +109,15 @@ final class BatchBench implements Callable<Integer> {
     private Figures measure(Testbed bed, List<Table> moving, double createSeconds) {
         Set<String> names = moving.stream().map(Table::name).collect(toSet());
         bed.countAsMoving(names::contains);
-        Window before = bed.quietWindow();
+        MeasuredPeriod before = bed.quietWindow();
         report.result("before %s", before);
         BatchRun.Times times =
                 new BatchRun(bed.operator(), "week", Workload.trips(moving), report).withSecondThoughts();
-        Window busy = bed.meter().sample();
+        MeasuredPeriod busy = bed.meter().sample();
         report.result("batch  %s", busy);
         report.result("  CPU ms a move: %s", busy.beyond(before).cpuByKind(1e3 / moves));
         bed.quiesce();
-        Window after = bed.quietWindow();
+        MeasuredPeriod after = bed.quietWindow();
         report.result("after  %s", after);
         long violations = bed.verify().violations();
         return new Figures(
@@ -148,7 +148,7 @@ final class BatchBench implements Callable<Integer> {
         report.progress("every server has cached every table");
     }
 
-    private static CompletableFuture<Void> post(Site site, URI server, String ops) {
+    private static CompletableFuture<Void> post(SiteConnections site, URI server, String ops) {
         return site.call(server, "POST", "/v1/batch", ops).thenAccept(answer -> {
             if (!answer.ok()) {
                 throw new IllegalStateException(server + " answered " + answer);

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 @Command(name = "idle", description = "Measure the CPU that an idle cluster uses, as lease holders are added.")
 final class IdleBench implements Callable<Integer> {
     @Mixin
-    private Setup setup;
+    private BenchOptions setup;
 
     @Option(names = "--tables", description = "How many tables there are. Default: ${DEFAULT-VALUE}.")
     private int tables = 1_000;
@@ -36,11 +36,11 @@ final class IdleBench implements Callable<Integer> {
             bed.warmUp();
             bed.quiesce();
             try (LeaseHolders holders = new LeaseHolders(bed.cluster())) {
-                Meter meter = new Meter(bed.cluster(), Stats::new);
+                UsageMeter meter = new UsageMeter(bed.cluster(), Stats::new);
                 for (int count : counts) {
                     holders.growTo(count);
                     Testbed.sleep(setup.quiet());
-                    Window idle = meter.during(() -> Testbed.sleep(setup.quiet()));
+                    MeasuredPeriod idle = meter.during(() -> Testbed.sleep(setup.quiet()));
                     report.result("%d lease holders, cores: %s", count, idle.cpuByKind(1 / idle.seconds()));
                     points.add(new Point(count, cores(idle, "storage"), cores(idle, "mover")));
                 }
@@ -52,7 +52,7 @@ final class IdleBench implements Callable<Integer> {
         return 0;
     }
 
-    private static double cores(Window window, String kind) {
+    private static double cores(MeasuredPeriod window, String kind) {
         return Report.round(requireNonNull(window.cpuSeconds().get(kind)) / window.seconds());
     }
 }

@@ -35,7 +35,7 @@ final class MoveBench implements Callable<Integer> {
     private static final int DOCS_PER_PIECE = 4_096;
 
     @Mixin
-    private Setup setup;
+    private BenchOptions setup;
 
     @Option(names = "--megabytes", description = "How much moves. Default: ${DEFAULT-VALUE}.")
     private double megabytes = 2_000;
@@ -88,7 +88,7 @@ final class MoveBench implements Callable<Integer> {
 
     private Figures measure(Testbed bed, List<Table> moving, List<Table> warmUp, List<Table> small) {
         DecantClient client = bed.operator();
-        Operator operator = new Operator(client);
+        MoveOperator operator = new MoveOperator(client);
         List<PlannedMove> trips = Workload.trips(moving);
         List<Piece> pieces = pieces(client, trips);
         Set<String> names = moving.stream().map(Table::name).collect(toSet());
@@ -99,14 +99,14 @@ final class MoveBench implements Callable<Integer> {
 
         report.progress("measuring");
         bed.countAsMoving(names::contains);
-        Window before = bed.quietWindow();
+        MeasuredPeriod before = bed.quietWindow();
         report.result("before   %s", before);
         bed.countAsMoving(operator::isMoving);
-        Window busy = bed.meter().during(() -> operator.move(trips, Duration.ZERO));
+        MeasuredPeriod busy = bed.meter().during(() -> operator.move(trips, Duration.ZERO));
         bed.countAsMoving(names::contains);
         bed.quiesce();
-        Window settling = bed.meter().sample();
-        Window after = bed.quietWindow();
+        MeasuredPeriod settling = bed.meter().sample();
+        MeasuredPeriod after = bed.quietWindow();
         Cost move = cost("move", Workload.docs(moving), busy, settling, before, after);
         report.result("after    %s", after);
         long failed = bed.meter().failedRequests();
@@ -124,7 +124,7 @@ final class MoveBench implements Callable<Integer> {
                 references.get(1));
     }
 
-    private double smallMoves(Operator operator, List<Table> small) {
+    private double smallMoves(MoveOperator operator, List<Table> small) {
         List<Double> seconds = operator.move(Workload.trips(small), Duration.ofMillis(200)).stream()
                 .sorted()
                 .toList();
@@ -137,7 +137,7 @@ final class MoveBench implements Callable<Integer> {
      * They read the retained copies, so the very rows that the move read. They run last, because an unpaced copy can
      * leave hints behind that would disturb the windows after it.
      */
-    private List<Cost> references(Testbed bed, List<Piece> pieces, Window quiet) {
+    private List<Cost> references(Testbed bed, List<Piece> pieces, MeasuredPeriod quiet) {
         try (ReferenceCopy copy = new ReferenceCopy(bed.cluster())) {
             List<Piece> sample = pieces.subList(0, (int) Math.ceil(pieces.size() * ROW_BY_ROW_SHARE));
             copy.copy(elsewhere(sample), Style.BATCHES, referenceWorkers);
@@ -148,18 +148,24 @@ final class MoveBench implements Callable<Integer> {
         }
     }
 
-    private Cost reference(String name, Testbed bed, ReferenceCopy copy, Window quiet, LongSupplier work) {
+    private Cost reference(String name, Testbed bed, ReferenceCopy copy, MeasuredPeriod quiet, LongSupplier work) {
         bed.meter().sample();
         long rows = work.getAsLong();
-        Window busy = bed.meter().sample();
+        MeasuredPeriod busy = bed.meter().sample();
         bed.quiesce(copy::storage);
         return cost(name, rows, busy, bed.meter().sample(), quiet, quiet);
     }
 
     /** Speed and latency count until the work is done; CPU and bytes until its flushes and compactions are too. */
-    private Cost cost(String name, long rows, Window busy, Window settling, Window before, Window after) {
+    private Cost cost(
+            String name,
+            long rows,
+            MeasuredPeriod busy,
+            MeasuredPeriod settling,
+            MeasuredPeriod before,
+            MeasuredPeriod after) {
         double bytes = rows * Workload.BYTES_PER_DOC;
-        Window extra = busy.plus(settling).beyond(before);
+        MeasuredPeriod extra = busy.plus(settling).beyond(before);
         Cost cost = new Cost(
                 Report.round(bytes / 1e6 / busy.seconds()),
                 Report.round(extra.totalCpuSeconds() * 1e6 / rows),

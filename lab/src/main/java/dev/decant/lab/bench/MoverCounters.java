@@ -3,7 +3,7 @@ package dev.decant.lab.bench;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.layout.Service;
+import dev.decant.cluster.layout.ServiceProcess;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -30,7 +30,7 @@ final class MoverCounters {
     }
 
     private String scrape(ClusterProcess mover) {
-        URI url = URI.create("http://" + mover.address() + ":" + Service.Kind.MOVER.port(0) + "/metrics");
+        URI url = URI.create("http://" + mover.address() + ":" + ServiceProcess.Kind.MOVER.port(0) + "/metrics");
         HttpRequest request = HttpRequest.newBuilder(url)
                 .header("Authorization", "Bearer " + cluster.token())
                 .build();

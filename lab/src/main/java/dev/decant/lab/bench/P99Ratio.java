@@ -10,7 +10,7 @@ import java.util.function.UnaryOperator;
  */
 record P99Ratio(double read, double write, double moving) {
 
-    static P99Ratio of(Window busy, Window before, Window after) {
+    static P99Ratio of(MeasuredPeriod busy, MeasuredPeriod before, MeasuredPeriod after) {
         return new P99Ratio(
                 ratio(Stats::reads, busy, before, after),
                 ratio(Stats::writes, busy, before, after),
@@ -23,7 +23,8 @@ record P99Ratio(double read, double write, double moving) {
      * The window after may only tighten the bar. It shows how much the JIT has gained meanwhile, but it also pays for
      * what the moves left behind, such as the writes to retained copies, and that must not flatter them.
      */
-    private static double ratio(UnaryOperator<Stats> part, Window busy, Window before, Window after) {
+    private static double ratio(
+            UnaryOperator<Stats> part, MeasuredPeriod busy, MeasuredPeriod before, MeasuredPeriod after) {
         double quiet = Math.min(
                 part.apply(before.stats()).millisAt(99),
                 part.apply(before.stats().plus(after.stats())).millisAt(99));

@@ -14,7 +14,7 @@ import dev.decant.cassandra.Schema;
 import dev.decant.cassandra.StoreConfig;
 import dev.decant.client.DecantClient;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.lab.history.Entry.Access;
+import dev.decant.lab.history.HistoryEntry.Access;
 import dev.decant.lab.history.Outcome;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.history.Verb;

@@ -9,7 +9,7 @@ import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Load;
 import dev.decant.lab.load.RetryingCalls;
 import dev.decant.lab.load.Stats;
-import dev.decant.lab.load.Target;
+import dev.decant.lab.load.TargetServers;
 import dev.decant.mover.config.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,7 +42,7 @@ final class RepairBench implements Callable<Integer> {
             Limits.STANDARD.repairRound().multipliedBy(3).dividedBy(2).plusSeconds(5);
 
     @Mixin
-    private Setup setup;
+    private BenchOptions setup;
 
     @Option(names = "--keys", description = "Keys that change before each round. Default: ${DEFAULT-VALUE}.")
     private int keys = 100_000;
@@ -101,7 +101,7 @@ final class RepairBench implements Callable<Integer> {
 
     private static void add(Testbed bed, List<Table> idle) throws IOException {
         Path dir = bed.cluster().dir();
-        try (Load load = new Load(Target.read(dir.resolve("cluster.json")), idle, dir.resolve("idle-history"))) {
+        try (Load load = new Load(TargetServers.read(dir.resolve("cluster.json")), idle, dir.resolve("idle-history"))) {
             load.createTables();
             if (Workload.docs(idle) > 0) {
                 Preload.run(bed.cluster(), load);
@@ -153,7 +153,7 @@ final class RepairBench implements Callable<Integer> {
         Testbed.sleep(setup.quiet());
         bed.quiesce();
         Instant written = Instant.now();
-        Window window = new Meter(cluster, Stats::new).during(() -> {
+        MeasuredPeriod window = new UsageMeter(cluster, Stats::new).during(() -> {
             movers.forEach(mover -> cluster.resume(mover.name()));
             Testbed.sleep(WINDOW);
             if (!RetryingCalls.await(

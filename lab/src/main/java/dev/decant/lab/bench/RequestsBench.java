@@ -6,7 +6,7 @@ import dev.decant.lab.bench.ReferenceCopy.Style;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Client;
 import dev.decant.lab.load.Load;
-import dev.decant.lab.load.Mix;
+import dev.decant.lab.load.RequestMix;
 import dev.decant.lab.load.Traffic;
 import dev.decant.protocol.row.Storage;
 import java.io.IOException;
@@ -36,11 +36,11 @@ final class RequestsBench implements Callable<Integer> {
     private static final double SERVERS_PEAK = 4_000;
 
     private static final Duration RUN_IN = Duration.ofSeconds(2);
-    private static final Mix GETS = new Mix(0, 0, 0, 0, 0);
-    private static final Mix PUTS = new Mix(1, 0, 0, 0, 0);
+    private static final RequestMix GETS = new RequestMix(0, 0, 0, 0, 0);
+    private static final RequestMix PUTS = new RequestMix(1, 0, 0, 0, 0);
 
     @Mixin
-    private Setup setup;
+    private BenchOptions setup;
 
     @Option(names = "--megabytes", description = "The size of all tables. Default: ${DEFAULT-VALUE}.")
     private double megabytes = 200;
@@ -93,21 +93,23 @@ final class RequestsBench implements Callable<Integer> {
     private Figures measure(Testbed bed, BareDriver driver) {
         Load load = bed.load();
         double rate = bed.warmUp();
-        window("warm-up", bed, load.start(Mix.PLAIN, rate, driver));
-        Window idle = window("idle", bed, load.start(Mix.PLAIN, IDLE_RATE));
+        window("warm-up", bed, load.start(RequestMix.PLAIN, rate, driver));
+        MeasuredPeriod idle = window("idle", bed, load.start(RequestMix.PLAIN, IDLE_RATE));
 
-        List<Window> decants = new ArrayList<>();
-        List<Window> drivers = new ArrayList<>();
+        List<MeasuredPeriod> decants = new ArrayList<>();
+        List<MeasuredPeriod> drivers = new ArrayList<>();
         for (int turn = 0; turn < turns; turn++) {
-            decants.add(window("decant", bed, load.start(Mix.PLAIN, rate)));
-            drivers.add(window("driver", bed, load.start(Mix.PLAIN, rate, driver)));
+            decants.add(window("decant", bed, load.start(RequestMix.PLAIN, rate)));
+            drivers.add(window("driver", bed, load.start(RequestMix.PLAIN, rate, driver)));
         }
-        Window decant = decants.stream().reduce(Window::plus).orElseThrow().beyond(idle);
-        Window bare = drivers.stream().reduce(Window::plus).orElseThrow().beyond(idle);
-        window("warm-up", bed, toOneServer(load, Mix.PLAIN, Math.min(rate, SERVERS_PEAK)));
-        Window gets = window("gets", bed, toOneServer(load, GETS, Math.min(rate, SERVERS_PEAK)))
+        MeasuredPeriod decant =
+                decants.stream().reduce(MeasuredPeriod::plus).orElseThrow().beyond(idle);
+        MeasuredPeriod bare =
+                drivers.stream().reduce(MeasuredPeriod::plus).orElseThrow().beyond(idle);
+        window("warm-up", bed, toOneServer(load, RequestMix.PLAIN, Math.min(rate, SERVERS_PEAK)));
+        MeasuredPeriod gets = window("gets", bed, toOneServer(load, GETS, Math.min(rate, SERVERS_PEAK)))
                 .beyond(idle);
-        Window puts = window("puts", bed, toOneServer(load, PUTS, Math.min(rate, SERVERS_PEAK) / 3))
+        MeasuredPeriod puts = window("puts", bed, toOneServer(load, PUTS, Math.min(rate, SERVERS_PEAK) / 3))
                 .beyond(idle);
         report.result("decant, us a request: %s", decant.cpuByKind(perRequest(decant)));
         report.result("driver, us a request: %s", bare.cpuByKind(perRequest(bare)));
@@ -127,29 +129,29 @@ final class RequestsBench implements Callable<Integer> {
     }
 
     /** A server's CPU for a request falls steeply with its load, and the ring cannot keep all of them busy at once. */
-    private static Traffic toOneServer(Load load, Mix mix, double rate) {
+    private static Traffic toOneServer(Load load, RequestMix mix, double rate) {
         Client first = load.clients().get(0);
         Optional<URI> server = Optional.of(first.site().servers().get(0));
         return load.start(mix, rate, (any, op) -> first.send(op, server));
     }
 
     /** Leaves out the start, when connections open. */
-    private Window window(String name, Testbed bed, Traffic started) {
+    private MeasuredPeriod window(String name, Testbed bed, Traffic started) {
         try (Traffic traffic = started) {
-            Meter meter = new Meter(bed.cluster(), traffic::sample);
+            UsageMeter meter = new UsageMeter(bed.cluster(), traffic::sample);
             Testbed.sleep(RUN_IN);
-            Window window = meter.during(() -> Testbed.sleep(setup.quiet()));
+            MeasuredPeriod window = meter.during(() -> Testbed.sleep(setup.quiet()));
             failedRequests += meter.failedRequests();
             report.result("%-8s %.1f cores; %s", name, window.totalCpuSeconds() / window.seconds(), window.stats());
             return window;
         }
     }
 
-    private static double micros(Window window, String... kinds) {
+    private static double micros(MeasuredPeriod window, String... kinds) {
         return Stream.of(kinds).mapToDouble(window.cpuSeconds()::get).sum() * perRequest(window);
     }
 
-    private static double perRequest(Window window) {
+    private static double perRequest(MeasuredPeriod window) {
         return 1e6 / window.stats().requests();
     }
 }

@@ -11,13 +11,13 @@ import dev.decant.cassandra.StoreConfig;
 import dev.decant.client.DecantClient;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.lab.check.Checker;
-import dev.decant.lab.check.Rule;
 import dev.decant.lab.check.Verdict;
-import dev.decant.lab.history.Entry.Settled;
+import dev.decant.lab.check.ViolationKind;
+import dev.decant.lab.history.HistoryEntry.Settled;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Load;
-import dev.decant.lab.load.Mix;
-import dev.decant.lab.load.Target;
+import dev.decant.lab.load.RequestMix;
+import dev.decant.lab.load.TargetServers;
 import dev.decant.lab.load.Traffic;
 import dev.decant.os.TimeSlices;
 import dev.decant.protocol.row.PlacementName;
@@ -39,22 +39,22 @@ final class Testbed implements AutoCloseable {
     private static final Duration REPLICATION_PATIENCE = Duration.ofMinutes(2);
     private static final int LEAST_ANSWERS = 10;
 
-    private final Setup setup;
+    private final BenchOptions setup;
     private final Report report;
     private final Path dir;
     private final LocalCluster cluster;
     private final Load load;
     private Traffic traffic;
-    private Meter meter;
+    private UsageMeter meter;
 
     @SuppressWarnings("NullAway.Init") // traffic and its meter start later
-    Testbed(Setup setup, List<Table> tables, Report report) throws IOException {
+    Testbed(BenchOptions setup, List<Table> tables, Report report) throws IOException {
         this.setup = setup;
         this.report = report;
         TimeSlices.favourRequests();
         dir = setup.dir != null ? setup.dir : Files.createTempDirectory("decant-bench");
         cluster = LocalCluster.up(dir, setup.shape());
-        load = new Load(Target.read(dir.resolve("cluster.json")), tables, dir.resolve("history"));
+        load = new Load(TargetServers.read(dir.resolve("cluster.json")), tables, dir.resolve("history"));
         report.progress("%d processes are up in %s", cluster.processes().size(), dir);
     }
 
@@ -66,7 +66,7 @@ final class Testbed implements AutoCloseable {
         return load;
     }
 
-    Meter meter() {
+    UsageMeter meter() {
         return meter;
     }
 
@@ -77,16 +77,16 @@ final class Testbed implements AutoCloseable {
 
     /** Warms up, then leaves the traffic running at its rate. Only now do failures count. */
     void startTraffic() {
-        traffic = load.start(Mix.PLAIN, warmUp());
-        meter = new Meter(cluster, traffic::sample);
+        traffic = load.start(RequestMix.PLAIN, warmUp());
+        meter = new UsageMeter(cluster, traffic::sample);
     }
 
     /** Warms every JIT at full load, and gives the rate to measure at. */
     double warmUp() {
         report.progress("warming up");
         double capacity;
-        try (Traffic probe = load.start(Mix.PLAIN, Capacity.FIRST_RATE)) {
-            capacity = Capacity.probe(probe, setup.warmUp());
+        try (Traffic probe = load.start(RequestMix.PLAIN, CapacitySearch.FIRST_RATE)) {
+            capacity = CapacitySearch.probe(probe, setup.warmUp());
         }
         double rate = setup.rate > 0 ? setup.rate : capacity / 2;
         report.result("capacity %,.0f requests/s; traffic at %,.0f", capacity, rate);
@@ -97,7 +97,7 @@ final class Testbed implements AutoCloseable {
         traffic.moving(tables);
     }
 
-    Window quietWindow() {
+    MeasuredPeriod quietWindow() {
         return meter.during(() -> sleep(setup.quiet()));
     }
 
@@ -150,7 +150,7 @@ final class Testbed implements AutoCloseable {
         report.progress("checking the history");
         Verdict verdict =
                 new Checker(true, LEAST_ANSWERS).check(load.recorder().history().with(claim));
-        if (verdict.broken().containsKey(Rule.LOST_WRITE)) {
+        if (verdict.broken().containsKey(ViolationKind.LOST_WRITE)) {
             // Replication may take longer than a second. A check of so many rows is slow, so it is repeated only now.
             settle();
             verdict = load.check();

@@ -26,7 +26,7 @@ final class WearBench implements Callable<Integer> {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     @Mixin
-    private Setup setup;
+    private BenchOptions setup;
 
     @Option(names = "--moves", description = "How often it moves. Default: ${DEFAULT-VALUE}.")
     private int moves = 1_000;

@@ -26,7 +26,7 @@ final class YcsbBench implements Callable<Integer> {
     private static final Pattern FIGURE = Pattern.compile("^\\[([A-Z-]+)], (.+), ([0-9.E]+)$", Pattern.MULTILINE);
 
     @Mixin
-    private Setup setup;
+    private BenchOptions setup;
 
     @Option(names = "--records", description = "Default: ${DEFAULT-VALUE}.")
     private int records = 200_000;

@@ -1,8 +1,8 @@
 package dev.decant.lab.check;
 
-import dev.decant.lab.history.Entry.Access;
-import dev.decant.lab.history.Entry.Settled;
 import dev.decant.lab.history.History;
+import dev.decant.lab.history.HistoryEntry.Access;
+import dev.decant.lab.history.HistoryEntry.Settled;
 import dev.decant.lab.history.HistoryHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -80,13 +80,13 @@ public record Checker(boolean whole, long least) {
         Verdict verdict(long least) {
             Verdict verdict = new Verdict(sum(reads), sum(writes));
             if (least > 0 && sum(tried) == 0) {
-                verdict.breaks(Rule.TOO_LITTLE, () -> "no client tried to write");
+                verdict.breaks(ViolationKind.TOO_LITTLE, () -> "no client tried to write");
             }
             for (int site = 0; site < sites.size(); site++) {
                 if (tried[site] > 0 && Math.min(reads[site], writes[site]) < least) {
                     String detail = "%s shows %d reads and %d writes; %d of each are needed"
                             .formatted(sites.get(site), reads[site], writes[site], least);
-                    verdict.breaks(Rule.TOO_LITTLE, () -> detail);
+                    verdict.breaks(ViolationKind.TOO_LITTLE, () -> detail);
                 }
             }
             return verdict;

@@ -1,6 +1,6 @@
 package dev.decant.lab.check;
 
-import dev.decant.lab.history.Entry.Access;
+import dev.decant.lab.history.HistoryEntry.Access;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.history.Verb;
 import java.util.ArrayList;
@@ -52,11 +52,11 @@ final class KeyChecker {
         Set<Long> scans = new HashSet<>();
         for (Access access : keyHistory.accesses()) {
             if (access.verb() == Verb.SCAN && !scans.add(access.request())) {
-                verdict.breaks(Rule.SCANNED_TWICE, () -> keyHistory.describe(access));
+                verdict.breaks(ViolationKind.SCANNED_TWICE, () -> keyHistory.describe(access));
             }
             switch (access.outcome()) {
-                case GARBLED -> verdict.breaks(Rule.GARBLED, () -> keyHistory.describe(access));
-                case NO_TABLE -> verdict.breaks(Rule.TABLE_VANISHED, () -> keyHistory.describe(access));
+                case GARBLED -> verdict.breaks(ViolationKind.GARBLED, () -> keyHistory.describe(access));
+                case NO_TABLE -> verdict.breaks(ViolationKind.TABLE_VANISHED, () -> keyHistory.describe(access));
                 case DONE -> checkSuccess(keyHistory, access);
                 default -> {}
             }
@@ -65,7 +65,7 @@ final class KeyChecker {
 
     private void checkSuccess(KeyHistory keyHistory, Access access) {
         if (access.verb() == Verb.BAD_PUT) {
-            verdict.breaks(Rule.REFUSED_WRITE_LANDED, () -> keyHistory.describe(access));
+            verdict.breaks(ViolationKind.REFUSED_WRITE_LANDED, () -> keyHistory.describe(access));
         }
         if (!access.verb().writes()) {
             checkSource(keyHistory, access);
@@ -73,13 +73,15 @@ final class KeyChecker {
         Access first = firstWithVersion.putIfAbsent(access.version(), access);
         if (first != null && (first.write() != access.write() || access.verb() == Verb.DELETE)) {
             verdict.breaks(
-                    Rule.CHANGED_VERSION, () -> keyHistory.describe(access) + "; also " + keyHistory.describe(first));
+                    ViolationKind.CHANGED_VERSION,
+                    () -> keyHistory.describe(access) + "; also " + keyHistory.describe(first));
         }
         String version =
                 access.verb() == Verb.DELETE ? null : versionOfWrite.putIfAbsent(access.write(), access.version());
         if (version != null && !version.equals(access.version())) {
             verdict.breaks(
-                    Rule.CHANGED_VERSION, () -> keyHistory.describe(access) + "; it also had version " + version);
+                    ViolationKind.CHANGED_VERSION,
+                    () -> keyHistory.describe(access) + "; it also had version " + version);
         }
     }
 
@@ -87,15 +89,16 @@ final class KeyChecker {
         Sent sent = puts.get(read.write());
         if (sent == null) {
             if (whole) {
-                verdict.breaks(Rule.PHANTOM, () -> keyHistory.describe(read));
+                verdict.breaks(ViolationKind.PHANTOM, () -> keyHistory.describe(read));
             }
         } else if (!sent.put().outcome().mayLand()) {
             verdict.breaks(
-                    Rule.REFUSED_WRITE_LANDED,
+                    ViolationKind.REFUSED_WRITE_LANDED,
                     () -> keyHistory.describe(read) + "; from " + keyHistory.describe(sent.put()));
         } else if (sent.keyHistory() == keyHistory && read.end() < sent.put().start()) {
             verdict.breaks(
-                    Rule.PHANTOM, () -> keyHistory.describe(read) + "; before " + keyHistory.describe(sent.put()));
+                    ViolationKind.PHANTOM,
+                    () -> keyHistory.describe(read) + "; before " + keyHistory.describe(sent.put()));
         }
     }
 

@@ -1,7 +1,7 @@
 package dev.decant.lab.check;
 
-import dev.decant.lab.history.Entry.Access;
-import dev.decant.lab.history.Entry.Settled;
+import dev.decant.lab.history.HistoryEntry.Access;
+import dev.decant.lab.history.HistoryEntry.Settled;
 import dev.decant.lab.history.HistoryHeader;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package dev.decant.lab.check;
 
-import dev.decant.lab.history.Entry;
-import dev.decant.lab.history.Entry.Order;
-import dev.decant.lab.history.Entry.Sighting;
 import dev.decant.lab.history.History;
+import dev.decant.lab.history.HistoryEntry;
+import dev.decant.lab.history.HistoryEntry.Order;
+import dev.decant.lab.history.HistoryEntry.Sighting;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -14,17 +14,17 @@ final class PrimaryChecker {
 
     static void check(History history, Verdict verdict) {
         Map<Integer, Sighting> agreed = new HashMap<>();
-        for (Entry entry : history.entries()) {
+        for (HistoryEntry entry : history.entries()) {
             if (entry instanceof Order order) {
                 agreed.remove(order.table());
             } else if (entry instanceof Sighting sighting) {
                 String table = history.header().tables().get(sighting.table()).name();
                 Sighting first = agreed.computeIfAbsent(sighting.table(), index -> sighting);
                 if (sighting.primary().isEmpty() || !first.primary().equals(sighting.primary())) {
-                    verdict.breaks(Rule.SPLIT_PRIMARY, () -> table + ": " + sighting + " after " + first);
+                    verdict.breaks(ViolationKind.SPLIT_PRIMARY, () -> table + ": " + sighting + " after " + first);
                 }
                 if (!sighting.isAtRest()) {
-                    verdict.breaks(Rule.UNFINISHED_MOVE, () -> table + ": " + sighting);
+                    verdict.breaks(ViolationKind.UNFINISHED_MOVE, () -> table + ": " + sighting);
                 }
             }
         }

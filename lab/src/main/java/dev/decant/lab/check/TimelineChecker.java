@@ -2,8 +2,8 @@ package dev.decant.lab.check;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.decant.lab.history.Entry.Access;
-import dev.decant.lab.history.Entry.Settled;
+import dev.decant.lab.history.HistoryEntry.Access;
+import dev.decant.lab.history.HistoryEntry.Settled;
 import dev.decant.lab.history.Outcome;
 import dev.decant.lab.history.Verb;
 import java.util.ArrayList;
@@ -142,9 +142,9 @@ final class TimelineChecker {
         }
         Floor known = step.acknowledged.max(step.read);
         if (version.compareTo(known.version()) <= 0) {
-            report(Rule.LOW_VERSION, write, known);
+            report(ViolationKind.LOW_VERSION, write, known);
         } else if (done && version.compareTo(earlierInBatch(write).version()) <= 0) {
-            report(Rule.BATCH_ORDER, write, last);
+            report(ViolationKind.BATCH_ORDER, write, last);
         }
         if (done) {
             last = new Floor(version, write);
@@ -157,13 +157,13 @@ final class TimelineChecker {
         Access access = requireNonNull(step.access);
         Floor inBatch = earlierInBatch(access);
         if (isBelow(access, step.acknowledged)) {
-            report(Rule.STALE_READ, access, step.acknowledged);
+            report(ViolationKind.STALE_READ, access, step.acknowledged);
         } else if (isBelow(access, step.read)) {
-            report(Rule.READ_WENT_BACK, access, step.read);
+            report(ViolationKind.READ_WENT_BACK, access, step.read);
         } else if (isBelow(access, step.settled)) {
-            report(Rule.LOST_WRITE, access, step.settled);
+            report(ViolationKind.LOST_WRITE, access, step.settled);
         } else if (isBelow(access, inBatch)) {
-            report(Rule.BATCH_ORDER, access, inBatch);
+            report(ViolationKind.BATCH_ORDER, access, inBatch);
         }
         last = new Floor(
                 versionSeen(
@@ -198,7 +198,7 @@ final class TimelineChecker {
         return same ? last : Floor.NONE;
     }
 
-    private void report(Rule rule, Access access, Floor floor) {
+    private void report(ViolationKind rule, Access access, Floor floor) {
         verdict.breaks(
                 rule,
                 () -> keyHistory.describe(access) + "; after "

@@ -11,7 +11,7 @@ public final class Verdict {
 
     private static final int EXAMPLES_PER_RULE = 5;
 
-    private final Map<Rule, Long> broken = new EnumMap<>(Rule.class);
+    private final Map<ViolationKind, Long> broken = new EnumMap<>(ViolationKind.class);
     private final List<String> examples = new ArrayList<>();
     private final long reads;
     private final long writes;
@@ -21,7 +21,7 @@ public final class Verdict {
         this.writes = writes;
     }
 
-    synchronized void breaks(Rule rule, Supplier<String> detail) {
+    synchronized void breaks(ViolationKind rule, Supplier<String> detail) {
         if (broken.merge(rule, 1L, Long::sum) <= EXAMPLES_PER_RULE) {
             examples.add(rule + " (" + rule.promise() + "): " + detail.get());
         }
@@ -37,7 +37,7 @@ public final class Verdict {
         return writes;
     }
 
-    public synchronized Map<Rule, Long> broken() {
+    public synchronized Map<ViolationKind, Long> broken() {
         return new EnumMap<>(broken);
     }
 

@@ -25,10 +25,10 @@ public final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         MachineResources machine = MachineResources.ofThisProcess();
-        Scale scale = small ? Scale.SMALL : Scale.of(machine);
+        DemoSize scale = small ? DemoSize.SMALL : DemoSize.of(machine);
         DemoPrinter printer = new DemoPrinter(spec.commandLine().getOut());
         printer.chapter("Starting four sites, 80 ms apart, on %s", machine);
-        if (scale.equals(Scale.SMALL)) {
+        if (scale.equals(DemoSize.SMALL)) {
             printer.detail("in the small form: 1 replica in each site, where a real cluster has 3");
         }
         Path dir = Files.createTempDirectory("decant-demo");

@@ -8,9 +8,9 @@ import dev.decant.cluster.LocalCluster;
 import dev.decant.lab.check.Verdict;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Load;
-import dev.decant.lab.load.Mix;
+import dev.decant.lab.load.RequestMix;
 import dev.decant.lab.load.Stats;
-import dev.decant.lab.load.Target;
+import dev.decant.lab.load.TargetServers;
 import dev.decant.lab.load.Traffic;
 import java.time.Duration;
 import java.util.List;
@@ -27,11 +27,11 @@ final class DemoScript {
     private static final int PROGRESS_LINES = 5;
 
     private final LocalCluster cluster;
-    private final Scale scale;
+    private final DemoSize scale;
     private final DemoPrinter printer;
     private final DecantClient operator;
 
-    DemoScript(LocalCluster cluster, Scale scale, DemoPrinter printer) {
+    DemoScript(LocalCluster cluster, DemoSize scale, DemoPrinter printer) {
         this.cluster = cluster;
         this.scale = scale;
         this.printer = printer;
@@ -40,7 +40,7 @@ final class DemoScript {
 
     /** Returns whether every promise held. */
     boolean tell() throws InterruptedException {
-        Target target = Target.read(cluster.dir().resolve("cluster.json"));
+        TargetServers target = TargetServers.read(cluster.dir().resolve("cluster.json"));
         List<Table> tables = List.of(new Table(TABLE, "hot", 16, scale.documents()));
         try (Load load = new Load(target, tables, cluster.dir().resolve("history"))) {
             printer.chapter("Loading %,d reviews of 1 KB into `%s`, on hot/16", scale.documents(), TABLE);
@@ -50,7 +50,7 @@ final class DemoScript {
             printer.chapter(
                     "Clients in every site send %,d requests a second, 1 in 6 a write", scale.requestsPerSecond());
             Stats all;
-            try (Traffic traffic = load.start(Mix.PLAIN, scale.requestsPerSecond())) {
+            try (Traffic traffic = load.start(RequestMix.PLAIN, scale.requestsPerSecond())) {
                 all = moveUnder(traffic);
             }
             return check(load, all);

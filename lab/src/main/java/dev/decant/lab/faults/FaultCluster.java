@@ -66,8 +66,8 @@ public final class FaultCluster implements AutoCloseable {
     }
 
     /** Restarts the node on a small file system of its own, which can be filled without harm to the machine. */
-    public Disk smallDisk(ClusterProcess node) {
-        Disk disk = new Disk(node);
+    public DataFolderFaults smallDisk(ClusterProcess node) {
+        DataFolderFaults disk = new DataFolderFaults(node);
         if (mounts.add(disk.path())) {
             kill(node);
             disk.mount();
@@ -116,7 +116,7 @@ public final class FaultCluster implements AutoCloseable {
 
     private void dismantle() {
         cluster.down();
-        mounts.forEach(Disk::unmount);
-        Disk.delete(cluster.dir());
+        mounts.forEach(DataFolderFaults::unmount);
+        DataFolderFaults.delete(cluster.dir());
     }
 }

@@ -61,7 +61,7 @@ public final class FaultsCommand implements Callable<Integer> {
                 .flatMap(name -> named(name, form).stream())
                 .distinct()
                 .toList();
-        List<Result> results = new ScenarioRunner(
+        List<ScenarioResult> results = new ScenarioRunner(
                         form,
                         dir.toAbsolutePath(),
                         seed,
@@ -71,12 +71,14 @@ public final class FaultsCommand implements Callable<Integer> {
                 .run(scenarios, lanes, System.err::println);
         results.forEach(System.out::println);
         long passed = results.stream()
-                .filter(result -> result.status() == Result.Status.PASSED)
+                .filter(result -> result.status() == ScenarioResult.Status.PASSED)
                 .count();
         System.out.printf(
                 "%d of %d scenarios passed, with %,d moves%n",
-                passed, results.size(), results.stream().mapToInt(Result::moves).sum());
-        return results.stream().anyMatch(result -> result.status() == Result.Status.FAILED) ? 1 : 0;
+                passed,
+                results.size(),
+                results.stream().mapToInt(ScenarioResult::moves).sum());
+        return results.stream().anyMatch(result -> result.status() == ScenarioResult.Status.FAILED) ? 1 : 0;
     }
 
     private static List<Scenario> named(String name, ScenarioLength form) {

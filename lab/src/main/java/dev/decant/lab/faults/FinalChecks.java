@@ -1,6 +1,6 @@
 package dev.decant.lab.faults;
 
-import dev.decant.lab.history.Entry.Sighting;
+import dev.decant.lab.history.HistoryEntry.Sighting;
 import dev.decant.lab.load.Load;
 import dev.decant.lab.load.Move;
 import dev.decant.lab.load.Moves;

@@ -2,9 +2,9 @@ package dev.decant.lab.faults;
 
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Load;
-import dev.decant.lab.load.Mix;
 import dev.decant.lab.load.MixedSizes;
 import dev.decant.lab.load.Operators;
+import dev.decant.lab.load.RequestMix;
 import dev.decant.lab.load.Traffic;
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +29,7 @@ final class MixedSizeLoad implements AutoCloseable {
         load = run.besides("mixed-sizes", List.of(table));
         load.createTables();
         load.preload();
-        traffic = load.start(Mix.SEARCHING, REQUESTS_A_SECOND);
+        traffic = load.start(RequestMix.SEARCHING, REQUESTS_A_SECOND);
         operators = new Operators(
                 load, 0, 1, scenario.placements(), TICK, run.runner().seed());
     }

@@ -1,13 +1,13 @@
 package dev.decant.lab.faults;
 
-import dev.decant.lab.faults.scenario.Backlogs;
+import dev.decant.lab.faults.scenario.BacklogScenarios;
 import dev.decant.lab.faults.scenario.BadDisks;
-import dev.decant.lab.faults.scenario.Crashes;
+import dev.decant.lab.faults.scenario.CrashScenarios;
 import dev.decant.lab.faults.scenario.CredentialChange;
-import dev.decant.lab.faults.scenario.Destinations;
-import dev.decant.lab.faults.scenario.Disks;
+import dev.decant.lab.faults.scenario.DestinationScenarios;
+import dev.decant.lab.faults.scenario.DiskScenarios;
 import dev.decant.lab.faults.scenario.GhostPromotion;
-import dev.decant.lab.faults.scenario.Networks;
+import dev.decant.lab.faults.scenario.NetworkScenarios;
 import dev.decant.lab.faults.scenario.Overload;
 import dev.decant.lab.faults.scenario.PausedProcesses;
 import dev.decant.lab.faults.scenario.PlantedDifferences;
@@ -20,44 +20,44 @@ import java.util.function.Consumer;
 
 /** Every scenario, and the cluster that it needs. docs/guarantees.md says what each shows. */
 public enum Scenario {
-    GHOST_PROMOTION(Layout.REPLICAS, GhostPromotion::run),
-    STALE_SERVERS(Layout.RINGS, PausedProcesses::staleServers),
-    LAG(Layout.RINGS, Networks::lag),
-    LONG_LAG(Layout.RINGS, Networks::longLag),
-    STRANDED(Layout.RINGS, StrandedWrites::withHints),
-    STRANDED_NO_HINTS(Layout.RINGS_WITHOUT_HINTS, StrandedWrites::withoutHints),
-    PLANTED(Layout.RINGS_WITHOUT_HINTS, PlantedDifferences::run),
-    KILL_EACH_STEP(Layout.REPLICAS, Crashes::atEachStep),
-    LOST_HINTS(Layout.REPLICAS, Crashes::lostHints),
-    SITE_CRASH(Layout.REPLICAS, Crashes::wholeSite),
-    WOKEN_MOVER(Layout.RINGS, PausedProcesses::wokenMover),
-    PAUSED_NODE(Layout.REPLICAS, SilentNode::run),
-    ROLLING_RESTART(Layout.RINGS, Crashes::rollingRestart),
-    EMPTY_DISK(Layout.REPLICAS, Disks::empty),
-    OLD_DISK(Layout.REPLICAS, Disks::old),
-    FULL_DISK(Layout.REPLICAS, Disks::full),
-    BAD_DISKS(Layout.REPLICAS, BadDisks::oneAtATime),
-    BAD_DISKS_WIDE(Layout.WIDE, BadDisks::oneAtATime),
-    TWO_BAD_DISKS(Layout.REPLICAS, BadDisks::twoAtOnce),
-    TWO_BAD_DISKS_WIDE(Layout.WIDE, BadDisks::twoAtOnce),
-    DEAD_DESTINATION(Layout.RINGS, Destinations::dead),
-    FULL_DESTINATION(Layout.RINGS, Destinations::full),
-    CUT(Layout.REPLICAS, Networks::cut),
-    BACKLOG(Layout.REPLICAS, Backlogs::backlog),
-    RUSH(Layout.REPLICAS, Backlogs::rush),
-    FLAPPING(Layout.RINGS, Networks::flapping),
-    CLOCKS(Layout.RINGS, Networks::clocks),
-    NEW_CREDENTIALS(Layout.SECURE, CredentialChange::run),
-    OVERLOAD(Layout.REPLICAS, Overload::run),
-    SOAK(Layout.REPLICAS, Soak::run),
-    SOAK_RINGS(Layout.RINGS, Soak::run);
+    GHOST_PROMOTION(ScenarioClusterShape.REPLICAS, GhostPromotion::run),
+    STALE_SERVERS(ScenarioClusterShape.RINGS, PausedProcesses::staleServers),
+    LAG(ScenarioClusterShape.RINGS, NetworkScenarios::lag),
+    LONG_LAG(ScenarioClusterShape.RINGS, NetworkScenarios::longLag),
+    STRANDED(ScenarioClusterShape.RINGS, StrandedWrites::withHints),
+    STRANDED_NO_HINTS(ScenarioClusterShape.RINGS_WITHOUT_HINTS, StrandedWrites::withoutHints),
+    PLANTED(ScenarioClusterShape.RINGS_WITHOUT_HINTS, PlantedDifferences::run),
+    KILL_EACH_STEP(ScenarioClusterShape.REPLICAS, CrashScenarios::atEachStep),
+    LOST_HINTS(ScenarioClusterShape.REPLICAS, CrashScenarios::lostHints),
+    SITE_CRASH(ScenarioClusterShape.REPLICAS, CrashScenarios::wholeSite),
+    WOKEN_MOVER(ScenarioClusterShape.RINGS, PausedProcesses::wokenMover),
+    PAUSED_NODE(ScenarioClusterShape.REPLICAS, SilentNode::run),
+    ROLLING_RESTART(ScenarioClusterShape.RINGS, CrashScenarios::rollingRestart),
+    EMPTY_DISK(ScenarioClusterShape.REPLICAS, DiskScenarios::empty),
+    OLD_DISK(ScenarioClusterShape.REPLICAS, DiskScenarios::old),
+    FULL_DISK(ScenarioClusterShape.REPLICAS, DiskScenarios::full),
+    BAD_DISKS(ScenarioClusterShape.REPLICAS, BadDisks::oneAtATime),
+    BAD_DISKS_WIDE(ScenarioClusterShape.WIDE, BadDisks::oneAtATime),
+    TWO_BAD_DISKS(ScenarioClusterShape.REPLICAS, BadDisks::twoAtOnce),
+    TWO_BAD_DISKS_WIDE(ScenarioClusterShape.WIDE, BadDisks::twoAtOnce),
+    DEAD_DESTINATION(ScenarioClusterShape.RINGS, DestinationScenarios::dead),
+    FULL_DESTINATION(ScenarioClusterShape.RINGS, DestinationScenarios::full),
+    CUT(ScenarioClusterShape.REPLICAS, NetworkScenarios::cut),
+    BACKLOG(ScenarioClusterShape.REPLICAS, BacklogScenarios::backlog),
+    RUSH(ScenarioClusterShape.REPLICAS, BacklogScenarios::rush),
+    FLAPPING(ScenarioClusterShape.RINGS, NetworkScenarios::flapping),
+    CLOCKS(ScenarioClusterShape.RINGS, NetworkScenarios::clocks),
+    NEW_CREDENTIALS(ScenarioClusterShape.SECURE, CredentialChange::run),
+    OVERLOAD(ScenarioClusterShape.REPLICAS, Overload::run),
+    SOAK(ScenarioClusterShape.REPLICAS, Soak::run),
+    SOAK_RINGS(ScenarioClusterShape.RINGS, Soak::run);
 
-    final Layout layout;
+    final ScenarioClusterShape layout;
 
     @SuppressWarnings("ImmutableEnumChecker") // a reference to a method
     final Consumer<ScenarioRun> script;
 
-    Scenario(Layout layout, Consumer<ScenarioRun> script) {
+    Scenario(ScenarioClusterShape layout, Consumer<ScenarioRun> script) {
         this.layout = layout;
         this.script = script;
     }
@@ -73,7 +73,7 @@ public enum Scenario {
                                 && each != LONG_LAG
                                 && each != SOAK
                                 && each != SOAK_RINGS
-                                && each.layout != Layout.WIDE))
+                                && each.layout != ScenarioClusterShape.WIDE))
                 .toList();
     }
 

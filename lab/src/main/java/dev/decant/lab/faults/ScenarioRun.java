@@ -5,12 +5,12 @@ import dev.decant.lab.check.Checker;
 import dev.decant.lab.check.Verdict;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Load;
-import dev.decant.lab.load.Mix;
 import dev.decant.lab.load.Move;
 import dev.decant.lab.load.Operators;
+import dev.decant.lab.load.RequestMix;
 import dev.decant.lab.load.RetryingCalls;
 import dev.decant.lab.load.Stats;
-import dev.decant.lab.load.Target;
+import dev.decant.lab.load.TargetServers;
 import dev.decant.lab.load.Traffic;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,7 +48,7 @@ public final class ScenarioRun {
     private final RandomGenerator random;
     private final List<String> story = new ArrayList<>();
     private final List<String> failures = new ArrayList<>();
-    private final Logs logs;
+    private final ProcessLogs logs;
     private final Load load;
     private final List<ScenarioTable> subjects;
     private Traffic traffic;
@@ -64,8 +64,8 @@ public final class ScenarioRun {
         this.progress = progress;
         this.folder = runner.dir().resolve(scenario.toString());
         this.random = new SplittableRandom(runner.seed());
-        this.logs = new Logs(cluster());
-        Disk.delete(folder);
+        this.logs = new ProcessLogs(cluster());
+        DataFolderFaults.delete(folder);
         this.load = besides("history", tables());
         this.subjects = IntStream.range(0, SUBJECTS)
                 .mapToObj(table -> new ScenarioTable(
@@ -83,7 +83,7 @@ public final class ScenarioRun {
                 .toList();
     }
 
-    Result run() throws IOException {
+    ScenarioResult run() throws IOException {
         long began = System.nanoTime();
         Verdict verdict;
         try (load) {
@@ -101,9 +101,9 @@ public final class ScenarioRun {
                         moves,
                         verdict.toString().lines().findFirst().orElseThrow(),
                         total);
-        Result result = new Result(
+        ScenarioResult result = new ScenarioResult(
                 scenario,
-                failures.isEmpty() ? Result.Status.PASSED : Result.Status.FAILED,
+                failures.isEmpty() ? ScenarioResult.Status.PASSED : ScenarioResult.Status.FAILED,
                 summary,
                 failures,
                 moves,
@@ -111,9 +111,9 @@ public final class ScenarioRun {
         story.add(result.toString());
         Files.write(folder.resolve("story.txt"), story);
         if (failures.isEmpty()) {
-            Disk.list(folder).stream()
+            DataFolderFaults.list(folder).stream()
                     .filter(file -> file.toString().endsWith(".bin"))
-                    .forEach(Disk::delete);
+                    .forEach(DataFolderFaults::delete);
         } else {
             logs.copyTo(folder);
         }
@@ -132,7 +132,7 @@ public final class ScenarioRun {
         load.createTables();
         load.preload();
         mixedSizes = new MixedSizeLoad(this, scenario);
-        traffic = load.start(Mix.SEARCHING, rate());
+        traffic = load.start(RequestMix.SEARCHING, rate());
         Duration tick = Duration.ofMillis(ScenarioLength.SMALL_MACHINE ? 400 : 200);
         operators = new Operators(load, SUBJECTS, load.tables().size(), scenario.placements(), tick, random.nextLong());
         await("a first move", () -> operators.promoted() > 0);
@@ -209,7 +209,8 @@ public final class ScenarioRun {
 
     /** Clients of further tables, with a record of their own. Operators leave those tables alone. */
     public Load besides(String record, List<Table> tables) {
-        return new Load(Target.read(cluster().dir().resolve("cluster.json")), tables, folder.resolve(record + ".bin"));
+        return new Load(
+                TargetServers.read(cluster().dir().resolve("cluster.json")), tables, folder.resolve(record + ".bin"));
     }
 
     /** Holds such a record to every promise, and gives the verdict's first line. */

@@ -33,37 +33,38 @@ public record ScenarioRunner(
     private static final ReadWriteLock MACHINE = new ReentrantReadWriteLock(true);
 
     /** @param lanes how many clusters run side by side */
-    public List<Result> run(List<Scenario> scenarios, int lanes, Consumer<String> progress) {
+    public List<ScenarioResult> run(List<Scenario> scenarios, int lanes, Consumer<String> progress) {
         Deque<Scenario> waiting = new ConcurrentLinkedDeque<>(scenarios.stream()
                 .sorted(Comparator.comparing(each -> each.layout))
                 .toList());
-        List<CompletableFuture<List<Result>>> running = IntStream.range(0, lanes)
+        List<CompletableFuture<List<ScenarioResult>>> running = IntStream.range(0, lanes)
                 .mapToObj(lane -> CompletableFuture.supplyAsync(
                         () -> runLane(lane, waiting, progress), task -> new Thread(task).start()))
                 .toList();
         return running.stream()
                 .flatMap(lane -> lane.join().stream())
-                .sorted(Comparator.comparing(Result::scenario))
+                .sorted(Comparator.comparing(ScenarioResult::scenario))
                 .toList();
     }
 
     /** Lanes take from the two ends of the queue, so that few of them have to change their layout. */
-    private List<Result> runLane(int lane, Deque<Scenario> waiting, Consumer<String> progress) {
-        List<Result> results = new ArrayList<>();
+    private List<ScenarioResult> runLane(int lane, Deque<Scenario> waiting, Consumer<String> progress) {
+        List<ScenarioResult> results = new ArrayList<>();
         Scenario next = take(lane, waiting);
         while (next != null) {
-            Layout layout = next.layout;
+            ScenarioClusterShape layout = next.layout;
             try (FaultCluster faultCluster = new FaultCluster(
                     dir.resolve("cluster-" + lane), layout.shape(form).cqlOnly(cqlOnly))) {
-                Result result;
+                ScenarioResult result;
                 do {
                     result = runOne(next, faultCluster, progress);
                     progress.accept(result.toString());
                     results.add(result);
                     next = take(lane, waiting);
-                } while (next != null && next.layout == layout && result.status() != Result.Status.FAILED);
+                } while (next != null && next.layout == layout && result.status() != ScenarioResult.Status.FAILED);
             } catch (ClusterException e) {
-                Result result = new Result(next, Result.Status.FAILED, "no cluster", List.of(e.getMessage()), 0, dir);
+                ScenarioResult result = new ScenarioResult(
+                        next, ScenarioResult.Status.FAILED, "no cluster", List.of(e.getMessage()), 0, dir);
                 progress.accept(result.toString());
                 results.add(result);
                 next = take(lane, waiting);
@@ -76,11 +77,11 @@ public record ScenarioRunner(
         return lane % 2 == 0 ? waiting.pollFirst() : waiting.pollLast();
     }
 
-    private Result runOne(Scenario scenario, FaultCluster faultCluster, Consumer<String> progress) {
-        if (scenario.needsMount() && !Disk.canMount(dir.resolve("mount-" + scenario))) {
-            return new Result(
+    private ScenarioResult runOne(Scenario scenario, FaultCluster faultCluster, Consumer<String> progress) {
+        if (scenario.needsMount() && !DataFolderFaults.canMount(dir.resolve("mount-" + scenario))) {
+            return new ScenarioResult(
                     scenario,
-                    Result.Status.SKIPPED,
+                    ScenarioResult.Status.SKIPPED,
                     "it needs the right to mount a small file system",
                     List.of(),
                     0,

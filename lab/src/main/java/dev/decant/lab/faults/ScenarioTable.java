@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.lab.load.Move;
 import dev.decant.lab.load.Moves;
-import dev.decant.lab.load.Site;
+import dev.decant.lab.load.SiteConnections;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -15,9 +15,9 @@ public final class ScenarioTable {
 
     private final ScenarioRun run;
     private final Moves moves;
-    private final Site site;
+    private final SiteConnections site;
 
-    ScenarioTable(ScenarioRun run, Moves moves, Site site) {
+    ScenarioTable(ScenarioRun run, Moves moves, SiteConnections site) {
         this.run = run;
         this.moves = moves;
         this.site = site;

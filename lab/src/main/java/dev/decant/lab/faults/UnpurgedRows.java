@@ -23,7 +23,7 @@ record UnpurgedRows(Set<String> storages, List<Shard> shards) {
         UnpurgedRows found = new UnpurgedRows(new HashSet<>(), new ArrayList<>());
         for (String site : faultCluster.cluster().sites()) {
             for (String placement : ClusterShape.PLACEMENTS) {
-                try (Cql cql = new Cql(faultCluster, faultCluster.nodeOf(site, placement))) {
+                try (DirectCql cql = new DirectCql(faultCluster, faultCluster.nodeOf(site, placement))) {
                     found.lookIn(cql, site, "decant_" + placement + ".rows", retired);
                 }
             }
@@ -31,7 +31,7 @@ record UnpurgedRows(Set<String> storages, List<Shard> shards) {
         return found;
     }
 
-    private void lookIn(Cql cql, String site, String table, Set<String> retired) {
+    private void lookIn(DirectCql cql, String site, String table, Set<String> retired) {
         for (Row partition : cql.run("SELECT DISTINCT storage, shard FROM " + table)) {
             String id = HexFormat.of().formatHex(partition.getByteBuffer(0).array());
             storages.add(id);

@@ -1,10 +1,10 @@
 package dev.decant.lab.history;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.decant.lab.history.Entry.Access;
-import dev.decant.lab.history.Entry.Order;
-import dev.decant.lab.history.Entry.Settled;
-import dev.decant.lab.history.Entry.Sighting;
+import dev.decant.lab.history.HistoryEntry.Access;
+import dev.decant.lab.history.HistoryEntry.Order;
+import dev.decant.lab.history.HistoryEntry.Settled;
+import dev.decant.lab.history.HistoryEntry.Sighting;
 import dev.decant.protocol.support.Coded;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -39,7 +39,7 @@ public final class HistoryFile {
             }
             HistoryHeader header = JSON.readValue(in.readNBytes(in.readInt()), HistoryHeader.class);
             HistoryFile reader = new HistoryFile(in);
-            List<Entry> entries = new ArrayList<>();
+            List<HistoryEntry> entries = new ArrayList<>();
             for (int tag = in.read(); tag >= 0; tag = in.read()) {
                 entries.add(reader.entry(tag));
             }
@@ -47,7 +47,7 @@ public final class HistoryFile {
         }
     }
 
-    private Entry entry(int tag) throws IOException {
+    private HistoryEntry entry(int tag) throws IOException {
         return switch (tag) {
             case 'A' ->
                 new Access(
@@ -83,7 +83,7 @@ public final class HistoryFile {
         out.write(json);
     }
 
-    static void write(DataOutputStream out, Entry entry) throws IOException {
+    static void write(DataOutputStream out, HistoryEntry entry) throws IOException {
         if (entry instanceof Access access) {
             out.writeByte('A');
             out.writeByte(access.verb().code());

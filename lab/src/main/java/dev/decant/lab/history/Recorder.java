@@ -29,7 +29,7 @@ public final class Recorder implements AutoCloseable {
         return System.nanoTime() - origin;
     }
 
-    public synchronized void add(Entry entry) {
+    public synchronized void add(HistoryEntry entry) {
         try {
             HistoryFile.write(out, entry);
         } catch (IOException e) {

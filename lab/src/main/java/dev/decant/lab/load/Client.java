@@ -2,7 +2,7 @@ package dev.decant.lab.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.decant.lab.history.Entry.Access;
+import dev.decant.lab.history.HistoryEntry.Access;
 import dev.decant.lab.history.Outcome;
 import dev.decant.lab.history.Recorder;
 import dev.decant.lab.history.Table;
@@ -27,21 +27,21 @@ public final class Client {
     /** Numbers requests and writes. A random start keeps runs and machines apart, and makes each run's data new. */
     private static final AtomicLong IDS = new AtomicLong(new SecureRandom().nextLong(1L << 32, 1L << 61));
 
-    private final Site site;
+    private final SiteConnections site;
     private final List<Table> tables;
     private final Recorder recorder;
 
     /** The puts that have stored an empty document, in any site. */
     private final Set<Op> emptied;
 
-    Client(Site site, List<Table> tables, Recorder recorder, Set<Op> emptied) {
+    Client(SiteConnections site, List<Table> tables, Recorder recorder, Set<Op> emptied) {
         this.site = site;
         this.emptied = emptied;
         this.tables = tables;
         this.recorder = recorder;
     }
 
-    public Site site() {
+    public SiteConnections site() {
         return site;
     }
 

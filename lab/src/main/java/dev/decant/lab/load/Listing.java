@@ -15,7 +15,7 @@ record Listing(List<Item> items, Optional<String> cursor) {
 
     /** Empty if the body has not the API's form. */
     static Optional<Listing> parse(byte[] body) {
-        try (JsonParser json = Answer.JSON.createParser(body)) {
+        try (JsonParser json = HttpAnswer.JSON.createParser(body)) {
             List<Item> items = null;
             Optional<String> cursor = Optional.empty();
             json.nextToken();

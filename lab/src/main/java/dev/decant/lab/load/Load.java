@@ -1,11 +1,11 @@
 package dev.decant.lab.load;
 
 import dev.decant.lab.check.Checker;
-import dev.decant.lab.check.Rule;
 import dev.decant.lab.check.Verdict;
-import dev.decant.lab.history.Entry.Access;
-import dev.decant.lab.history.Entry.Settled;
-import dev.decant.lab.history.Entry.Sighting;
+import dev.decant.lab.check.ViolationKind;
+import dev.decant.lab.history.HistoryEntry.Access;
+import dev.decant.lab.history.HistoryEntry.Settled;
+import dev.decant.lab.history.HistoryEntry.Sighting;
 import dev.decant.lab.history.HistoryHeader;
 import dev.decant.lab.history.Recorder;
 import dev.decant.lab.history.Table;
@@ -40,7 +40,7 @@ import java.util.stream.Stream;
  * try (Load load = new Load(target, tables, file)) {
  *     load.createTables();
  *     load.preload();
- *     try (Traffic traffic = load.start(Mix.PLAIN, 5_000)) { ... traffic.sample() ... }
+ *     try (Traffic traffic = load.start(RequestMix.PLAIN, 5_000)) { ... traffic.sample() ... }
  *     load.settle(Duration.ofMinutes(2));
  *     Verdict verdict = load.check();
  * }
@@ -63,12 +63,12 @@ public final class Load implements AutoCloseable {
     private final boolean preloaded;
     private IntPredicate share = table -> true;
 
-    public Load(Target target, List<Table> tables, Path history) {
+    public Load(TargetServers target, List<Table> tables, Path history) {
         this(target, tables, history, false);
     }
 
     /** @param preloaded whether an earlier run filled the tables, and every site has their documents */
-    public Load(Target target, List<Table> tables, Path history, boolean preloaded) {
+    public Load(TargetServers target, List<Table> tables, Path history, boolean preloaded) {
         this.tables = List.copyOf(tables);
         this.preloaded = preloaded;
         this.recorder = new Recorder(history, new HistoryHeader(target.sites(), this.tables, preloaded));
@@ -77,7 +77,7 @@ public final class Load implements AutoCloseable {
                 .toList();
         Set<Op> emptied = ConcurrentHashMap.newKeySet();
         this.clients = target.sites().stream()
-                .map(site -> new Client(new Site(target, site), this.tables, recorder, emptied))
+                .map(site -> new Client(new SiteConnections(target, site), this.tables, recorder, emptied))
                 .toList();
     }
 
@@ -155,16 +155,16 @@ public final class Load implements AutoCloseable {
     }
 
     /** Starts clients in every site, with this many requests a second in all. */
-    public Traffic start(Mix mix, double perSecond) {
+    public Traffic start(RequestMix mix, double perSecond) {
         return start(clients, mix, perSecond);
     }
 
-    public Traffic start(List<Client> where, Mix mix, double perSecond) {
+    public Traffic start(List<Client> where, RequestMix mix, double perSecond) {
         return new Traffic(where, tables, mix, perSecond, Client::send);
     }
 
     /** The same traffic, sent another way. Only what goes through a {@link Client} is recorded. */
-    public Traffic start(Mix mix, double perSecond, Traffic.Sender elsewhere) {
+    public Traffic start(RequestMix mix, double perSecond, Traffic.Sender elsewhere) {
         return new Traffic(clients, tables, mix, perSecond, elsewhere);
     }
 
@@ -218,7 +218,7 @@ public final class Load implements AutoCloseable {
         return new Checker(!preloaded, 0)
                 .check(recorder.history().with(claim))
                 .broken()
-                .containsKey(Rule.LOST_WRITE);
+                .containsKey(ViolationKind.LOST_WRITE);
     }
 
     /** "Sites agree up to", as the first site shows it half a second from now. The epoch if it shows none. */
@@ -236,10 +236,11 @@ public final class Load implements AutoCloseable {
     /** Asks for a repair of these tables and waits for it. Later reads are held to its promise. */
     public void repair() {
         long began = recorder.now();
-        Site site = clients.get(0).site();
+        SiteConnections site = clients.get(0).site();
         List<String> names = tables.stream().map(Table::name).toList();
-        String body = Answer.JSON.createObjectNode().putPOJO("tables", names).toString();
-        Answer started = site.call("POST", "/v1/repairs", body).join();
+        String body =
+                HttpAnswer.JSON.createObjectNode().putPOJO("tables", names).toString();
+        HttpAnswer started = site.call("POST", "/v1/repairs", body).join();
         if (!started.ok()) {
             throw new IllegalStateException("the repair was not accepted: " + started);
         }
@@ -265,7 +266,7 @@ public final class Load implements AutoCloseable {
                     .distinct()
                     .toList();
             for (int table : restless) {
-                Site site = inTurn(ThreadLocalRandom.current().nextInt(clients.size()))
+                SiteConnections site = inTurn(ThreadLocalRandom.current().nextInt(clients.size()))
                         .site();
                 moves(table).latest(site).ifPresent(move -> moves(table).release(site, move));
             }
@@ -338,7 +339,7 @@ public final class Load implements AutoCloseable {
         return "/v1/tables/" + tables.get(table).name();
     }
 
-    private static Optional<String> unless(boolean good, Answer answer) {
+    private static Optional<String> unless(boolean good, HttpAnswer answer) {
         return good ? Optional.empty() : Optional.of(answer.toString());
     }
 }

@@ -131,7 +131,7 @@ public final class LoadCommand implements Callable<Integer> {
         List<Table> all = IntStream.range(0, tables)
                 .mapToObj(i -> new Table(prefix + "-" + i, placement, shards, docs + largest / (i + 1)))
                 .toList();
-        try (Load load = new Load(Target.read(cluster), all, history, !preload)) {
+        try (Load load = new Load(TargetServers.read(cluster), all, history, !preload)) {
             load.share(table -> table % part[1] == part[0]);
             step(create, "created", load::createTables);
             step(preload && !spread, "preloaded", load::preload);
@@ -157,7 +157,7 @@ public final class LoadCommand implements Callable<Integer> {
                 : Arrays.stream(Files.readString(moving).split("[\\s,\"]+")).collect(Collectors.toSet());
         Stats total = new Stats();
         try (Writer out = Files.newBufferedWriter(windows);
-                Traffic traffic = load.start(where, searching ? Mix.SEARCHING : Mix.PLAIN, rate);
+                Traffic traffic = load.start(where, searching ? RequestMix.SEARCHING : RequestMix.PLAIN, rate);
                 Operators operators =
                         new Operators(load, 0, operate, List.of("hot", "cold"), Duration.ofMillis(200), 1)) {
             traffic.moving(movingTables::contains);
@@ -170,7 +170,7 @@ public final class LoadCommand implements Callable<Integer> {
                 }
                 Stats sample = traffic.sample();
                 total = total.plus(sample);
-                out.append(Window.of(end, sample).line()).append('\n').flush();
+                out.append(StatsWindow.of(end, sample).line()).append('\n').flush();
                 System.err.println(Instant.ofEpochSecond(end) + " " + sample);
             }
             if (operate > 0) {

@@ -2,8 +2,8 @@ package dev.decant.lab.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.decant.lab.history.Entry.Order;
-import dev.decant.lab.history.Entry.Sighting;
+import dev.decant.lab.history.HistoryEntry.Order;
+import dev.decant.lab.history.HistoryEntry.Sighting;
 import dev.decant.lab.history.Recorder;
 import java.net.URI;
 import java.util.Optional;
@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 public final class Moves {
 
     private static final int PATIENCE_SECONDS = 5;
-    private static final Answer GAVE_UP = new Answer(0, "", Client.NO_BODY);
+    private static final HttpAnswer GAVE_UP = new HttpAnswer(0, "", Client.NO_BODY);
 
     private final int index;
     private final String path;
@@ -33,8 +33,9 @@ public final class Moves {
     }
 
     /** @param retain absent for the default */
-    public Optional<Move> start(Site site, String placement, int shards, Optional<String> retain, boolean hold) {
-        ObjectNode body = Answer.JSON
+    public Optional<Move> start(
+            SiteConnections site, String placement, int shards, Optional<String> retain, boolean hold) {
+        ObjectNode body = HttpAnswer.JSON
                 .createObjectNode()
                 .put("placement", placement)
                 .put("shards", shards)
@@ -44,12 +45,12 @@ public final class Moves {
     }
 
     /** @param verb cancel, promote, pause or resume */
-    public Optional<Move> order(Site site, Move move, String verb) {
+    public Optional<Move> order(SiteConnections site, Move move, String verb) {
         return post(site, "/moves/" + move.id() + "/" + verb, "");
     }
 
     /** Lets a move go on that is paused, or may be held. */
-    public void release(Site site, Move move) {
+    public void release(SiteConnections site, Move move) {
         if (move.paused() && !move.isOver()) {
             order(site, move, "resume");
         } else if (move.state().equals("consistent")) {
@@ -57,11 +58,11 @@ public final class Moves {
         }
     }
 
-    public Optional<Move> latest(Site site) {
+    public Optional<Move> latest(SiteConnections site) {
         return answerTo(site.call(site.idlest(), "GET", path, "")).map(table -> note(Move.of(table.path("move"))));
     }
 
-    public Optional<Move> status(Site site, Move move) {
+    public Optional<Move> status(SiteConnections site, Move move) {
         return answerTo(site.call(site.idlest(), "GET", path + "/moves/" + move.id(), ""))
                 .map(Move::of);
     }
@@ -71,12 +72,12 @@ public final class Moves {
         return Set.copyOf(storages);
     }
 
-    CompletableFuture<Optional<Sighting>> sight(Site site, URI server) {
+    CompletableFuture<Optional<Sighting>> sight(SiteConnections site, URI server) {
         long start = recorder.now();
         return site.call(server, "GET", path, "")
                 .thenApply(answer -> Optional.of(answer)
-                        .filter(Answer::ok)
-                        .map(Answer::json)
+                        .filter(HttpAnswer::ok)
+                        .map(HttpAnswer::json)
                         .map(table -> new Sighting(
                                 index,
                                 server.toString(),
@@ -87,7 +88,7 @@ public final class Moves {
                                 table.path("storages").size())));
     }
 
-    private Optional<Move> post(Site site, String rest, String body) {
+    private Optional<Move> post(SiteConnections site, String rest, String body) {
         recorder.add(new Order(index, recorder.now()));
         return answerTo(site.call(site.idlest(), "POST", path + rest, body)).map(move -> note(Move.of(move)));
     }
@@ -99,8 +100,8 @@ public final class Moves {
         return move;
     }
 
-    private static Optional<JsonNode> answerTo(CompletableFuture<Answer> call) {
-        Answer answer = call.completeOnTimeout(GAVE_UP, PATIENCE_SECONDS, TimeUnit.SECONDS)
+    private static Optional<JsonNode> answerTo(CompletableFuture<HttpAnswer> call) {
+        HttpAnswer answer = call.completeOnTimeout(GAVE_UP, PATIENCE_SECONDS, TimeUnit.SECONDS)
                 .join();
         return answer.ok() ? Optional.of(answer.json()) : Optional.empty();
     }

@@ -100,7 +100,7 @@ public final class Operators implements AutoCloseable {
         private final Moves moves;
         private final SplittableRandom random;
         private final AtomicReference<Move> seen = new AtomicReference<>(Move.NONE);
-        private Site site;
+        private SiteConnections site;
         private long lastProgress = System.nanoTime();
         private String ordered = "";
         private String kind = "";

@@ -36,7 +36,7 @@ public final class ReportCommand implements Callable<Integer> {
         Map<Long, Stats> windows = new TreeMap<>();
         for (Path file : files) {
             for (String line : Files.readAllLines(file)) {
-                Window window = Window.parse(line);
+                StatsWindow window = StatsWindow.parse(line);
                 if (window.endSecond() > after && window.endSecond() <= until) {
                     windows.merge(
                             window.endSecond(),

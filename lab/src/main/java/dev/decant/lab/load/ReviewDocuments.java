@@ -90,9 +90,9 @@ public final class ReviewDocuments {
             return exact;
         }
         try {
-            var tree = Answer.JSON.readTree(document);
+            var tree = HttpAnswer.JSON.readTree(document);
             long write = parse(tree.path("write").asText());
-            return tree.equals(Answer.JSON.readTree(document(table, key, write))) ? write : 0;
+            return tree.equals(HttpAnswer.JSON.readTree(document(table, key, write))) ? write : 0;
         } catch (IOException e) {
             return 0;
         }

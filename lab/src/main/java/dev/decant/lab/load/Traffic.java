@@ -34,7 +34,7 @@ public final class Traffic implements AutoCloseable {
 
     private final Sender sender;
     private final List<Table> tables;
-    private final Mix mix;
+    private final RequestMix mix;
     private final List<Thread> pacers;
     private final Semaphore room = new Semaphore(MOST_UNANSWERED);
     private volatile double perSecond;
@@ -42,7 +42,7 @@ public final class Traffic implements AutoCloseable {
     private volatile boolean stopped;
     private Stats sample = new Stats();
 
-    Traffic(List<Client> clients, List<Table> tables, Mix mix, double perSecond, Sender sender) {
+    Traffic(List<Client> clients, List<Table> tables, RequestMix mix, double perSecond, Sender sender) {
         this.sender = sender;
         this.tables = tables;
         this.mix = mix;

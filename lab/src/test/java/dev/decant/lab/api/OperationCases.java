@@ -14,7 +14,7 @@ import dev.decant.cassandra.StoreConfig;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.layout.Service;
+import dev.decant.cluster.layout.ServiceProcess;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.port.MetadataPartition;
@@ -271,7 +271,7 @@ abstract class OperationCases {
         Api ofMover = new Api(
                 api.http(),
                 api.reference(),
-                "https://" + mover.address() + ":" + Service.Kind.MOVER.port(0),
+                "https://" + mover.address() + ":" + ServiceProcess.Kind.MOVER.port(0),
                 api.token());
         api.get("/healthz");
         return List.of(api.get("/metrics").text(), ofMover.get("/metrics").text());

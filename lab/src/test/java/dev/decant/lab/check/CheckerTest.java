@@ -7,12 +7,12 @@ import static dev.decant.lab.history.Outcome.SHED;
 import static dev.decant.lab.history.Outcome.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.decant.lab.history.Entry;
-import dev.decant.lab.history.Entry.Access;
-import dev.decant.lab.history.Entry.Order;
-import dev.decant.lab.history.Entry.Settled;
-import dev.decant.lab.history.Entry.Sighting;
 import dev.decant.lab.history.History;
+import dev.decant.lab.history.HistoryEntry;
+import dev.decant.lab.history.HistoryEntry.Access;
+import dev.decant.lab.history.HistoryEntry.Order;
+import dev.decant.lab.history.HistoryEntry.Settled;
+import dev.decant.lab.history.HistoryEntry.Sighting;
 import dev.decant.lab.history.HistoryHeader;
 import dev.decant.lab.history.Outcome;
 import dev.decant.lab.history.Recorder;
@@ -38,15 +38,15 @@ class CheckerTest {
         assertThat(broken(put(EAST, 0, "a"), miss(WEST, 10), new Settled(20, 21), get(WEST, 30, "a")))
                 .isEmpty();
         assertThat(broken(put(EAST, 0, "a"), new Settled(20, 21), miss(WEST, 30)))
-                .containsExactly(Rule.LOST_WRITE);
+                .containsExactly(ViolationKind.LOST_WRITE);
         assertThat(broken(put(WEST, 0, "a"), put(EAST, 0, "b"), new Settled(20, 21), get(WEST, 30, "a")))
-                .containsExactly(Rule.LOST_WRITE);
+                .containsExactly(ViolationKind.LOST_WRITE);
     }
 
     @Test
     void a404BreaksOnlyTheRuleWhoseFloorNoDeleteReaches() {
         assertThat(broken(delete(WEST, 0, "a"), put(EAST, 10, "b"), new Settled(20, 21), miss(WEST, 30)))
-                .containsExactly(Rule.LOST_WRITE);
+                .containsExactly(ViolationKind.LOST_WRITE);
     }
 
     @Test
@@ -62,21 +62,21 @@ class CheckerTest {
         assertThat(broken(put(EAST, 0, "a"), put(EAST, 10, "b"), get(EAST, 11, "a")))
                 .isEmpty();
         assertThat(broken(put(EAST, 0, "a"), put(EAST, 10, "b"), get(EAST, 12, "a")))
-                .containsExactly(Rule.STALE_READ);
-        assertThat(broken(put(EAST, 0, "a"), miss(EAST, 10))).containsExactly(Rule.STALE_READ);
+                .containsExactly(ViolationKind.STALE_READ);
+        assertThat(broken(put(EAST, 0, "a"), miss(EAST, 10))).containsExactly(ViolationKind.STALE_READ);
     }
 
     @Test
     void aDeletedDocumentStaysDeleted() {
         assertThat(broken(put(EAST, 0, "a"), delete(EAST, 10, "b"), get(EAST, 20, "a")))
-                .containsExactly(Rule.STALE_READ);
+                .containsExactly(ViolationKind.STALE_READ);
         assertThat(broken(
                         put(WEST, 0, "a"),
                         delete(WEST, 10, "b"),
                         get(EAST, 15, "a"),
                         miss(EAST, 20),
                         get(EAST, 30, "a")))
-                .containsExactly(Rule.READ_WENT_BACK);
+                .containsExactly(ViolationKind.READ_WENT_BACK);
     }
 
     @Test
@@ -84,19 +84,19 @@ class CheckerTest {
         assertThat(broken(put(EAST, 0, "b"), delete(WEST, 10, "c"), miss(EAST, 20)))
                 .isEmpty();
         assertThat(broken(put(EAST, 0, "b"), delete(WEST, 10, "a"), miss(EAST, 20)))
-                .containsExactly(Rule.STALE_READ);
+                .containsExactly(ViolationKind.STALE_READ);
         assertThat(broken(put(EAST, 0, "b"), miss(EAST, 20), delete(WEST, 30, "c")))
-                .containsExactly(Rule.STALE_READ);
+                .containsExactly(ViolationKind.STALE_READ);
         assertThat(broken(put(EAST, 0, "b"), access(Verb.DELETE, EAST, 10, SHED, ""), miss(EAST, 20)))
-                .containsExactly(Rule.STALE_READ);
+                .containsExactly(ViolationKind.STALE_READ);
     }
 
     @Test
     void readsNeverGoBackWhereverTheWriteCameFrom() {
         assertThat(broken(put(WEST, 0, "a"), put(WEST, 5, "b"), get(EAST, 10, "b"), get(EAST, 20, "a")))
-                .containsExactly(Rule.READ_WENT_BACK);
+                .containsExactly(ViolationKind.READ_WENT_BACK);
         assertThat(broken(put(WEST, 0, "a"), get(EAST, 10, "a"), miss(EAST, 20)))
-                .containsExactly(Rule.READ_WENT_BACK);
+                .containsExactly(ViolationKind.READ_WENT_BACK);
     }
 
     @Test
@@ -105,80 +105,83 @@ class CheckerTest {
         assertThat(broken(put(EAST, 0, "a"), lost, get(EAST, 10, "a"), get(EAST, 1000, "b")))
                 .isEmpty();
         assertThat(broken(put(EAST, 0, "a"), lost, get(EAST, 10, "b"), get(EAST, 20, "a")))
-                .containsExactly(Rule.READ_WENT_BACK);
+                .containsExactly(ViolationKind.READ_WENT_BACK);
 
         Access delete = access(Verb.DELETE, EAST, 5, UNKNOWN, "");
         assertThat(broken(put(EAST, 0, "a"), delete, get(EAST, 10, "a"), miss(EAST, 20), put(EAST, 30, "b")))
                 .isEmpty();
         assertThat(broken(put(EAST, 0, "a"), delete, miss(EAST, 20), get(EAST, 30, "a")))
-                .containsExactly(Rule.READ_WENT_BACK);
+                .containsExactly(ViolationKind.READ_WENT_BACK);
     }
 
     @Test
     void aWriteGoesAboveWhatItsSiteKnew() {
         assertThat(broken(put(WEST, 0, "b"), put(EAST, 20, "a"))).isEmpty();
-        assertThat(broken(put(EAST, 0, "b"), put(EAST, 20, "a"))).containsExactly(Rule.LOW_VERSION);
+        assertThat(broken(put(EAST, 0, "b"), put(EAST, 20, "a"))).containsExactly(ViolationKind.LOW_VERSION);
         assertThat(broken(put(WEST, 0, "b"), get(EAST, 10, "b"), delete(EAST, 20, "a")))
-                .containsExactly(Rule.LOW_VERSION);
+                .containsExactly(ViolationKind.LOW_VERSION);
     }
 
     @Test
     void aWriteKeepsItsVersionAndSharesItWithNone() {
         Access restamped = new Access(Verb.GET, EAST, 0, KEY, 10, 10, 11, DONE, write("a"), "z");
-        assertThat(broken(put(EAST, 0, "a"), restamped)).containsExactly(Rule.CHANGED_VERSION);
-        assertThat(broken(put(EAST, 0, "a"), delete(WEST, 0, "a"))).containsExactly(Rule.CHANGED_VERSION);
+        assertThat(broken(put(EAST, 0, "a"), restamped)).containsExactly(ViolationKind.CHANGED_VERSION);
+        assertThat(broken(put(EAST, 0, "a"), delete(WEST, 0, "a"))).containsExactly(ViolationKind.CHANGED_VERSION);
     }
 
     @Test
     void aReadReturnsOnlyWhatWasSentBefore() {
-        assertThat(broken(get(EAST, 0, "a"))).containsExactly(Rule.PHANTOM);
-        assertThat(broken(get(WEST, 0, "a"), put(EAST, 10, "a"))).containsExactly(Rule.PHANTOM);
+        assertThat(broken(get(EAST, 0, "a"))).containsExactly(ViolationKind.PHANTOM);
+        assertThat(broken(get(WEST, 0, "a"), put(EAST, 10, "a"))).containsExactly(ViolationKind.PHANTOM);
     }
 
     @Test
     void aRefusalChangesNothing() {
         Access refused = new Access(Verb.PUT, EAST, 0, KEY, 0, 0, 1, SHED, write("a"), "");
-        assertThat(broken(refused, get(EAST, 10, "a"))).containsExactly(Rule.REFUSED_WRITE_LANDED);
-        assertThat(broken(access(Verb.BAD_PUT, EAST, 0, DONE, "a"))).containsExactly(Rule.REFUSED_WRITE_LANDED);
+        assertThat(broken(refused, get(EAST, 10, "a"))).containsExactly(ViolationKind.REFUSED_WRITE_LANDED);
+        assertThat(broken(access(Verb.BAD_PUT, EAST, 0, DONE, "a")))
+                .containsExactly(ViolationKind.REFUSED_WRITE_LANDED);
         assertThat(broken(access(Verb.BAD_PUT, EAST, 0, REFUSED, ""))).isEmpty();
     }
 
     @Test
     void wrongBytesAndAVanishedTableAreViolations() {
-        assertThat(broken(access(Verb.GET, EAST, 0, Outcome.GARBLED, ""))).containsExactly(Rule.GARBLED);
-        assertThat(broken(access(Verb.GET, EAST, 0, Outcome.NO_TABLE, ""))).containsExactly(Rule.TABLE_VANISHED);
+        assertThat(broken(access(Verb.GET, EAST, 0, Outcome.GARBLED, ""))).containsExactly(ViolationKind.GARBLED);
+        assertThat(broken(access(Verb.GET, EAST, 0, Outcome.NO_TABLE, "")))
+                .containsExactly(ViolationKind.TABLE_VANISHED);
     }
 
     @Test
     void aScanShowsAKeyExactlyOnceAndFresh() {
         Access row = access(Verb.SCAN, EAST, 10, DONE, "a");
         assertThat(broken(put(EAST, 0, "a"), row)).isEmpty();
-        assertThat(broken(put(EAST, 0, "a"), row, row)).containsExactly(Rule.SCANNED_TWICE);
+        assertThat(broken(put(EAST, 0, "a"), row, row)).containsExactly(ViolationKind.SCANNED_TWICE);
         assertThat(broken(put(EAST, 0, "a"), access(Verb.SCAN, EAST, 10, ABSENT, "")))
-                .containsExactly(Rule.STALE_READ);
-        assertThat(broken(put(EAST, 0, "a"), put(EAST, 5, "b"), row)).containsExactly(Rule.STALE_READ);
+                .containsExactly(ViolationKind.STALE_READ);
+        assertThat(broken(put(EAST, 0, "a"), put(EAST, 5, "b"), row)).containsExactly(ViolationKind.STALE_READ);
     }
 
     @Test
     void aBatchAppliesInOrder() {
         assertThat(broken(miss(EAST, 0), put(EAST, 0, "a"), put(EAST, 0, "b"), get(EAST, 0, "b")))
                 .isEmpty();
-        assertThat(broken(put(EAST, 0, "b"), put(EAST, 0, "a"))).containsExactly(Rule.BATCH_ORDER);
-        assertThat(broken(put(EAST, 0, "a"), miss(EAST, 0))).containsExactly(Rule.BATCH_ORDER);
+        assertThat(broken(put(EAST, 0, "b"), put(EAST, 0, "a"))).containsExactly(ViolationKind.BATCH_ORDER);
+        assertThat(broken(put(EAST, 0, "a"), miss(EAST, 0))).containsExactly(ViolationKind.BATCH_ORDER);
     }
 
     @Test
     void aPrimaryChangesOnlyByAMove() {
         assertThat(broken(at("x", "purged", 1), new Order(0, 0), at("y", "purged", 1)))
                 .isEmpty();
-        assertThat(broken(at("x", "purged", 1), at("y", "purged", 1))).containsExactly(Rule.SPLIT_PRIMARY);
+        assertThat(broken(at("x", "purged", 1), at("y", "purged", 1))).containsExactly(ViolationKind.SPLIT_PRIMARY);
     }
 
     @Test
     void movesFinishAndLeaveOneCopy() {
-        assertThat(broken(at("x", "copied", 1))).containsExactly(Rule.UNFINISHED_MOVE);
-        assertThat(broken(at("x", "purged", 2))).containsExactly(Rule.UNFINISHED_MOVE);
-        assertThat(broken(new Sighting(0, "s", 0, "x", "purged", "y", 1))).containsExactly(Rule.UNFINISHED_MOVE);
+        assertThat(broken(at("x", "copied", 1))).containsExactly(ViolationKind.UNFINISHED_MOVE);
+        assertThat(broken(at("x", "purged", 2))).containsExactly(ViolationKind.UNFINISHED_MOVE);
+        assertThat(broken(new Sighting(0, "s", 0, "x", "purged", "y", 1)))
+                .containsExactly(ViolationKind.UNFINISHED_MOVE);
     }
 
     @Test
@@ -192,12 +195,12 @@ class CheckerTest {
                         .check(history(put(EAST, 0, "a"), get(EAST, 5, "a"), get(WEST, 9, "a")))
                         .broken())
                 .isEmpty();
-        assertThat(demanding.check(history(miss(EAST, 0))).broken()).containsOnlyKeys(Rule.TOO_LITTLE);
-        assertThat(demanding.check(history()).broken()).containsOnlyKeys(Rule.TOO_LITTLE);
+        assertThat(demanding.check(history(miss(EAST, 0))).broken()).containsOnlyKeys(ViolationKind.TOO_LITTLE);
+        assertThat(demanding.check(history()).broken()).containsOnlyKeys(ViolationKind.TOO_LITTLE);
         assertThat(demanding
                         .check(history(put(EAST, 0, "a"), get(EAST, 5, "a"), access(Verb.PUT, WEST, 0, UNKNOWN, "")))
                         .broken())
-                .containsOnlyKeys(Rule.TOO_LITTLE);
+                .containsOnlyKeys(ViolationKind.TOO_LITTLE);
     }
 
     @Test
@@ -207,7 +210,8 @@ class CheckerTest {
         assertThat(new Checker(true, 0).check(List.of(one, other)).broken()).isEmpty();
 
         History backwards = history(get(EAST, 0, "b"), get(EAST, 10, "a"));
-        assertThat(new Checker(true, 0).check(List.of(one, backwards)).broken()).containsOnlyKeys(Rule.READ_WENT_BACK);
+        assertThat(new Checker(true, 0).check(List.of(one, backwards)).broken())
+                .containsOnlyKeys(ViolationKind.READ_WENT_BACK);
     }
 
     @Test
@@ -219,7 +223,7 @@ class CheckerTest {
                 .isEmpty();
         Access neverDeleted = new Access(Verb.GET, EAST, 0, KEY + 1, 0, 0, 1, ABSENT, 0, "");
         assertThat(part.check(new History(preloaded, List.of(neverDeleted))).broken())
-                .containsOnlyKeys(Rule.LOST_WRITE);
+                .containsOnlyKeys(ViolationKind.LOST_WRITE);
     }
 
     @Test
@@ -231,11 +235,11 @@ class CheckerTest {
         }
     }
 
-    private static Set<Rule> broken(Entry... entries) {
+    private static Set<ViolationKind> broken(HistoryEntry... entries) {
         return new Checker(true, 0).check(history(entries)).broken().keySet();
     }
 
-    private static History history(Entry... entries) {
+    private static History history(HistoryEntry... entries) {
         return new History(HEADER, List.of(entries));
     }
 

@@ -20,7 +20,7 @@ class FaultsIT {
                 .run(Scenario.all(ScenarioLength.SHORT), ScenarioLength.lanesOnThisMachine(), System.out::println)
                 .stream()
                 .map(result -> DynamicTest.dynamicTest(result.scenario().toString(), () -> {
-                    assumeFalse(result.status() == Result.Status.SKIPPED, result.summary());
+                    assumeFalse(result.status() == ScenarioResult.Status.SKIPPED, result.summary());
                     assertThat(result.failures())
                             .as("the evidence is in %s", result.evidence())
                             .isEmpty();

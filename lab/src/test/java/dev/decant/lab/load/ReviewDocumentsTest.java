@@ -20,7 +20,7 @@ class ReviewDocumentsTest {
             long write = key % 2 == 0 && MixedSizes.startsEmpty(table, key) ? MixedSizes.EMPTY_WRITE : 41;
             byte[] document = ReviewDocuments.document(table, key, write);
             sizes.accept(document.length);
-            assertThat(Answer.JSON.readTree(document).isObject()).isTrue();
+            assertThat(HttpAnswer.JSON.readTree(document).isObject()).isTrue();
             assertThat(ReviewDocuments.identify(table, key, document)).isEqualTo(write);
             assertThat(write == 41 ? ReviewDocuments.identify(table, key + 1, document) : 0)
                     .isZero();
@@ -56,7 +56,7 @@ class ReviewDocumentsTest {
 
     @Test
     void equalJsonIsEnoughOnlyInsideAListing() throws IOException {
-        byte[] reprinted = Answer.JSON.writeValueAsBytes(Answer.JSON.readTree(review));
+        byte[] reprinted = HttpAnswer.JSON.writeValueAsBytes(HttpAnswer.JSON.readTree(review));
         assertThat(ReviewDocuments.identify("t", 7, reprinted)).isZero();
         assertThat(ReviewDocuments.identifyJson("t", 7, reprinted)).isEqualTo(41);
     }

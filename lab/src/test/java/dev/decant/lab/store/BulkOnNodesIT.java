@@ -19,7 +19,7 @@ import dev.decant.bulk.wire.RpcCredentials;
 import dev.decant.cassandra.RingConfig;
 import dev.decant.cassandra.Schema;
 import dev.decant.cluster.ClusterProcess;
-import dev.decant.lab.faults.Disk;
+import dev.decant.lab.faults.DataFolderFaults;
 import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.config.Limits;
 import dev.decant.protocol.port.BulkTransfer;
@@ -230,17 +230,18 @@ class BulkOnNodesIT {
 
         private ClusterProcess member;
         private RpcAddress small;
-        private Disk disk;
+        private DataFolderFaults disk;
         private Storage from;
 
         @BeforeAll
         void mount() {
-            assumeTrue(Disk.canMount(store.cluster.dir().resolve("probe")), "only root can make a small disk");
+            assumeTrue(
+                    DataFolderFaults.canMount(store.cluster.dir().resolve("probe")), "only root can make a small disk");
             from = filled("hot", 1, behindMarkers(incompressible(ROWS)));
             ring.bulkAddresses().forEach(node -> node(node).quiesce("decant_hot"));
             member = store.nodes(0).get(0);
             small = ring.bulkAddresses().get(0);
-            disk = new Disk(member);
+            disk = new DataFolderFaults(member);
             store.cluster.kill(member.name());
             disk.mount();
             store.cluster.start(member.name());
@@ -256,7 +257,7 @@ class BulkOnNodesIT {
         @AfterAll
         void unmount() {
             if (disk != null) {
-                Disk.unmount(disk.path());
+                DataFolderFaults.unmount(disk.path());
             }
         }
 

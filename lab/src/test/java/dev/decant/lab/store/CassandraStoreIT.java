@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import dev.decant.cassandra.CassandraDoctor;
 import dev.decant.cassandra.CassandraStore;
-import dev.decant.cassandra.Doctor;
 import dev.decant.cassandra.DoctorFinding;
 import dev.decant.cassandra.DriverNetwork;
 import dev.decant.cassandra.PlacementConfig;
@@ -44,14 +44,16 @@ class CassandraStoreIT {
     @Test
     void theDoctorNamesAMissingTableUntilInitMakesItAndThenWhatIsAltered() {
         StoreConfig config = store.config(0);
-        assertThat(Doctor.examine(config)).isEmpty();
+        assertThat(CassandraDoctor.examine(config)).isEmpty();
 
         String ring = config.catalogRing();
         StoreConfig grown =
                 config.withPlacements(Map.of("added", new PlacementConfig(ring, PlacementConfig.Profile.HOT)));
-        assertThat(Doctor.examine(grown)).extracting(DoctorFinding::value).containsExactly("missing");
+        assertThat(CassandraDoctor.examine(grown))
+                .extracting(DoctorFinding::value)
+                .containsExactly("missing");
         Schema.create(grown);
-        assertThat(Doctor.examine(grown)).isEmpty();
+        assertThat(CassandraDoctor.examine(grown)).isEmpty();
 
         try (CqlSession session = store.connect()) {
             session.execute(SimpleStatement.newInstance(
@@ -60,7 +62,7 @@ class CassandraStoreIT {
         }
         // It leaves an existing table as it is, and returns once every node has the change.
         Schema.create(grown);
-        assertThat(Doctor.examine(grown))
+        assertThat(CassandraDoctor.examine(grown))
                 .extracting(DoctorFinding::setting)
                 .containsExactly("read_repair", "additional_write_policy");
     }

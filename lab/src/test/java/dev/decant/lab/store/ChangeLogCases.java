@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.lab.faults.Disk;
+import dev.decant.lab.faults.DataFolderFaults;
 import dev.decant.protocol.port.ChangeLog.Change;
 import dev.decant.protocol.port.ChangeLog.Mark;
 import dev.decant.protocol.port.ChangeLog.Source;
@@ -103,7 +103,7 @@ abstract class ChangeLogCases extends ChangeLogContract {
         Map<String, Mark> marks = marks(0);
 
         stop(a);
-        Disk.list(commitLog).forEach(Disk::delete);
+        DataFolderFaults.list(commitLog).forEach(DataFolderFaults::delete);
         store.reboot(a);
         start(a);
         // Now a quorum must include it.
@@ -117,7 +117,7 @@ abstract class ChangeLogCases extends ChangeLogContract {
     @Test
     void aLossOfPowerOrAnOldDiskMakesAMarkUnknown() throws IOException {
         stop(a);
-        Path old = new Disk(a).snapshot();
+        Path old = new DataFolderFaults(a).snapshot();
         start(a);
         Map<String, Mark> marks = marks(0);
         write(0, storage, rows);
@@ -125,7 +125,7 @@ abstract class ChangeLogCases extends ChangeLogContract {
         cluster.kill(a.name());
         cluster.kill(b.name());
         // A disk from a clean stop, put back over a reboot, is the one that looks most like a good one.
-        new Disk(a).putBack(old);
+        new DataFolderFaults(a).putBack(old);
         store.reboot(a);
         store.reboot(b);
         start(a, b);

@@ -15,8 +15,8 @@ import dev.decant.bulk.wire.RpcCredentials;
 import dev.decant.cassandra.RingConfig;
 import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.ClusterProcess;
-import dev.decant.lab.faults.Disk;
-import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.DataFolderFaults;
+import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.load.RetryingCalls;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
@@ -52,7 +52,7 @@ abstract class DamageCases extends SiteCases {
         writeEverywhere();
         flush(a);
         kill(a);
-        zeroFrom(2 * Integer.BYTES, new Disk(a).files(ROWS + ".*Filter.db"));
+        zeroFrom(2 * Integer.BYTES, new DataFolderFaults(a).files(ROWS + ".*Filter.db"));
         start(a);
         awaitReady(a);
         emptyAndStart(c);
@@ -66,8 +66,8 @@ abstract class DamageCases extends SiteCases {
         writeEverywhere();
         flush(a);
         kill(a);
-        Disk.delete(Path.of(a.dataDir(), "checksums"));
-        zeroFrom(2 * Integer.BYTES, new Disk(a).files(ROWS + ".*Filter.db"));
+        DataFolderFaults.delete(Path.of(a.dataDir(), "checksums"));
+        zeroFrom(2 * Integer.BYTES, new DataFolderFaults(a).files(ROWS + ".*Filter.db"));
         start(a);
         awaitReady(a);
         assertEveryRowIsOn(a);
@@ -77,7 +77,7 @@ abstract class DamageCases extends SiteCases {
     void anIndexThatGoesBadUnderARunningNodeIsNotBelieved() throws IOException {
         writeEverywhere();
         flush(a);
-        for (Path index : new Disk(a).files(ROWS + ".*Partitions.db")) {
+        for (Path index : new DataFolderFaults(a).files(ROWS + ".*Partitions.db")) {
             Files.write(index, new byte[(int) Files.size(index)], StandardOpenOption.WRITE);
         }
         assertThat(firstCountOn(a, storage)).isEqualTo(rows.size());
@@ -87,7 +87,7 @@ abstract class DamageCases extends SiteCases {
     void damagedDataThatANeighboursCatchUpMeetsEndsNoProcess() {
         writeEverywhere();
         flush(b);
-        new Disk(b).files(ROWS + ".*Data.db").forEach(DamageCases::flipInTheMiddle);
+        new DataFolderFaults(b).files(ROWS + ".*Data.db").forEach(DamageCases::flipInTheMiddle);
         emptyAndStart(a);
         await(() -> cluster.isReady(a.name()) || !cluster.isRunning(b.name()));
         assertThat(cluster.isRunning(b.name()))
@@ -105,11 +105,11 @@ abstract class DamageCases extends SiteCases {
         kill(c);
         store.callUntilAnswered(0, ports -> ports.bulk().load(storage, loaded, HashRange.ALL, 1L << 30));
         String kept = ROWS + "tmp/.*Data.db";
-        ClusterProcess writer = new Disk(a).files(kept).isEmpty() ? b : a;
-        assertThat(new Disk(writer).files(kept)).isNotEmpty().allMatch(DamageCases::flipInTheMiddle);
+        ClusterProcess writer = new DataFolderFaults(a).files(kept).isEmpty() ? b : a;
+        assertThat(new DataFolderFaults(writer).files(kept)).isNotEmpty().allMatch(DamageCases::flipInTheMiddle);
         start(c);
         // The writer lets go of the file when it is taken, or when it finds the damage itself.
-        await(() -> new Disk(writer).files(kept).isEmpty());
+        await(() -> new DataFolderFaults(writer).files(kept).isEmpty());
         awaitReady(c);
         assertThat(firstCountOn(c, loaded)).isIn(0L, (long) rows.size());
         assertThat(firstCountOn(writer, loaded)).isEqualTo(rows.size());
@@ -122,10 +122,10 @@ abstract class DamageCases extends SiteCases {
         String id = new String(HexFormat.of().parseHex(storage.id()), ISO_8859_1);
         // Paused, so that the damage comes before its death, and the files' times show nothing.
         cluster.pause(a.name());
-        for (Path segment : new Disk(a).files("commitlog/[^/]*")) {
+        for (Path segment : new DataFolderFaults(a).files("commitlog/[^/]*")) {
             String log = Files.readString(segment, ISO_8859_1);
             for (int at = log.indexOf(id); at >= 0; at = log.indexOf(id, at + 1)) {
-                Disk.flip(segment, at, 1);
+                DataFolderFaults.flip(segment, at, 1);
             }
         }
         kill(a);
@@ -139,7 +139,7 @@ abstract class DamageCases extends SiteCases {
         writeEverywhere();
         cluster.pause(a.name());
         int header = 20;
-        zeroFrom(header, new Disk(a).files("commitlog/[^/]*"));
+        zeroFrom(header, new DataFolderFaults(a).files("commitlog/[^/]*"));
         kill(a);
         start(a);
         awaitReady(a);
@@ -150,7 +150,7 @@ abstract class DamageCases extends SiteCases {
     void aNodeStartsWithoutAPartOfItsSchema() {
         writeEverywhere();
         kill(a);
-        new Disk(a).files("data/system_schema/columns-.*").forEach(Disk::delete);
+        new DataFolderFaults(a).files("data/system_schema/columns-.*").forEach(DataFolderFaults::delete);
         start(a);
         awaitReady(a);
         assertEveryRowIsOn(a);
@@ -161,14 +161,14 @@ abstract class DamageCases extends SiteCases {
         writeEverywhere();
         String own = identityOf(b);
         cluster.pause(a.name());
-        Path copy = new Disk(a).snapshot();
+        Path copy = new DataFolderFaults(a).snapshot();
         cluster.resume(a.name());
         kill(b);
         for (String folder : List.of("data", "checksums", "commitlog")) {
-            Disk.delete(Path.of(b.dataDir(), folder));
+            DataFolderFaults.delete(Path.of(b.dataDir(), folder));
             Files.move(copy.resolve(folder), Path.of(b.dataDir(), folder));
         }
-        Disk.delete(copy);
+        DataFolderFaults.delete(copy);
         start(b);
         awaitReady(b);
         assertThat(identityOf(b)).isEqualTo(own);
@@ -180,11 +180,11 @@ abstract class DamageCases extends SiteCases {
         kill(c);
         writeThrough(a);
         settle();
-        await(() -> !new Disk(a).files("hints/.*hints").isEmpty());
+        await(() -> !new DataFolderFaults(a).files("hints/.*hints").isEmpty());
         kill(a);
-        Disk disk = new Disk(a);
+        DataFolderFaults disk = new DataFolderFaults(a);
         disk.files("data/system(/local|_schema/columns)-.*Data.db").forEach(DamageCases::flipInTheMiddle);
-        disk.files("hints/.*hints").forEach(file -> Disk.flip(file, 10, 1));
+        disk.files("hints/.*hints").forEach(file -> DataFolderFaults.flip(file, 10, 1));
         start(c, a);
         awaitReady(c, a);
         assertEveryRowIsOn(a);
@@ -195,11 +195,11 @@ abstract class DamageCases extends SiteCases {
     @Test
     void aNodeRefusesItsNeighboursDisk() {
         cluster.pause(a.name());
-        Path copy = new Disk(a).snapshot();
+        Path copy = new DataFolderFaults(a).snapshot();
         cluster.resume(a.name());
         kill(b);
-        Path own = new Disk(b).snapshot();
-        new Disk(b).putBack(copy);
+        Path own = new DataFolderFaults(b).snapshot();
+        new DataFolderFaults(b).putBack(copy);
         try {
             start(b);
             assertThatThrownBy(() -> awaitReady(b))
@@ -208,7 +208,7 @@ abstract class DamageCases extends SiteCases {
                     .hasMessageContaining(a.address());
         } finally {
             kill(b);
-            new Disk(b).putBack(own);
+            new DataFolderFaults(b).putBack(own);
         }
     }
 
@@ -216,7 +216,7 @@ abstract class DamageCases extends SiteCases {
     @Test
     void aDiskThatIsSwappedDuringAPullVouchesForNothing() {
         cluster.pause(c.name());
-        Path old = new Disk(c).snapshot();
+        Path old = new DataFolderFaults(c).snapshot();
         cluster.resume(c.name());
         kill(b);
         writeThrough(a);
@@ -226,12 +226,12 @@ abstract class DamageCases extends SiteCases {
         kill(a);
         start(b);
         awaitReady(b);
-        Logs logs = new Logs(cluster, List.of(a));
+        ProcessLogs logs = new ProcessLogs(cluster, List.of(a));
         emptyAndStart(a);
         await(() -> logs.contain("Starting repair command"));
         cluster.pause(b.name());
         kill(c);
-        new Disk(c).putBack(old);
+        new DataFolderFaults(c).putBack(old);
         start(c);
         cluster.awaitReadyFor(Duration.ofSeconds(10), c.name());
         cluster.resume(b.name());
@@ -336,7 +336,7 @@ abstract class DamageCases extends SiteCases {
     }
 
     private static boolean flipInTheMiddle(Path file) {
-        return Disk.flip(file, file.toFile().length() / 2, 1);
+        return DataFolderFaults.flip(file, file.toFile().length() / 2, 1);
     }
 
     private static void await(BooleanSupplier condition) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.cassandra.Schema;
 import dev.decant.cluster.ClusterProcess;
-import dev.decant.lab.faults.Disk;
+import dev.decant.lab.faults.DataFolderFaults;
 import dev.decant.lab.load.RetryingCalls;
 import dev.decant.protocol.port.Unavailable;
 import java.io.IOException;
@@ -115,7 +115,7 @@ abstract class RestartCases extends SiteCases {
         return Stream.of(nodes)
                 .map(node -> {
                     cluster.pause(node.name());
-                    Path snapshot = new Disk(node).snapshot();
+                    Path snapshot = new DataFolderFaults(node).snapshot();
                     cluster.resume(node.name());
                     return snapshot;
                 })
@@ -128,8 +128,8 @@ abstract class RestartCases extends SiteCases {
         settle();
         RetryingCalls.sleep(UNTIL_PEERS_KNOW_GENERATION);
         kill(a, b);
-        new Disk(a).putBack(old.get(0));
-        new Disk(b).putBack(old.get(1));
+        new DataFolderFaults(a).putBack(old.get(0));
+        new DataFolderFaults(b).putBack(old.get(1));
         store.reboot(a, b);
     }
 }

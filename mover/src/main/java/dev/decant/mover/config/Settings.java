@@ -1,13 +1,13 @@
 package dev.decant.mover.config;
 
-import dev.decant.protocol.ProtocolSettings;
+import dev.decant.protocol.ProcessIdentity;
 import java.time.Duration;
 import java.util.List;
 
 /** Who a process is, with the placements that it knows. */
 public record Settings(
         String site, List<String> sites, String name, Duration lease, PlacementRegistry placements, Limits limits)
-        implements ProtocolSettings {
+        implements ProcessIdentity {
     public Settings {
         sites = List.copyOf(sites);
         if (!sites.contains(site)) {

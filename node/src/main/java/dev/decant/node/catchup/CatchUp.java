@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.node.internals.PeerRequests;
-import dev.decant.protocol.catchup.CatchUpProtocol;
+import dev.decant.protocol.catchup.ReplicaCatchUp;
 import dev.decant.protocol.port.ReplicaPeers;
 import dev.decant.protocol.port.Unavailable;
 import java.io.IOException;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the {@link CatchUpProtocol} on this node's ring. */
+/** Runs the {@link ReplicaCatchUp} on this node's ring. */
 public final class CatchUp implements ReplicaPeers {
     private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
     private static final NoSpamLogger NOW_AND_THEN = NoSpamLogger.getLogger(LOG, 10, TimeUnit.SECONDS);
@@ -63,14 +63,14 @@ public final class CatchUp implements ReplicaPeers {
         // afterwards.
         // The node would then seem to agree with its peers, and pull nothing for the tables that it has not loaded.
         Schema.instance.reloadSchemaAndAnnounceVersion();
-        CatchUpProtocol protocol = new CatchUpProtocol(this, disk == DiskState.DAMAGED);
+        ReplicaCatchUp protocol = new ReplicaCatchUp(this, disk == DiskState.DAMAGED);
         while (!succeeds(protocol)) {
             Thread.sleep(PAUSE.toMillis());
         }
         LOG.info("Caught up");
     }
 
-    private boolean succeeds(CatchUpProtocol protocol) throws InterruptedException {
+    private boolean succeeds(ReplicaCatchUp protocol) throws InterruptedException {
         // Noted before the keyspaces are listed: the list is whole only if every source turns out to have this version.
         schema = Schema.instance.getVersion();
         try {

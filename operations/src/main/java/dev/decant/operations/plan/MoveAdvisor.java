@@ -7,7 +7,7 @@ import static java.util.Objects.requireNonNull;
 import dev.decant.mover.capacity.DiskBudget;
 import dev.decant.mover.capacity.HumanUnits;
 import dev.decant.mover.config.Placement;
-import dev.decant.operations.plan.ClusterSurvey.Table;
+import dev.decant.operations.plan.TableSurvey.Table;
 import dev.decant.protocol.RequestRefused;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,12 +31,12 @@ public final class MoveAdvisor {
     /** Placements within this share of their fair load are left as they are. */
     private static final double BALANCED = 0.05;
 
-    private final ClusterSurvey survey;
+    private final TableSurvey survey;
     private final DiskBudget space;
     private final Map<String, Long> bytesIn = new HashMap<>();
     private final PlanProposal proposal = new PlanProposal();
 
-    public MoveAdvisor(ClusterSurvey survey) {
+    public MoveAdvisor(TableSurvey survey) {
         this.survey = survey;
         this.space = new DiskBudget(survey.placements(), survey.disks());
         survey.placements().forEach(placement -> bytesIn.put(placement.name(), survey.bytesIn(placement.name())));

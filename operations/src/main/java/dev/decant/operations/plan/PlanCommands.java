@@ -16,7 +16,7 @@ import java.util.function.Function;
 
 /** What operators ask that takes a survey to answer. */
 public record PlanCommands(
-        ProtocolLoop loop, ClusterSurveyor surveyor, PlacementRegistry placements, OperatorRateCap cap) {
+        ProtocolLoop loop, TableSurveyor surveyor, PlacementRegistry placements, OperatorRateCap cap) {
     private static final DateTimeFormatter STAMP =
             DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").withZone(ZoneOffset.UTC);
 
@@ -54,7 +54,7 @@ public record PlanCommands(
                 .thenApply(closed -> meant.get(0).close());
     }
 
-    private static void requireEmpty(String name, ClusterSurvey survey) {
+    private static void requireEmpty(String name, TableSurvey survey) {
         int storages = survey.storages().getOrDefault(name, 0);
         if (storages > 0) {
             int tables = survey.tablesIn(name).size();

@@ -16,7 +16,7 @@ public final class PlanProposal {
         notes.add("# " + text);
     }
 
-    void add(ClusterSurvey.Table table, String placement, int shards, String why) {
+    void add(TableSurvey.Table table, String placement, int shards, String why) {
         String change = placement.equals(table.primary().placement())
                 ? "shards=" + shards
                 : "placement=" + PlacementName.shorten(placement);

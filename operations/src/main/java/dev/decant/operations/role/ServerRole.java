@@ -11,8 +11,8 @@ import dev.decant.mover.pacing.OperatorRateCap;
 import dev.decant.mover.pacing.RequestTimer;
 import dev.decant.mover.repair.RepairRequests;
 import dev.decant.operations.batch.BatchCommands;
-import dev.decant.operations.plan.ClusterSurveyor;
 import dev.decant.operations.plan.PlanCommands;
+import dev.decant.operations.plan.TableSurveyor;
 import dev.decant.operations.plan.TableUsage;
 import dev.decant.operations.tables.MoveCommands;
 import dev.decant.operations.tables.TableCommandQueue;
@@ -68,7 +68,7 @@ public final class ServerRole {
         StorageSizer sizer = new StorageSizer(ports, limits, placements);
         plans = new PlanCommands(
                 ports.loop(),
-                new ClusterSurveyor(ports, settings, sizer, usage),
+                new TableSurveyor(ports, settings, sizer, usage),
                 placements,
                 new OperatorRateCap(ports, limits));
         batches = new BatchCommands(ports, settings, catalogAccess.catalog(), sizer);

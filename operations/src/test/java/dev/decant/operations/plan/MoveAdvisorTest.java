@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class MoveAdvisorTest {
     private static final long GB = 1_000_000_000;
 
-    private final List<ClusterSurvey.Table> tables = new ArrayList<>();
+    private final List<TableSurvey.Table> tables = new ArrayList<>();
     private final List<Placement> placements = new ArrayList<>();
     private final Map<String, Disk> disks = new HashMap<>();
 
@@ -88,7 +88,7 @@ class MoveAdvisorTest {
     }
 
     private void table(String name, String placement, int shards, long bytes, double rate, int idleDays) {
-        tables.add(new ClusterSurvey.Table(
+        tables.add(new TableSurvey.Table(
                 TableRef.of(name, 1),
                 new Storage(name, placement, shards),
                 false,
@@ -98,7 +98,7 @@ class MoveAdvisorTest {
     }
 
     private MoveAdvisor advisor() {
-        return new MoveAdvisor(new ClusterSurvey(tables, placements, disks, Map.of()));
+        return new MoveAdvisor(new TableSurvey(tables, placements, disks, Map.of()));
     }
 
     /** Through the file, as an operator would get them. */

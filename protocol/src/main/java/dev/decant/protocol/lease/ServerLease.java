@@ -1,6 +1,6 @@
 package dev.decant.protocol.lease;
 
-import dev.decant.protocol.ProtocolSettings;
+import dev.decant.protocol.ProcessIdentity;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.MetadataRow;
@@ -34,7 +34,7 @@ public final class ServerLease {
     }
 
     private final Ports ports;
-    private final ProtocolSettings settings;
+    private final ProcessIdentity settings;
     private final String run;
     private final ViewCache cache;
     private final ServerRegistry registry;
@@ -48,7 +48,7 @@ public final class ServerLease {
     private boolean woken;
 
     /** @param report gives what else goes out with each heartbeat */
-    public ServerLease(Ports ports, ProtocolSettings settings, String run, ViewCache cache, Supplier<byte[]> report) {
+    public ServerLease(Ports ports, ProcessIdentity settings, String run, ViewCache cache, Supplier<byte[]> report) {
         this.ports = ports;
         this.settings = settings;
         this.run = run;
@@ -103,9 +103,9 @@ public final class ServerLease {
                 new ServerRegistry.Heartbeat(settings.lease(), ports.wakeup().address(), applied, report.get());
         return registry.beat(run, ++counter, heartbeat)
                 .thenCompose(written -> applyInvalidations())
-                .thenAccept(foundNews -> {
+                .thenAccept(foundAny -> {
                     extend(noted);
-                    if (foundNews) {
+                    if (foundAny) {
                         heartbeats.hurry();
                     }
                 });

@@ -1,7 +1,7 @@
 package dev.decant.protocol.move;
 
+import dev.decant.protocol.ProcessIdentity;
 import dev.decant.protocol.ProtocolLimits;
-import dev.decant.protocol.ProtocolSettings;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.CopyTotals;
 import dev.decant.protocol.catalog.Step;
@@ -45,14 +45,14 @@ final class MirrorSynchronizer {
     }
 
     private final Ports ports;
-    private final ProtocolSettings settings;
+    private final ProcessIdentity settings;
     private final ProtocolLimits limits;
     private final Copier copier;
     private final BaselineStore baselines;
     private final MoveTask task;
     private final Storage to;
 
-    MirrorSynchronizer(Ports ports, ProtocolSettings settings, Copier copier, MoveTask task) {
+    MirrorSynchronizer(Ports ports, ProcessIdentity settings, Copier copier, MoveTask task) {
         this.ports = ports;
         this.settings = settings;
         this.limits = settings.limits();
@@ -78,8 +78,8 @@ final class MirrorSynchronizer {
                         long began = ports.loop().nanos();
                         // The marks of a prefill that is resumed may be old, however little of it is left.
                         return verify(loaded, wayHere.map(Baseline::toMarks).orElse(LogMarks.NONE))
-                                .thenCompose(baseline ->
-                                        catchUp(baseline, resumed.isEmpty() && wasShort(began) ? 0 : MOST_ROUNDS));
+                                .thenCompose(baseline -> carryWhatCameMeanwhile(
+                                        baseline, resumed.isEmpty() && wasShort(began) ? 0 : MOST_ROUNDS));
                     })
                     .thenCompose(this::saveFirst);
         });
@@ -91,7 +91,7 @@ final class MirrorSynchronizer {
                 new Baseline(task.order().rank(), to, to, CopyTotals.NONE, LogMarks.NONE, LogMarks.NONE, true));
     }
 
-    /** Afterwards this site's quorum of the target has all that its quorum of the source had at the call. */
+    /** Afterwards this site's quorum of the target has all that its quorum of the source had at the call. No more is needed here. */
     CompletableFuture<Void> sweep(Storage from) {
         return baselines.of(task.table()).thenCompose(known -> {
             LogMarks since = own(known, from, true).map(Baseline::fromMarks).orElse(LogMarks.NONE);
@@ -181,7 +181,7 @@ final class MirrorSynchronizer {
                                         : Async.done())));
     }
 
-    /** The verification passes over shards that it has no marks for, and then proves nothing about the way back. */
+    /** The verification skips shards that it has no marks for, and then proves nothing about the way back. */
     private CompletableFuture<LogMarks> markTarget(ChangeReader source, LogMarks fromMarks) {
         return source.coversEveryReplica(fromMarks)
                 .thenCompose(covered -> covered
@@ -199,7 +199,7 @@ final class MirrorSynchronizer {
     }
 
     /** A round carries what was written during the one before, so after a short one little is left. */
-    private CompletableFuture<Baseline> catchUp(Baseline baseline, int roundsLeft) {
+    private CompletableFuture<Baseline> carryWhatCameMeanwhile(Baseline baseline, int roundsLeft) {
         if (roundsLeft == 0 || baseline.tally().bytes() < limits.smallTableBytes()) {
             return CompletableFuture.completedFuture(baseline);
         }
@@ -209,7 +209,8 @@ final class MirrorSynchronizer {
             Round round = earlyRound(reader, baseline.fromMarks(), until, baseline);
             return settleSource(round, baseline)
                     .thenCompose(settled -> sweep(round, baseline.from()))
-                    .thenCompose(swept -> catchUp(baseline.verifiedAt(until), wasShort(began) ? 0 : roundsLeft - 1));
+                    .thenCompose(swept ->
+                            carryWhatCameMeanwhile(baseline.verifiedAt(until), wasShort(began) ? 0 : roundsLeft - 1));
         });
     }
 

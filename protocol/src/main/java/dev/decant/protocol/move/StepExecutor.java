@@ -1,6 +1,6 @@
 package dev.decant.protocol.move;
 
-import dev.decant.protocol.ProtocolSettings;
+import dev.decant.protocol.ProcessIdentity;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.CopyTotals;
@@ -28,7 +28,7 @@ public final class StepExecutor {
     private static final CompletableFuture<CopyTotals> NO_WORK = CompletableFuture.completedFuture(CopyTotals.NONE);
 
     private final Ports ports;
-    private final ProtocolSettings settings;
+    private final ProcessIdentity settings;
     private final Catalog catalog;
     private final FactRecorder recorder;
     private final ViewChangeAnnouncer announcer;
@@ -38,7 +38,7 @@ public final class StepExecutor {
 
     public StepExecutor(
             Ports ports,
-            ProtocolSettings settings,
+            ProcessIdentity settings,
             Catalog catalog,
             FactRecorder recorder,
             ViewChangeAnnouncer announcer,

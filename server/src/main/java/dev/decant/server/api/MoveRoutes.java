@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 /** Starting, showing and steering moves. */
 public record MoveRoutes(MoveCommands moves) implements RouteGroup {
     private static final String ONE = "/v1/tables/{table}/moves/{id}";
-    private static final PrefixListings LISTING = new PrefixListings("moves");
+    private static final TablePrefixFilter LISTING = new TablePrefixFilter("moves");
     private static final List<String> STATES = Stream.concat(
                     Stream.of(Step.values()).map(Step::toString), Stream.of(MoveStatus.SUPERSEDED))
             .toList();

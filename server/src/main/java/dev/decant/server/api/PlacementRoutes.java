@@ -6,8 +6,8 @@ import static java.util.Objects.requireNonNullElse;
 import dev.decant.cassandra.PlacementConfig.Profile;
 import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.PlacementRegistry;
-import dev.decant.operations.plan.ClusterSurvey;
 import dev.decant.operations.plan.PlanCommands;
+import dev.decant.operations.plan.TableSurvey;
 import dev.decant.protocol.port.BulkTransfer.Disk;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.server.access.Role;
@@ -47,7 +47,7 @@ public record PlacementRoutes(PlanCommands plans, PlacementKeyspaces keyspaces) 
             long bytes,
             @Nullable Long usedBytes,
             @Nullable Long freeBytes) {
-        static Shown of(Placement placement, ClusterSurvey survey) {
+        static Shown of(Placement placement, TableSurvey survey) {
             Optional<Disk> disk = Optional.ofNullable(survey.disks().get(placement.name()));
             return new Shown(
                     placement.shortName(),

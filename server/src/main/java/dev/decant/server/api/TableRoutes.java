@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creating, showing and deleting tables. */
 public record TableRoutes(TableCommands tables) implements RouteGroup {
-    private static final PrefixListings LISTING = new PrefixListings("tables");
+    private static final TablePrefixFilter LISTING = new TablePrefixFilter("tables");
 
     record Shape(String placement, Integer shards) {
         Shape {

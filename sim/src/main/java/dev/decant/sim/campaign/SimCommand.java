@@ -67,7 +67,7 @@ public final class SimCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
-        Simulator simulator = without == null ? Rules.all() : Rules.without(without);
+        Simulator simulator = without == null ? SafeguardRemover.all() : SafeguardRemover.without(without);
         Seeds range = Seeds.parse(seeds);
         Simulator.Reader reader = trace.length == 0 ? null : new Simulator.Reader(out()::println, trace.length > 1);
         if (story != null) {
@@ -154,7 +154,7 @@ public final class SimCommand implements Callable<Integer> {
     static final class RuleNames implements Iterable<String> {
         @Override
         public Iterator<String> iterator() {
-            return Rules.names().iterator();
+            return SafeguardRemover.names().iterator();
         }
     }
 }

@@ -13,7 +13,7 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
-import dev.decant.sim.Member;
+import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.machine.Trace;
 import java.time.Duration;
@@ -51,7 +51,7 @@ public final class Client {
         return answered;
     }
 
-    public CompletableFuture<Version> put(Member<ServerRole> server, String table, Key key, String document) {
+    public CompletableFuture<Version> put(SimulatedProcess<ServerRole> server, String table, Key key, String document) {
         History.Write write = invariantChecker.history(table).put(server.site(), key, document);
         return write(
                 server,
@@ -60,12 +60,12 @@ public final class Client {
                 role -> role.documents().put(TableRef.named(table), key, document.getBytes(UTF_8)));
     }
 
-    public CompletableFuture<Version> delete(Member<ServerRole> server, String table, Key key) {
+    public CompletableFuture<Version> delete(SimulatedProcess<ServerRole> server, String table, Key key) {
         History.Write write = invariantChecker.history(table).delete(server.site(), key);
         return write(server, table, write, role -> role.documents().delete(TableRef.named(table), key));
     }
 
-    public CompletableFuture<Optional<Row>> get(Member<ServerRole> server, String table, Key key) {
+    public CompletableFuture<Optional<Row>> get(SimulatedProcess<ServerRole> server, String table, Key key) {
         Request get =
                 new Request(server, table, invariantChecker.history(table).start(server.site()), "get " + key.text());
         return get.send(
@@ -73,7 +73,8 @@ public final class Client {
                 (row, incarnation) -> get.history.read(get.start, incarnation, key, row));
     }
 
-    public CompletableFuture<RowPage> scan(Member<ServerRole> server, String table, HashRange range, int limit) {
+    public CompletableFuture<RowPage> scan(
+            SimulatedProcess<ServerRole> server, String table, HashRange range, int limit) {
         Request scan =
                 new Request(server, table, invariantChecker.history(table).start(server.site()), "scan");
         return scan.send(
@@ -84,7 +85,8 @@ public final class Client {
     }
 
     /** A page of a deleted table. It may be refused, as the table may have expired, but it may not be wrong. */
-    private CompletableFuture<RowPage> export(Member<ServerRole> server, TableRef table, HashRange range, int limit) {
+    private CompletableFuture<RowPage> export(
+            SimulatedProcess<ServerRole> server, TableRef table, HashRange range, int limit) {
         History history = invariantChecker.history(table.name());
         History.Start start = history.start(server.site());
         return server.ask(role -> role.documents().scanDeleted(table, range, limit))
@@ -98,11 +100,11 @@ public final class Client {
                 });
     }
 
-    public CompletableFuture<List<Row>> scanAll(Member<ServerRole> server, String table) {
+    public CompletableFuture<List<Row>> scanAll(SimulatedProcess<ServerRole> server, String table) {
         return allPages(range -> scan(server, table, range, 100));
     }
 
-    public CompletableFuture<List<Row>> exportAll(Member<ServerRole> server, TableRef table) {
+    public CompletableFuture<List<Row>> exportAll(SimulatedProcess<ServerRole> server, TableRef table) {
         return allPages(range -> export(server, table, range, 2));
     }
 
@@ -119,7 +121,7 @@ public final class Client {
     }
 
     /** Repairs every table. Done when the server says that the repair is, and by then every site must have all. */
-    public CompletableFuture<Void> repair(Member<ServerRole> server) {
+    public CompletableFuture<Void> repair(SimulatedProcess<ServerRole> server) {
         Map<String, History.Start> starts = new TreeMap<>();
         invariantChecker
                 .tables()
@@ -138,7 +140,7 @@ public final class Client {
                 }));
     }
 
-    private CompletableFuture<Void> awaitRepair(Member<ServerRole> server, String id) {
+    private CompletableFuture<Void> awaitRepair(SimulatedProcess<ServerRole> server, String id) {
         boolean[] isDone = {false};
         return Async.repeatWhile(
                 () -> !isDone[0],
@@ -148,7 +150,7 @@ public final class Client {
     }
 
     private CompletableFuture<Version> write(
-            Member<ServerRole> server,
+            SimulatedProcess<ServerRole> server,
             String table,
             History.Write write,
             Function<ServerRole, CompletableFuture<Version>> call) {
@@ -162,7 +164,7 @@ public final class Client {
     }
 
     private final class Request {
-        final Member<ServerRole> server;
+        final SimulatedProcess<ServerRole> server;
         final ServerRole role;
         final String table;
         final History history;
@@ -170,7 +172,7 @@ public final class Client {
         final Object what;
         final long sentAt = world.timeline().now();
 
-        Request(Member<ServerRole> server, String table, History.Start start, Object what) {
+        Request(SimulatedProcess<ServerRole> server, String table, History.Start start, Object what) {
             this.server = server;
             this.table = table;
             this.start = start;

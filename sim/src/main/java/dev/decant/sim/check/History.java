@@ -7,7 +7,7 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Version;
-import dev.decant.sim.check.Register.Floor;
+import dev.decant.sim.check.VersionFloors.Floor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -57,7 +57,7 @@ public final class History {
 
     private final String table;
     private final List<String> sites;
-    private final Map<Integer, Map<Key, Register[]>> incarnations = new TreeMap<>();
+    private final Map<Integer, Map<Key, VersionFloors[]>> incarnations = new TreeMap<>();
     private final Map<String, Write> puts = new HashMap<>();
     private final Map<Key, NavigableSet<Version>> markers = new HashMap<>();
     private final List<Acknowledgement> acknowledgements = new ArrayList<>();
@@ -105,7 +105,7 @@ public final class History {
         write.acknowledgedIn = incarnation;
         acknowledgements.add(new Acknowledgement(start(write.start.site), incarnation, write.key, version));
         identify(write, version);
-        raise(incarnation, write.key, write.start.site, new Floor(++tick, version, "P2", Register.ACKNOWLEDGED));
+        raise(incarnation, write.key, write.start.site, new Floor(++tick, version, "P2", VersionFloors.ACKNOWLEDGED));
     }
 
     public void refused(Write write) {
@@ -166,7 +166,7 @@ public final class History {
         spread(register -> register.acknowledgedBefore(start.tick));
     }
 
-    private void spread(Function<Register, Floor> owed) {
+    private void spread(Function<VersionFloors, Floor> owed) {
         int incarnation = deletedUpTo + 1; // an incarnation that may have been deleted is owed nothing
         for (Key key : keys(incarnation)) {
             for (int from = 0; from < sites.size(); from++) {
@@ -184,7 +184,7 @@ public final class History {
             if (it.at.site == then.site
                     && it.at.tick < then.tick
                     && it.incarnation == incarnation
-                    && held.apply(it.key).orElse(Register.NOTHING).compareTo(it.version) < 0) {
+                    && held.apply(it.key).orElse(VersionFloors.NOTHING).compareTo(it.version) < 0) {
                 throw new Violation(
                         "P1",
                         "%s acknowledged %s/%s at %s, but %s lacks it",
@@ -204,7 +204,7 @@ public final class History {
             Floor floor = registers[site].now();
             Optional<Version> found = least.apply(key);
             boolean isRightlyAbsent = found.isEmpty() && floor.version().equals(leastAbsence(key, floor));
-            if (!isRightlyAbsent && found.orElse(Register.NOTHING).compareTo(floor.version()) < 0) {
+            if (!isRightlyAbsent && found.orElse(VersionFloors.NOTHING).compareTo(floor.version()) < 0) {
                 throw broken(
                         floor,
                         site,
@@ -259,8 +259,8 @@ public final class History {
 
     /** The least version that explains why a key was not found, or null if none does. */
     private @Nullable Version leastAbsence(Key key, Floor floor) {
-        if (floor.version().equals(Register.NOTHING)) {
-            return Register.NOTHING;
+        if (floor.version().equals(VersionFloors.NOTHING)) {
+            return VersionFloors.NOTHING;
         }
         return markers.containsKey(key) ? markers.get(key).ceiling(floor.version()) : null;
     }
@@ -309,11 +309,12 @@ public final class History {
         return new ArrayList<>(incarnations.getOrDefault(incarnation, Map.of()).keySet());
     }
 
-    private Register register(int incarnation, Key key, int site) {
+    private VersionFloors register(int incarnation, Key key, int site) {
         return incarnations.computeIfAbsent(incarnation, unused -> new TreeMap<>())
                 .computeIfAbsent(
                         key,
-                        unused -> sites.stream().map(name -> new Register()).toArray(Register[]::new))[site];
+                        unused ->
+                                sites.stream().map(name -> new VersionFloors()).toArray(VersionFloors[]::new))[site];
     }
 
     private Violation broken(Floor floor, int site, Key key, String what) {

@@ -16,7 +16,7 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import dev.decant.sim.Deployment;
-import dev.decant.sim.Member;
+import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.store.Call;
@@ -44,7 +44,7 @@ public final class InvariantChecker {
 
     private final class Table {
         final History history;
-        final Orders orders;
+        final OrderChecker orders;
         final Passed[] passed = new Passed[world.sites().size()];
         /** When each site first sent its confirmation of MIRRORING, for orders that are not consistent yet. */
         final Map<OrderRank, Map<Integer, History.Start>> mirroringConfirmed = new HashMap<>();
@@ -55,7 +55,7 @@ public final class InvariantChecker {
 
         Table(String name) {
             history = new History(name, world.sites());
-            orders = new Orders(name);
+            orders = new OrderChecker(name);
         }
     }
 
@@ -126,7 +126,7 @@ public final class InvariantChecker {
         return table(table).history;
     }
 
-    public Orders orders(String table) {
+    public OrderChecker orders(String table) {
         return table(table).orders;
     }
 
@@ -149,7 +149,7 @@ public final class InvariantChecker {
 
     /** For when a site's floors have risen: a server that is paused may hold a lease all the same. */
     public void inspectSite(int site) {
-        for (Member<ServerRole> server : deployment.serversOf(site)) {
+        for (SimulatedProcess<ServerRole> server : deployment.serversOf(site)) {
             inspect(server.machine(), server.role());
         }
     }
@@ -251,7 +251,7 @@ public final class InvariantChecker {
         }
     }
 
-    private Orders ordersIn(String subject) {
+    private OrderChecker ordersIn(String subject) {
         return orders(subject.substring(0, subject.indexOf(' ')));
     }
 

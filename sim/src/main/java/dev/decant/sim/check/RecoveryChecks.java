@@ -12,7 +12,7 @@ import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.Deployment;
-import dev.decant.sim.Member;
+import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.store.Store;
 import java.time.Duration;
@@ -53,7 +53,7 @@ public final class RecoveryChecks {
         world.store().setFaultInjector(call -> Optional.empty());
         world.store().setFaultRates(world.store().faultRates().calmed());
         world.store().heal();
-        deployment.members().forEach(Member::recover);
+        deployment.members().forEach(SimulatedProcess::recover);
         world.store().releaseParked();
         world.runFor(CALLS_END);
         // A call that was on its way a moment ago has been parked since.
@@ -120,7 +120,7 @@ public final class RecoveryChecks {
         return complaints.stream().filter(it -> !it.isEmpty()).findFirst().orElse("");
     }
 
-    private static CompletableFuture<String> unfinishedBatch(Member<ServerRole> server) {
+    private static CompletableFuture<String> unfinishedBatch(SimulatedProcess<ServerRole> server) {
         return server.ask(role -> role.batches().list()).thenApply(batches -> {
             List<MoveBatch> open =
                     batches.stream().filter(batch -> !batch.hasEnded()).toList();
@@ -131,7 +131,7 @@ public final class RecoveryChecks {
     }
 
     private CompletableFuture<String> unfinished(String table) {
-        List<Member<ServerRole>> asked = onePerSite();
+        List<SimulatedProcess<ServerRole>> asked = onePerSite();
         return Async.map(asked, server -> describe(server, table)).thenApply(seen -> {
             String complaint = "";
             primaries.put(table, seen.get(0).flatMap(TableStatus::primary));
@@ -163,7 +163,7 @@ public final class RecoveryChecks {
         });
     }
 
-    private static void release(Member<ServerRole> server, MoveStatus move) {
+    private static void release(SimulatedProcess<ServerRole> server, MoveStatus move) {
         if (move.paused()) {
             server.ask(role -> role.moves().resume(move.table(), move.id()));
         } else if (move.step() == Step.CONSISTENT) {
@@ -171,7 +171,8 @@ public final class RecoveryChecks {
         }
     }
 
-    private static CompletableFuture<Optional<TableStatus>> describe(Member<ServerRole> server, String table) {
+    private static CompletableFuture<Optional<TableStatus>> describe(
+            SimulatedProcess<ServerRole> server, String table) {
         return server.ask(role -> role.tables().describe(table)).handle((status, failure) -> {
             if (failure != null && !(failure instanceof RequestRefused)) {
                 throw new CompletionException(failure);
@@ -186,7 +187,7 @@ public final class RecoveryChecks {
         for (String table : invariantChecker.tables()) {
             Optional<Storage> primary =
                     world.await(describe(deployment.servers().get(0), table)).flatMap(TableStatus::primary);
-            for (Member<ServerRole> server : deployment.servers()) {
+            for (SimulatedProcess<ServerRole> server : deployment.servers()) {
                 server.role().forEachCachedView((name, view) -> {
                     if (name.equals(table) && !view.primary().equals(primary)) {
                         stale.add("%s reads %s of %s, whose primary is %s"
@@ -245,8 +246,8 @@ public final class RecoveryChecks {
                         : Async.cause(failure) instanceof RequestRefused));
     }
 
-    private List<Member<ServerRole>> onePerSite() {
-        List<Member<ServerRole>> servers = new ArrayList<>();
+    private List<SimulatedProcess<ServerRole>> onePerSite() {
+        List<SimulatedProcess<ServerRole>> servers = new ArrayList<>();
         for (int site = 0; site < world.sites().size(); site++) {
             servers.add(deployment.serversOf(site).get(0));
         }

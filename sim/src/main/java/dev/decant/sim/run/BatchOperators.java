@@ -5,7 +5,7 @@ import dev.decant.operations.batch.MoveBatch;
 import dev.decant.operations.plan.MovePlan;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.sim.Deployment;
-import dev.decant.sim.Member;
+import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.machine.SeededRandom;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +77,7 @@ final class BatchOperators {
             int accepted = acceptedMoves.get(name).values().stream()
                     .mapToInt(moves -> moves)
                     .sum();
-            for (Member<ServerRole> server : deployment.servers()) {
+            for (SimulatedProcess<ServerRole> server : deployment.servers()) {
                 MoveBatch batch = deployment
                         .world()
                         .await(server.ask(role -> role.batches().status(name)));

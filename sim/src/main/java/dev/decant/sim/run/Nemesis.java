@@ -6,7 +6,7 @@ import static java.time.Duration.ofSeconds;
 
 import dev.decant.operations.role.ServerRole;
 import dev.decant.sim.Deployment;
-import dev.decant.sim.Member;
+import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.check.PurgeChecker;
 import dev.decant.sim.machine.Clocks;
@@ -83,7 +83,7 @@ final class Nemesis {
 
     /** Retention is counted by wall clocks. Rather than wait days for the slowest, all jump to the fastest. */
     void setClocksRight() {
-        for (Member<?> member : deployment.members()) {
+        for (SimulatedProcess<?> member : deployment.members()) {
             Clocks clocks = member.machine().clocks();
             clocks.stepWall(Math.max(0, furthestAheadMicros - clocks.aheadMicros()) * 1000);
         }
@@ -111,14 +111,14 @@ final class Nemesis {
     }
 
     private void crash() {
-        Member<?> member = random.pick(deployment.members());
+        SimulatedProcess<?> member = random.pick(deployment.members());
         member.machine().crash();
         later(aWhile(), member::restart);
     }
 
     /** The process gives up its lease, and lingers: requests may still reach it. */
     private void stopGently() {
-        Member<ServerRole> server = random.pick(deployment.servers());
+        SimulatedProcess<ServerRole> server = random.pick(deployment.servers());
         Machine machine = server.machine();
         if (machine.isRunning()) {
             world.trace().note(server, () -> "STOPS");

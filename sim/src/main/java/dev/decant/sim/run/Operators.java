@@ -10,10 +10,10 @@ import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.Deployment;
-import dev.decant.sim.Member;
+import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.check.Client;
-import dev.decant.sim.check.Orders;
+import dev.decant.sim.check.OrderChecker;
 import dev.decant.sim.check.RecoveryChecks;
 import dev.decant.sim.machine.SeededRandom;
 import java.time.Duration;
@@ -106,7 +106,7 @@ final class Operators {
         Order.Terms terms = new Order.Terms(random.pick(retains), random.chance(holds), random.nextInt(2), "");
         Optional<String> key = random.chance(0.1) ? Optional.of("key-" + keys++) : Optional.empty();
         MoveRequest request = new MoveRequest(Optional.of(placements.anyName()), Optional.of(shards()), terms, key);
-        Member<ServerRole> server = anyServer();
+        SimulatedProcess<ServerRole> server = anyServer();
         order(
                 "move " + table,
                 server,
@@ -127,7 +127,8 @@ final class Operators {
                 random.pick(deployment.serversOf(site)),
                 role -> role.moves()
                         .start(TableRef.named(first.table()), request, BY)
-                        .thenAccept(again -> world.check(() -> Orders.expectSameMove(first.order(), again.order()))));
+                        .thenAccept(
+                                again -> world.check(() -> OrderChecker.expectSameMove(first.order(), again.order()))));
     }
 
     void keepDoing(long longestGapNanos, Runnable action) {
@@ -176,7 +177,7 @@ final class Operators {
 
     /** Any of the name's retained tables, while it expires or the name is used again. */
     private void export(String table) {
-        Member<ServerRole> server = anyServer();
+        SimulatedProcess<ServerRole> server = anyServer();
         order(
                 "export " + table,
                 server,
@@ -207,7 +208,8 @@ final class Operators {
         order(what, anyServer(), call);
     }
 
-    private void order(String what, Member<ServerRole> server, Function<ServerRole, CompletableFuture<?>> call) {
+    private void order(
+            String what, SimulatedProcess<ServerRole> server, Function<ServerRole, CompletableFuture<?>> call) {
         if (!isOver && Traffic.bothersWith(server, random)) {
             server.ask(role -> call.apply(role).thenApply(answer -> "accepted"))
                     .exceptionally(Throwable::getMessage)
@@ -215,7 +217,7 @@ final class Operators {
         }
     }
 
-    private Member<ServerRole> anyServer() {
+    private SimulatedProcess<ServerRole> anyServer() {
         return random.pick(deployment.servers());
     }
 

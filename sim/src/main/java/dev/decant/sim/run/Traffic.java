@@ -4,7 +4,7 @@ import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.sim.Deployment;
-import dev.decant.sim.Member;
+import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.check.Client;
 import dev.decant.sim.machine.SeededRandom;
 import java.util.List;
@@ -50,19 +50,19 @@ final class Traffic {
     }
 
     /** A few requests that wait at a paused server find all that a thousand would. */
-    static boolean bothersWith(Member<ServerRole> server, SeededRandom random) {
+    static boolean bothersWith(SimulatedProcess<ServerRole> server, SeededRandom random) {
         return server.machine().isRunning() || random.chance(0.05);
     }
 
     /** One request, or a batch, which is several at once to one server. */
     void visit(String table) {
-        Member<ServerRole> server = random.pick(deployment.servers());
+        SimulatedProcess<ServerRole> server = random.pick(deployment.servers());
         for (int left = isOver || !bothersWith(server, random) ? 0 : random.chance(0.05) ? 4 : 1; left > 0; left--) {
             request(server, table);
         }
     }
 
-    private void request(Member<ServerRole> server, String table) {
+    private void request(SimulatedProcess<ServerRole> server, String table) {
         if (!random.chance(writeShare)) {
             if (random.chance(0.1)) {
                 int segments = random.oneOf(1, 1, 3);
@@ -78,7 +78,7 @@ final class Traffic {
     }
 
     /** The cursor goes on at any server. */
-    private void scan(Member<ServerRole> server, String table, HashRange range) {
+    private void scan(SimulatedProcess<ServerRole> server, String table, HashRange range) {
         client.scan(server, table, range, random.oneOf(2, 100)).thenAccept(page -> {
             if (page.end() < range.to() && !isOver) {
                 deployment

@@ -58,8 +58,8 @@ public final class Session {
     }
 
     /** Carries a call to the ring, where the work must end it. */
-    <T> CompletableFuture<T> send(Call call, Ring ring, Consumer<Exchange<T>> work) {
-        Exchange<T> exchange = new Exchange<>(store, call, ring, outcomeOf(call));
+    <T> CompletableFuture<T> send(Call call, Ring ring, Consumer<CallInFlight<T>> work) {
+        CallInFlight<T> exchange = new CallInFlight<>(store, call, ring, outcomeOf(call));
         Runnable arrive = () -> {
             if (exchange.outcome() == CallOutcome.REFUSED || ring.health(site) == Ring.Health.DEAD) {
                 exchange.fail("did not answer");
@@ -119,7 +119,7 @@ public final class Session {
     }
 
     /** In a ragged write, some parts are on one replica for a while before all are on a quorum. */
-    private void land(Call call, Exchange<Void> exchange, Ring ring, int home, List<IntConsumer> parts) {
+    private void land(Call call, CallInFlight<Void> exchange, Ring ring, int home, List<IntConsumer> parts) {
         int replicas = store.random.chance(store.faultRates().misses())
                 ? Replicas.allBut(site, store.random.nextInt(Replicas.PER_SITE))
                 : Replicas.ofSite(site);
@@ -193,7 +193,7 @@ public final class Session {
     }
 
     private <K, V, T> void finishRead(
-            Exchange<T> exchange, int replicas, Partition.Found<K, V> found, Function<List<V>, T> shape) {
+            CallInFlight<T> exchange, int replicas, Partition.Found<K, V> found, Function<List<V>, T> shape) {
         T result = shape.apply(Store.values(found.cells()));
         if (result == null) {
             exchange.fail("cannot send so large a page");

@@ -3,7 +3,7 @@ package dev.decant.sim.story;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
-import dev.decant.sim.Member;
+import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.store.NodeLogs;
 import dev.decant.sim.store.Ring;
@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** The commands of a story that break things, and mend them. None of them answers. */
-record Faults(StoryWorld stage, Traps traps) {
+record Faults(StoryWorld stage, CallTraps traps) {
     static final long UNTIL_RECOVERED = Duration.ofDays(365).toNanos();
 
     void run(StoryCommand words) {
@@ -23,7 +23,7 @@ record Faults(StoryWorld stage, Traps traps) {
             case "suspend" -> each(words, member -> member.machine().suspend(UNTIL_RECOVERED));
             case "isolate" -> each(words, member -> member.machine().setLink(Machine.Link.MUTE));
             case "crash" -> each(words, member -> member.machine().crash());
-            case "recover" -> each(words, Member::recover);
+            case "recover" -> each(words, SimulatedProcess::recover);
             case "skew" -> each(words, member -> member.machine().clocks().stepWall(nanos(words.word(2))));
             case "cut" -> store.replication().cutOff(stage.site(words.word(1)), true, true);
             case "lag" -> store.ring(words.word(1)).setLag(stage.site(words.after("in")), nanos(words.after("by")));
@@ -69,7 +69,7 @@ record Faults(StoryWorld stage, Traps traps) {
         }
     }
 
-    private void each(StoryCommand words, Consumer<Member<?>> fault) {
+    private void each(StoryCommand words, Consumer<SimulatedProcess<?>> fault) {
         StoryWorld.matching(words.word(1), stage.deployment().members()).forEach(fault);
     }
 

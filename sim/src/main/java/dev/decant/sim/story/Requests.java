@@ -16,7 +16,7 @@ import dev.decant.protocol.row.CorruptRow;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
-import dev.decant.sim.Member;
+import dev.decant.sim.SimulatedProcess;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -48,11 +48,11 @@ final class Requests {
                 .thenApply(answers -> answers.size() == 1 ? answers.get(0) : count(answers));
     }
 
-    CompletableFuture<MoveStatus> status(Member<ServerRole> server, String name) {
+    CompletableFuture<MoveStatus> status(SimulatedProcess<ServerRole> server, String name) {
         return server.ask(role -> role.moves().status(TABLE, requireNonNull(moveIds.get(name))));
     }
 
-    private CompletableFuture<String> send(StoryCommand words, Member<ServerRole> server) {
+    private CompletableFuture<String> send(StoryCommand words, SimulatedProcess<ServerRole> server) {
         return switch (words.verb()) {
             case "put" -> ok(stage.client().put(server, TABLE, Key.of(words.word(1)), words.word(2)));
             case "delete" -> ok(stage.client().delete(server, TABLE, Key.of(words.word(1))));

@@ -35,7 +35,7 @@ public final class Story {
     private StoryWorld stage;
     private World world;
     private Requests requests;
-    private Traps traps;
+    private CallTraps traps;
     private RecoveryChecks ending;
 
     @SuppressWarnings("NullAway.Init") // the story's first line sets the stage
@@ -77,7 +77,7 @@ public final class Story {
         stage = StoryWorld.of(seed, words);
         world = stage.world();
         requests = new Requests(stage);
-        traps = new Traps(stage);
+        traps = new CallTraps(stage);
         ending = new RecoveryChecks(stage.invariantChecker(), stage.client(), stage.purgeChecker());
         world.store().setFaultInjector(traps);
         if (reader != null) {

@@ -4,7 +4,7 @@ import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.Deployment;
-import dev.decant.sim.Member;
+import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.check.Client;
 import dev.decant.sim.check.InvariantChecker;
@@ -63,7 +63,7 @@ record StoryWorld(
     }
 
     /** Those named after "at", or else the first. */
-    List<Member<ServerRole>> servers(StoryCommand words) {
+    List<SimulatedProcess<ServerRole>> servers(StoryCommand words) {
         return words.option("at")
                 .map(names -> matching(names, deployment.servers()))
                 .orElse(deployment.servers().subList(0, 1));

@@ -22,7 +22,7 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.Deployment;
-import dev.decant.sim.Member;
+import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.store.Call;
 import dev.decant.sim.store.CallOutcome;
@@ -121,7 +121,7 @@ class BatchTest {
         world.store().setFaultRates(FaultRates.CHOPPY);
         apply(EAST, allToCold());
         for (int crash = 0; crash < 12; crash++) {
-            Member<?> victim =
+            SimulatedProcess<?> victim =
                     deployment.members().get(crash % deployment.members().size());
             victim.machine().crash();
             world.runFor(Duration.ofMillis(300 * seed));

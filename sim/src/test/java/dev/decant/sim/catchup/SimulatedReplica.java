@@ -1,6 +1,6 @@
 package dev.decant.sim.catchup;
 
-import dev.decant.protocol.catchup.CatchUpProtocol;
+import dev.decant.protocol.catchup.ReplicaCatchUp;
 import dev.decant.protocol.port.ReplicaPeers;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
@@ -64,7 +64,7 @@ final class SimulatedReplica {
         world.time.after(world.random.between(Duration.ofMillis(10), SLOWEST_STEP), () -> {
             if (start == starts) {
                 run = new Run();
-                run.catchUp(new CatchUpProtocol(run, proof == Proof.DAMAGED));
+                run.catchUp(new ReplicaCatchUp(run, proof == Proof.DAMAGED));
             }
         });
     }
@@ -110,7 +110,7 @@ final class SimulatedReplica {
         private final int id = starts;
         private final long began = world.time.now();
 
-        void catchUp(CatchUpProtocol protocol) {
+        void catchUp(ReplicaCatchUp protocol) {
             if (proof == Proof.INTACT) {
                 world.check();
                 return;

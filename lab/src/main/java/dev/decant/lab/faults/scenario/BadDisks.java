@@ -1,7 +1,7 @@
 package dev.decant.lab.faults.scenario;
 
 import dev.decant.cluster.ClusterProcess;
-import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.load.Stats;
 import java.util.ArrayList;
@@ -94,7 +94,7 @@ public final class BadDisks {
     private void play(List<DiskFault> faults) {
         List<ClusterProcess> others = new ArrayList<>(run.cluster().processes(ClusterProcess.Role.STORAGE));
         others.removeIf(node -> faults.stream().anyMatch(fault -> fault.befalls(node)));
-        Logs bystanders = new Logs(run.cluster(), others);
+        ProcessLogs bystanders = new ProcessLogs(run.cluster(), others);
         if (faults.stream().anyMatch(fault -> fault.kind() == DiskFault.Kind.HINTS)) {
             // Longer than a write's timeout, after which it becomes a hint.
             run.cluster().cut(run.lastSite());

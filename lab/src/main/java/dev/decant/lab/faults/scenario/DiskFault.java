@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.lab.faults.Disk;
-import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.DataFolderFaults;
+import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.faults.ScenarioRun;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -47,7 +47,7 @@ final class DiskFault {
     private final LocalCluster cluster;
     private final RandomGenerator random;
     private final ClusterProcess node;
-    private final Disk disk;
+    private final DataFolderFaults disk;
     private Kind kind;
     private Path copy;
     private Path damaged;
@@ -58,7 +58,7 @@ final class DiskFault {
         this.cluster = run.cluster();
         this.random = random;
         this.node = node;
-        this.disk = new Disk(node);
+        this.disk = new DataFolderFaults(node);
         this.kind = kind;
     }
 
@@ -66,7 +66,7 @@ final class DiskFault {
     static DiskFault prepare(
             ScenarioRun run, RandomGenerator random, Kind kind, ClusterProcess node, ClusterProcess neighbour) {
         DiskFault fault = new DiskFault(run, random, kind, node);
-        if (fault.kind == Kind.FULL && !Disk.canMount(Path.of(node.dataDir() + ".trial"))) {
+        if (fault.kind == Kind.FULL && !DataFolderFaults.canMount(Path.of(node.dataDir() + ".trial"))) {
             fault.kind = Kind.DATA;
         }
         switch (fault.kind) {
@@ -88,7 +88,7 @@ final class DiskFault {
 
     private void copy(ClusterProcess of) {
         cluster.pause(of.name());
-        copy = new Disk(of).snapshot();
+        copy = new DataFolderFaults(of).snapshot();
         cluster.resume(of.name());
     }
 
@@ -125,7 +125,7 @@ final class DiskFault {
             }
             damaged = files.get(random.nextInt(files.size()));
             long offset = random.nextLong(Math.max(1, bytesInUse(damaged)));
-            if (Disk.flip(damaged, offset, random.nextInt(1, 256))) {
+            if (DataFolderFaults.flip(damaged, offset, random.nextInt(1, 256))) {
                 // The commit log is read only at a start, so its damage would otherwise show in a later round.
                 if (kind == Kind.COMMIT_LOG || random.nextBoolean()) {
                     run.faultCluster().kill(node);
@@ -171,7 +171,7 @@ final class DiskFault {
             disk.makeRoom();
             disk.resize(SPARE_MIB_AFTERWARDS);
         } else if (kind == Kind.FOREIGN) {
-            Logs logs = new Logs(cluster, List.of(node));
+            ProcessLogs logs = new ProcessLogs(cluster, List.of(node));
             cluster.start(node.name());
             run.await(node.name() + " to refuse its neighbour's disk", () -> logs.contain("is the disk of"));
             run.faultCluster().kill(node);

@@ -3,8 +3,8 @@ package dev.decant.lab.faults.scenario;
 import com.datastax.oss.driver.api.core.data.ByteUtils;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
-import dev.decant.lab.faults.Cql;
-import dev.decant.lab.faults.Disk;
+import dev.decant.lab.faults.DataFolderFaults;
+import dev.decant.lab.faults.DirectCql;
 import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.faults.ScenarioTable;
 import dev.decant.lab.load.Move;
@@ -48,7 +48,7 @@ public final class GhostPromotion {
         List<ClusterProcess> nodes = run.faultCluster().nodes(run.sites().get(0), "hot");
         ClusterProcess withGhost = nodes.get(2);
         MetadataRow ghost;
-        try (Cql cql = new Cql(run.faultCluster(), nodes.get(0))) {
+        try (DirectCql cql = new DirectCql(run.faultCluster(), nodes.get(0))) {
             ghost = promotionOf(cql, first);
             plant(run, cql, withGhost, Map.of(first, ghost, second, promotionOf(cql, second)));
         }
@@ -78,7 +78,7 @@ public final class GhostPromotion {
         late.await(further, "purged");
     }
 
-    private static MetadataRow promotionOf(Cql cql, Move move) {
+    private static MetadataRow promotionOf(DirectCql cql, Move move) {
         return lines(cql, move).stream()
                 .map(Fact::of)
                 .filter(fact ->
@@ -88,7 +88,7 @@ public final class GhostPromotion {
                 .orElseThrow();
     }
 
-    private static void plant(ScenarioRun run, Cql cql, ClusterProcess node, Map<Move, MetadataRow> ghosts) {
+    private static void plant(ScenarioRun run, DirectCql cql, ClusterProcess node, Map<Move, MetadataRow> ghosts) {
         cql.define("CREATE KEYSPACE %s WITH replication = {'class': 'NetworkTopologyStrategy', '%s': 3}"
                 .formatted(SCRATCH, node.site()));
         cql.define("CREATE TABLE " + SCRATCH
@@ -118,12 +118,12 @@ public final class GhostPromotion {
     }
 
     private static boolean isIn(ScenarioRun run, ClusterProcess node, Move move, MetadataRow ghost) {
-        try (Cql cql = new Cql(run.faultCluster(), node)) {
+        try (DirectCql cql = new DirectCql(run.faultCluster(), node)) {
             return lines(cql, move).stream().anyMatch(line -> line.key().equals(ghost.key()));
         }
     }
 
-    private static List<MetadataRow> lines(Cql cql, Move move) {
+    private static List<MetadataRow> lines(DirectCql cql, Move move) {
         return cql
                 .run("SELECT key, writetime(value), value FROM " + CATALOG + ".lines WHERE " + partition(move))
                 .stream()
@@ -137,14 +137,14 @@ public final class GhostPromotion {
     }
 
     private static Path tableFolder(ClusterProcess node, String keyspace) {
-        return Disk.list(Path.of(node.dataDir(), "data", keyspace)).stream()
+        return DataFolderFaults.list(Path.of(node.dataDir(), "data", keyspace)).stream()
                 .filter(folder -> folder.getFileName().toString().startsWith("lines-"))
                 .findFirst()
                 .orElseThrow();
     }
 
     private static List<Path> files(ClusterProcess node, String keyspace) {
-        return Disk.list(tableFolder(node, keyspace)).stream()
+        return DataFolderFaults.list(tableFolder(node, keyspace)).stream()
                 .filter(file -> Files.isRegularFile(file) && !file.toString().endsWith(".log"))
                 .toList();
     }

@@ -2,7 +2,7 @@ package dev.decant.lab.faults.scenario;
 
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
-import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.faults.ScenarioTable;
 import dev.decant.lab.history.Verb;
@@ -35,7 +35,7 @@ public final class PausedProcesses {
         int turn = 0;
         for (String step : run.form().of(List.of("created", "promoted"), STEPS)) {
             List<ClusterProcess> pausedOnes = new ArrayList<>();
-            Logs logs = new Logs(run.cluster());
+            ProcessLogs logs = new ProcessLogs(run.cluster());
             run.demand(run.catchMoveIn(step), "no move was seen at " + step);
             List<String> states = run.operators().latest().stream()
                     .map(Move::state)
@@ -64,7 +64,7 @@ public final class PausedProcesses {
                 .toList();
         Duration shortPause = run.faultCluster().lease().multipliedBy(2).dividedBy(3);
         ScenarioTable subject = run.subject(which);
-        Logs logs = new Logs(run.cluster());
+        ProcessLogs logs = new ProcessLogs(run.cluster());
         Move move = subject.start("hot", false);
         nappers.forEach(server -> run.cluster().pause(server.name()));
         RetryingCalls.sleep(shortPause);

@@ -2,14 +2,14 @@ package dev.decant.lab.faults.scenario;
 
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
-import dev.decant.lab.faults.Cql;
-import dev.decant.lab.faults.Disk;
-import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.DataFolderFaults;
+import dev.decant.lab.faults.DirectCql;
+import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Load;
 import dev.decant.lab.load.ReviewDocuments;
-import dev.decant.lab.load.Site;
+import dev.decant.lab.load.SiteConnections;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -29,7 +29,7 @@ public final class PlantedDifferences {
 
     public static void run(ScenarioRun run) {
         run.rest();
-        Logs logs = new Logs(run.cluster());
+        ProcessLogs logs = new ProcessLogs(run.cluster());
         List<ClusterProcess> movers = run.cluster().processes(Role.MOVER);
         List<Table> tables = PLACEMENTS.stream()
                 .map(placement -> new Table("planted-" + placement, placement, 16, DOCUMENTS))
@@ -66,7 +66,7 @@ public final class PlantedDifferences {
     private static void plant(ScenarioRun run, Load planted) {
         run.cluster().cut(run.sites().get(0));
         for (String ring : PLACEMENTS) {
-            try (Cql cql = new Cql(
+            try (DirectCql cql = new DirectCql(
                     run.faultCluster(),
                     run.faultCluster().nodes(run.sites().get(0), ring).get(0))) {
                 run.await("ring " + ring + " to take the other sites for down", cql::seesOtherSitesDown);
@@ -88,7 +88,7 @@ public final class PlantedDifferences {
                 run.cluster().terminate(node.name());
             }
             if (node.name().equals(forgetful.name())) {
-                Disk.delete(new Disk(node).path().resolve("changes"));
+                DataFolderFaults.delete(new DataFolderFaults(node).path().resolve("changes"));
             }
             run.faultCluster().revive(List.of(node));
         }
@@ -96,7 +96,7 @@ public final class PlantedDifferences {
     }
 
     private static void expectMissing(ScenarioRun run, Table table) {
-        Site site = run.load().clients().get(run.sites().size() - 1).site();
+        SiteConnections site = run.load().clients().get(run.sites().size() - 1).site();
         String path = "/v1/tables/" + table.name() + "/docs/"
                 + URLEncoder.encode(ReviewDocuments.key(0), StandardCharsets.UTF_8);
         run.await(

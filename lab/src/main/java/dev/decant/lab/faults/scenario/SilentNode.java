@@ -1,11 +1,11 @@
 package dev.decant.lab.faults.scenario;
 
 import dev.decant.cluster.ClusterProcess;
-import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.faults.ScenarioLength;
 import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.load.Client;
-import dev.decant.lab.load.Mix;
+import dev.decant.lab.load.RequestMix;
 import dev.decant.lab.load.Stats;
 import dev.decant.lab.load.Traffic;
 import java.util.List;
@@ -21,7 +21,7 @@ public final class SilentNode {
         List<ClusterProcess> nodes = run.faultCluster().nodes(run.lastSite(), "hot");
         run.pass(0, 40);
         run.sample();
-        Logs logs = new Logs(run.cluster());
+        ProcessLogs logs = new ProcessLogs(run.cluster());
         if (run.form() == ScenarioLength.LONG) {
             measure(run, nodes.get(2));
         }
@@ -48,7 +48,7 @@ public final class SilentNode {
     private static void measure(ScenarioRun run, ClusterProcess node) {
         run.rest();
         Client client = run.load().clients().get(run.sites().indexOf(node.site()));
-        try (Traffic probe = run.load().start(List.of(client), Mix.PLAIN, 2 * run.rate())) {
+        try (Traffic probe = run.load().start(List.of(client), RequestMix.PLAIN, 2 * run.rate())) {
             run.pass(0, 15);
             probe.sample();
             run.pass(0, 30);

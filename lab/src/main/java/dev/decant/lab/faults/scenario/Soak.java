@@ -67,11 +67,11 @@ public final class Soak {
                 return "isolated " + role;
             }
             case 4 -> {
-                Networks.cutSomething(run, run.random().nextBoolean());
+                NetworkScenarios.cutSomething(run, run.random().nextBoolean());
                 return "cut";
             }
             case 5 -> {
-                Networks.skewAll(run);
+                NetworkScenarios.skewAll(run);
                 return "clocks";
             }
             default -> {

@@ -2,9 +2,9 @@ package dev.decant.lab.faults.scenario;
 
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
-import dev.decant.lab.faults.Cql;
-import dev.decant.lab.faults.Disk;
-import dev.decant.lab.faults.Logs;
+import dev.decant.lab.faults.DataFolderFaults;
+import dev.decant.lab.faults.DirectCql;
+import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.faults.ScenarioLength;
 import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.load.Move;
@@ -52,7 +52,10 @@ public final class StrandedWrites {
             script.onTwoTables("late", script::lagDuringTheHandshake);
         }
         for (ClusterProcess node : run.faultCluster().nodes(run.sites().get(0), "hot")) {
-            run.expect(Disk.list(new Disk(node).path().resolve("hints")).isEmpty(), node.name() + " kept hints");
+            run.expect(
+                    DataFolderFaults.list(new DataFolderFaults(node).path().resolve("hints"))
+                            .isEmpty(),
+                    node.name() + " kept hints");
         }
     }
 
@@ -78,7 +81,7 @@ public final class StrandedWrites {
         Move waiting = moves.get(0).status();
         run.note("as the lag ends a move is " + waiting.state() + ", and waits for: " + waiting.waitingFor());
 
-        Logs logs = new Logs(run.cluster());
+        ProcessLogs logs = new ProcessLogs(run.cluster());
         ClusterProcess server =
                 run.cluster().processes(Role.SERVER, run.lastSite()).get(0);
         if (pauseAServer) {
@@ -153,7 +156,7 @@ public final class StrandedWrites {
     private void lag(String writingSite, List<String> rings, Duration lag) {
         rings.forEach(ring -> run.cluster().lag(ring, lag));
         for (String ring : hints ? List.<String>of() : rings) {
-            try (Cql cql = new Cql(
+            try (DirectCql cql = new DirectCql(
                     run.faultCluster(),
                     run.faultCluster().nodes(writingSite, ring).get(0))) {
                 run.await("ring " + ring + " to take the other sites for down", cql::seesOtherSitesDown);

@@ -2,14 +2,14 @@ package dev.decant.lab.faults.scenario;
 
 import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.faults.ScenarioTable;
-import dev.decant.lab.history.Entry.Settled;
+import dev.decant.lab.history.HistoryEntry.Settled;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.history.Verb;
 import dev.decant.lab.load.Client;
 import dev.decant.lab.load.Load;
-import dev.decant.lab.load.Mix;
 import dev.decant.lab.load.Move;
 import dev.decant.lab.load.Op;
+import dev.decant.lab.load.RequestMix;
 import dev.decant.lab.load.Traffic;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +49,7 @@ final class WatchedMove implements AutoCloseable {
     }
 
     void startTrafficIn(List<String> sites) {
-        traffic = load.start(sites.stream().map(this::clientIn).toList(), Mix.PLAIN, run.rate() / 10);
+        traffic = load.start(sites.stream().map(this::clientIn).toList(), RequestMix.PLAIN, run.rate() / 10);
     }
 
     /** To the keys that traffic touches least, so that no later write or read brings them along by chance. */

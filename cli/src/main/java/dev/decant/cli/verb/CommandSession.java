@@ -1,0 +1,43 @@
+package dev.decant.cli.verb;
+
+import dev.decant.cli.terminal.Terminal;
+import dev.decant.client.DecantClient;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** What every verb has: a cluster to talk to, and a terminal to answer on. */
+class CommandSession {
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
+    @Option(names = "--json", description = "Print the result as one line of JSON.")
+    private boolean json;
+
+    @ArgGroup(validate = false, heading = "%nConnection:%n")
+    private ConnectionOptions connection = new ConnectionOptions();
+
+    private @Nullable DecantClient client;
+    private @Nullable Terminal terminal;
+
+    final DecantClient client() {
+        if (client == null) {
+            client = connection.open(System.getenv());
+        }
+        return client;
+    }
+
+    final Terminal terminal() {
+        if (terminal == null) {
+            terminal = new Terminal(command.commandLine(), json);
+        }
+        return terminal;
+    }
+
+    final <T> void show(T result, Function<? super T, ?> asText) {
+        terminal().show(result, asText);
+    }
+}

@@ -1,0 +1,37 @@
+package dev.decant.cluster.layout;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One process's share of its machine.
+ *
+ * @param cores how many cores the JVM, Netty and Cassandra size their thread pools for; zero for all
+ * @param frugal whether the machine has so few cores that compiling and collecting in the background costs more than
+ *     it gives
+ */
+public record JvmSize(int heapMiB, int cores, boolean frugal) {
+    private static final List<String> FRUGAL = List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+    /** What outlives one collection is mostly in a memtable or a cache, and would else be copied in fourteen more pauses. */
+    private static final List<String> LOW_PAUSE =
+            List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:MaxTenuringThreshold=1");
+
+    public JvmSize {
+        if (heapMiB < 64 || cores < 0) {
+            throw new IllegalArgumentException("a size needs heapMiB of at least 64, and no negative cores");
+        }
+    }
+
+    public List<String> options() {
+        List<String> options = new ArrayList<>(frugal ? FRUGAL : LOW_PAUSE);
+        options.add("-Xms" + (frugal ? heapMiB / 2 : heapMiB) + "m");
+        options.add("-Xmx" + heapMiB + "m");
+        if (cores > 0) {
+            options.add("-XX:ActiveProcessorCount=" + cores);
+        }
+        options.add("-XX:+ExitOnOutOfMemoryError");
+        // The JVM's statistics file is memory-mapped, and a write to it can wait for a busy disk inside a pause.
+        options.add("-XX:+PerfDisableSharedMem");
+        return options;
+    }
+}

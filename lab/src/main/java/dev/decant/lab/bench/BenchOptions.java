@@ -1,0 +1,62 @@
+package dev.decant.lab.bench;
+
+import dev.decant.cluster.ClusterShape;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that all benchmarks share. */
+final class BenchOptions {
+    @Option(names = "--dir", description = "Keep the cluster's logs and data here. Default: a folder that is deleted.")
+    @Nullable
+    Path dir;
+
+    @Option(names = "--sites", description = "Default: ${DEFAULT-VALUE}.")
+    int sites = 4;
+
+    @Option(names = "--movers", description = "Movers in each site. Default: ${DEFAULT-VALUE}.")
+    int movers = 2;
+
+    @Option(names = "--nodes", description = "Storage nodes in each site of each ring. Default: ${DEFAULT-VALUE}.")
+    int nodes = 3;
+
+    @Option(names = "--servers", description = "API servers in each site. Default: ${DEFAULT-VALUE}.")
+    int servers = 2;
+
+    @Option(names = "--separate-rings", description = "Give each placement a ring of its own.")
+    boolean separateRings;
+
+    @Option(names = "--cql-only", description = "Copy and sweep through CQL, as on a ring without the bulk service.")
+    boolean cqlOnly;
+
+    @Option(names = "--rate", description = "Requests a second. Default: half of the capacity that it measures.")
+    int rate;
+
+    @Option(names = "--warm-up", description = "Seconds of load before anything counts. Default: ${DEFAULT-VALUE}.")
+    int warmUpSeconds = 25;
+
+    @Option(names = "--quiet", description = "Seconds of each window without moves. Default: ${DEFAULT-VALUE}.")
+    int quietSeconds = 15;
+
+    @Option(names = "--json", description = "End with the figures as one line of JSON.")
+    boolean json;
+
+    ClusterShape shape() {
+        return new ClusterShape()
+                .sites(sites)
+                .movers(movers)
+                .nodes(nodes)
+                .servers(servers)
+                .sharedRing(!separateRings)
+                .cqlOnly(cqlOnly);
+    }
+
+    Duration warmUp() {
+        return Duration.ofSeconds(warmUpSeconds);
+    }
+
+    Duration quiet() {
+        return Duration.ofSeconds(quietSeconds);
+    }
+}

@@ -1,0 +1,35 @@
+package dev.decant.lab.faults;
+
+import dev.decant.cluster.ClusterShape;
+import java.time.Duration;
+
+/** The clusters that scenarios run on. One with both replicas and rings would need 36 storage nodes. */
+public enum ScenarioClusterShape {
+    /** One ring, with three replicas in each site. */
+    REPLICAS,
+    /** A ring for each placement and one for the catalog, with one replica in each site. */
+    RINGS,
+    /** The same, on nodes that keep no hints. */
+    RINGS_WITHOUT_HINTS,
+    /** One ring of six nodes in each of two sites, so that no node holds every row. */
+    WIDE,
+    /** Like {@link #REPLICAS}, with TLS and passwords on every connection. */
+    SECURE;
+
+    ClusterShape shape(ScenarioLength form) {
+        ClusterShape shape = new ClusterShape()
+                .sites(form.of(2, 4))
+                .servers(2)
+                .movers(2)
+                .frugal(form == ScenarioLength.SHORT)
+                .nodeHeapMiB(form.of(384, 768));
+        if (form == ScenarioLength.SHORT && !ScenarioLength.SMALL_MACHINE) {
+            shape.lease(Duration.ofSeconds(4));
+        }
+        return switch (this) {
+            case REPLICAS, SECURE -> shape.nodes(3).sharedRing(true).secure(this == SECURE);
+            case RINGS, RINGS_WITHOUT_HINTS -> shape.nodes(1).catalogRing(true).hints(this == RINGS);
+            case WIDE -> shape.sites(2).nodes(6).sharedRing(true);
+        };
+    }
+}

@@ -1,0 +1,135 @@
+package dev.decant.lab.faults.scenario;
+
+import dev.decant.cassandra.Schema;
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.lab.faults.DataFolderFaults;
+import dev.decant.lab.faults.DirectCql;
+import dev.decant.lab.faults.ProcessLogs;
+import dev.decant.lab.faults.ScenarioRun;
+import dev.decant.lab.history.Table;
+import dev.decant.lab.load.Load;
+import dev.decant.lab.load.RequestMix;
+import dev.decant.lab.load.RetryingCalls;
+import dev.decant.lab.load.Stats;
+import dev.decant.lab.load.Traffic;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Cuts after which there is much to bring over. */
+public final class BacklogScenarios {
+
+    private static final Duration SOON = Duration.ofMinutes(1);
+    private static final RequestMix WRITERS = new RequestMix(0.7, 0, 0, 0, 0);
+    private static final int READ_BACK = 1_000;
+    private static final int TOLERATED = 5;
+
+    private BacklogScenarios() {}
+
+    /**
+     * In a cut, an import piles up hints. Behind those go clients' writes to a few of many tables, and one coordinator
+     * loses its hints. The clients' writes must not have to wait for the import, nor for a repair of every table.
+     */
+    public static void backlog(ScenarioRun run) {
+        run.rest();
+        List<Table> many = IntStream.range(0, run.form().of(60, 8_000))
+                .mapToObj(i -> new Table("crowd-" + i, "hot", 16, 50))
+                .toList();
+        Table large = new Table("import", "hot", 16, run.form().of(4_000, 200_000));
+        try (Load manyTables = run.besides("crowd", many);
+                Load imported = run.besides("import", List.of(large))) {
+            manyTables.createTables();
+            imported.createTables();
+            run.note("created %,d tables; meanwhile %s".formatted(many.size(), run.sample()));
+
+            run.cluster().cut(run.lastSite());
+            imported.preloadPart(imported.clients().subList(0, 1), batch -> true);
+            run.note("imported %,d documents; meanwhile %s".formatted(large.docs(), run.sample()));
+            writeAndLoseHints(run, manyTables);
+
+            run.sample();
+            run.cluster().heal();
+            Instant healed = Instant.now();
+            manyTables.settleWritten(run.limit(ScenarioRun.REPLICATION_SETTLES), READ_BACK);
+            run.note("the cut's writes were read back " + since(healed) + ": " + run.expectKept(manyTables));
+            run.demand(Instant.now().isBefore(healed.plus(SOON)), "the cut's writes took over a minute to settle");
+            run.expectServed("meanwhile", run.sample(), 0.999);
+
+            Duration patience = run.limit(ScenarioRun.REPLICATION_SETTLES.multipliedBy(2));
+            boolean agreed = RetryingCalls.await(
+                    patience, () -> run.load().agreedUpTo("hot").isAfter(healed));
+            run.note((agreed ? "the sites were known to agree " : "no round had ended ") + since(healed));
+            run.expect(agreed, "the sites were not known to agree in time");
+            run.expectServed("meanwhile", run.sample(), 0.999);
+            // With no second try, so that the figure is held to its word.
+            imported.settleWritten(Duration.ZERO, 5 * READ_BACK);
+            run.note("the import was read back: " + run.expectKept(imported));
+        }
+        run.resume();
+    }
+
+    private static void writeAndLoseHints(ScenarioRun run, Load manyTables) {
+        try (Traffic writers = manyTables.start(WRITERS, run.rate())) {
+            // Longer than the network keeps bytes.
+            run.pass(33, 60);
+            run.note("in the cut: " + writers.sample());
+        }
+        ClusterProcess coordinator =
+                run.faultCluster().nodes(run.lastSite(), "hot").get(1);
+        run.faultCluster().kill(coordinator);
+        long lost = new DataFolderFaults(coordinator).loseHints();
+        run.note("%,d bytes of hints are lost".formatted(lost));
+        run.expect(lost > 0, "the coordinator had no hints to lose");
+        run.faultCluster().revive(List.of(coordinator));
+    }
+
+    /** A site returns to the catalog's hints of a long and busy cut: very many, tiny, and all for one partition. */
+    public static void rush(ScenarioRun run) {
+        run.rest();
+        String site = run.lastSite();
+        run.sample();
+        run.pass(0, 30);
+        Stats normal = run.sample().in(site);
+        run.cluster().cut(site);
+        int lines = run.form().of(2_000, 200_000);
+        run.sites().stream()
+                .filter(other -> !other.equals(site))
+                .forEach(other ->
+                        writeNotifications(run, other, lines / (run.sites().size() - 1)));
+        run.pass(5, 30);
+        run.note("%,d lines await the site; meanwhile %s".formatted(lines, run.sample()));
+
+        ProcessLogs logs = new ProcessLogs(run.cluster());
+        run.cluster().heal();
+        Stats after = new Stats();
+        for (int sample = run.form().of(3, 18); sample > 0; sample--) {
+            run.pass(5, 5);
+            Stats now = run.sample().in(site);
+            run.note("healed: " + now);
+            after = after.plus(now);
+        }
+        run.note("normally: " + normal);
+        run.expectServed("after healing", after, 1);
+        run.demand(logs.events("lease-lapsed").isEmpty(), "healing cost a lease");
+        run.demand(
+                after.writes().millisAt(99) <= TOLERATED * normal.writes().millisAt(99),
+                "after healing, p99 of writes was over %d times normal".formatted(TOLERATED));
+        run.resume();
+    }
+
+    /** Stands for the notifications of thousands of waiting moves. It lies beside the facts, in a partition that nobody reads. */
+    private static void writeNotifications(ScenarioRun run, String site, int lines) {
+        try (DirectCql cql = new DirectCql(
+                run.faultCluster(), run.faultCluster().nodes(site, "hot").get(0))) {
+            cql.runMany(
+                    "UPDATE " + Schema.CATALOG + ".lines USING TTL 10 SET value = 0x00"
+                            + " WHERE shelf = 'facts' AND sheet = 'facts#!planted' AND key = ?",
+                    IntStream.range(0, lines).mapToObj(line -> site + line % 64));
+        }
+    }
+
+    private static String since(Instant healed) {
+        return Duration.between(healed, Instant.now()).toSeconds() + " s after healing";
+    }
+}

@@ -1,0 +1,37 @@
+package dev.decant.operations.plan;
+
+import dev.decant.mover.config.Placement;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.BulkTransfer.Disk;
+import dev.decant.protocol.row.Storage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Every table and placement, as measured from one site.
+ *
+ * @param disks by placement, for those that report them
+ * @param storages how many copies each placement holds: primaries, targets, and those kept for a rollback
+ */
+public record TableSurvey(
+        List<Table> tables, List<Placement> placements, Map<String, Disk> disks, Map<String, Integer> storages) {
+
+    /** @param moving whether it has a move that is not yet promoted */
+    public record Table(
+            TableRef ref, Storage primary, boolean moving, long bytes, double requestsPerSecond, Duration idle) {
+        public String name() {
+            return ref.name();
+        }
+    }
+
+    public List<Table> tablesIn(String placement) {
+        return tables.stream()
+                .filter(table -> table.primary().placement().equals(placement))
+                .toList();
+    }
+
+    public long bytesIn(String placement) {
+        return tablesIn(placement).stream().mapToLong(Table::bytes).sum();
+    }
+}

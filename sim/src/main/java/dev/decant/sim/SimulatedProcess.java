@@ -1,0 +1,99 @@
+package dev.decant.sim;
+
+import dev.decant.operations.batch.InvalidPlan;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.CorruptRow;
+import dev.decant.protocol.support.Async;
+import dev.decant.sim.machine.Machine;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/** A server or a mover of a deployment: one name, and the latest of its runs. */
+public final class SimulatedProcess<R> {
+    private final World world;
+    private final String name;
+    private final String site;
+    private final Function<Machine, R> starter;
+    private Machine machine;
+    private R role;
+    private AtomicInteger unanswered;
+
+    SimulatedProcess(World world, String name, String site, Function<Machine, R> starter) {
+        this.world = world;
+        this.name = name;
+        this.site = site;
+        this.starter = starter;
+        boot();
+    }
+
+    public Machine machine() {
+        return machine;
+    }
+
+    public R role() {
+        return role;
+    }
+
+    public int site() {
+        return machine.site();
+    }
+
+    /** Has the process make the call on its loop. There is no answer while it is paused, and none if it crashes. */
+    public <T> CompletableFuture<T> ask(Function<R, CompletableFuture<T>> call) {
+        R asked = role;
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        AtomicInteger open = unanswered;
+        open.incrementAndGet();
+        answer.whenComplete((result, failure) -> open.decrementAndGet());
+        machine.accept(() -> Async.call(() -> call.apply(asked)).whenComplete((result, failure) -> {
+            if (failure == null) {
+                answer.complete(result);
+                return;
+            }
+            Throwable cause = Async.cause(failure);
+            if (!(cause instanceof RequestRefused
+                    || cause instanceof InvalidPlan
+                    || cause instanceof Unavailable
+                    || cause instanceof CorruptRow)) {
+                world.check(() -> {
+                    throw new AssertionError("a request to " + name + " met a bug: " + cause, cause);
+                });
+            }
+            answer.completeExceptionally(cause);
+        }));
+        return answer;
+    }
+
+    /** How many calls its latest run has yet to answer. */
+    public int unanswered() {
+        return unanswered.get();
+    }
+
+    /** Starts a new run, if the last one is over. */
+    public void restart() {
+        if (machine.isCrashed()) {
+            boot();
+            world.trace().note(this, () -> "starts again");
+        }
+    }
+
+    /** Ends whatever ails it, but for its clocks. */
+    public void recover() {
+        restart();
+        machine.wake();
+        machine.setLink(Machine.Link.UP);
+    }
+
+    private void boot() {
+        unanswered = new AtomicInteger();
+        machine = world.boot(name, site);
+        role = starter.apply(machine);
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

@@ -1,0 +1,107 @@
+package dev.decant.sim.campaign;
+
+import dev.decant.protocol.Safeguard;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+
+/**
+ * Gives the protocol whole, or without one rule. Production has no switch for that: the simulator loads a second copy
+ * of the protocol and of itself, and rewrites {@link Safeguard#holds} in the copy.
+ */
+public final class SafeguardRemover {
+    private static final String SIMULATOR = "dev.decant.sim.Simulation";
+
+    private SafeguardRemover() {}
+
+    public static List<String> names() {
+        return Arrays.stream(Safeguard.values())
+                .map(rule -> rule.name().toLowerCase(Locale.ROOT).replace('_', '-'))
+                .toList();
+    }
+
+    public static Simulator all() {
+        return load(SafeguardRemover.class.getClassLoader());
+    }
+
+    public static Simulator without(String rule) {
+        if (!names().contains(rule)) {
+            throw new IllegalArgumentException(
+                    "no rule is called " + rule + "; there are " + String.join(", ", names()));
+        }
+        return load(
+                new Copy(List.of(Safeguard.values()).get(names().indexOf(rule)).name()));
+    }
+
+    private static Simulator load(ClassLoader loader) {
+        try {
+            return (Simulator) loader.loadClass(SIMULATOR).getConstructor().newInstance();
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("cannot load the simulator", e);
+        }
+    }
+
+    private static final class Copy extends ClassLoader {
+        private final String removed;
+
+        Copy(String removed) {
+            super(SafeguardRemover.class.getClassLoader());
+            this.removed = removed;
+        }
+
+        @Override
+        protected synchronized Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+            if (!name.startsWith("dev.decant.") || name.startsWith(SafeguardRemover.class.getPackageName())) {
+                return super.loadClass(name, resolve);
+            }
+            Class<?> loaded = findLoadedClass(name);
+            return loaded != null ? loaded : findClass(name);
+        }
+
+        @Override
+        protected Class<?> findClass(String name) throws ClassNotFoundException {
+            try (InputStream file = getParent().getResourceAsStream(name.replace('.', '/') + ".class")) {
+                if (file == null) {
+                    throw new ClassNotFoundException(name);
+                }
+                byte[] code = name.equals(Safeguard.class.getName()) ? rewrite(file) : file.readAllBytes();
+                return defineClass(name, code, 0, code.length);
+            } catch (IOException e) {
+                throw new ClassNotFoundException(name, e);
+            }
+        }
+
+        /** Makes the method {@code return !equals(REMOVED)}. */
+        private byte[] rewrite(InputStream file) throws IOException {
+            ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+            ClassVisitor withoutHolds = new ClassVisitor(Opcodes.ASM9, writer) {
+                @Override
+                public @Nullable MethodVisitor visitMethod(
+                        int access, String name, String type, String generic, String[] thrown) {
+                    return name.equals("holds") ? null : super.visitMethod(access, name, type, generic, thrown);
+                }
+            };
+            new ClassReader(file).accept(withoutHolds, 0);
+
+            Type safeguard = Type.getType(Safeguard.class);
+            MethodVisitor holds = writer.visitMethod(Opcodes.ACC_PUBLIC, "holds", "()Z", null, null);
+            holds.visitVarInsn(Opcodes.ALOAD, 0);
+            holds.visitFieldInsn(Opcodes.GETSTATIC, safeguard.getInternalName(), removed, safeguard.getDescriptor());
+            holds.visitMethodInsn(Opcodes.INVOKEVIRTUAL, "java/lang/Enum", "equals", "(Ljava/lang/Object;)Z", false);
+            holds.visitInsn(Opcodes.ICONST_1);
+            holds.visitInsn(Opcodes.IXOR);
+            holds.visitInsn(Opcodes.IRETURN);
+            holds.visitMaxs(0, 0);
+            return writer.toByteArray();
+        }
+    }
+}
