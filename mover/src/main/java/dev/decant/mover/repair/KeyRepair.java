@@ -64,10 +64,11 @@ final class KeyRepair {
 
     /** Gives the reason if keys were left. */
     CompletableFuture<Optional<String>> run(boolean isLate, BooleanSupplier wanted) {
-        if (sizes.size() > SIZES_REMEMBERED) {
+        boolean hasFailed = lastFailure.isPresent();
+        // A cut halves the sizes down to one key, and keys that have no rows never raise them again.
+        if (hasFailed || sizes.size() > SIZES_REMEMBERED) {
             sizes.clear();
         }
-        boolean hasFailed = lastFailure.isPresent();
         boolean isBacklog =
                 pending.size() > keysPerSecond * context.limits().repairRound().toSeconds() * 3 / 4;
         lastFailure = Optional.empty();
