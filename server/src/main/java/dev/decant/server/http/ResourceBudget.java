@@ -20,6 +20,10 @@ final class ResourceBudget {
     static final CompletableFuture<Void> GRANTED = CompletableFuture.completedFuture(null);
 
     private static final int LONGEST_LINE = 1024;
+    /** A longer line is an overload and not a burst. Kept waiting, it would outlast the overload by the whole patience. */
+    private static final int LONGEST_BURST = 128;
+
+    private static final Duration OVERLOAD_PATIENCE = Duration.ofSeconds(1);
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
     private record Waiter(long amount, long since, CompletableFuture<Void> turn) {}
@@ -122,9 +126,14 @@ final class ResourceBudget {
     }
 
     private void refuseTheLate(Queue<Waiter> line) {
-        while (!line.isEmpty() && loop.nanos() - line.element().since() > patience.toNanos()) {
+        while (!line.isEmpty() && isLate(line)) {
             CompletableFuture<Void> turn = line.remove().turn();
             loop.execute(() -> turn.completeExceptionally(refusal()));
         }
+    }
+
+    private boolean isLate(Queue<Waiter> line) {
+        long waited = loop.nanos() - line.element().since();
+        return waited > patience.toNanos() || (line.size() > LONGEST_BURST && waited > OVERLOAD_PATIENCE.toNanos());
     }
 }
