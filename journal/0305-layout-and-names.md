@@ -22,7 +22,11 @@ Nor is it all that safety rests on. That a copy covers its whole range, that fac
 ## Names
 
 The classes were moved and renamed by a script, in one commit (93d479b), so that work in progress had to cross only once. Variables and comments followed.
-A name is now two or three plain words that a Cassandra engineer could guess. Nobody has yet been tested on that.
+A name is now two or three plain words that a Cassandra engineer could guess. We gave two readers who had not seen the code 30 names each, drawn at random, with their modules.
+They guessed 25 and 26, against a target of 27. After the first we renamed its misses and about 40 other names of one word, and after the second three of its four. The client's `Table` was taken for a handle, and stays.
+
+One of them then read the README and the protocol module, and explained rightly why a ghost promotion and a paused server are harmless. What they stumbled on was mended: the safeguards had no descriptions, the argument about ghosts was
+two lines, and `flush` meant two things. They also noticed that a lease needs one of a machine's two clocks to count a suspension, which the port's contract now says.
 
 Three things keep their old names:
 

@@ -6,7 +6,7 @@ import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.FailureMessages;
 import dev.decant.cli.terminal.Units;
 import dev.decant.cli.verb.ApplyVerb;
-import dev.decant.cli.verb.AuditVerb;
+import dev.decant.cli.verb.AuditLogVerb;
 import dev.decant.cli.verb.BackupVerb;
 import dev.decant.cli.verb.BatchVerbs;
 import dev.decant.cli.verb.DocVerbs;
@@ -61,7 +61,7 @@ public final class Decant {
             BackupVerb.class,
             RestoreVerb.class,
             TokenVerbs.class,
-            AuditVerb.class,
+            AuditLogVerb.class,
             DemoCommand.class,
             ClusterCommand.class,
             DeployCommand.class,

@@ -16,7 +16,7 @@ public record Batch(
         Progress progress,
         Double etaSeconds,
         String waitingFor,
-        List<LineProblem> problems) {
+        List<PlanLineProblem> problems) {
 
     /** All but {@code purged}, which counts among the promoted, add up to the total. */
     public record Counts(int total, int waiting, int moving, int promoted, int purged, int cancelled, int refused) {}

@@ -17,9 +17,9 @@ public abstract sealed class DecantException extends RuntimeException {
 
         private final int status;
         private final String code;
-        private final transient List<LineProblem> problems;
+        private final transient List<PlanLineProblem> problems;
 
-        Refused(int status, String code, String detail, List<LineProblem> problems) {
+        Refused(int status, String code, String detail, List<PlanLineProblem> problems) {
             super(detail, null);
             this.status = status;
             this.code = code;
@@ -36,7 +36,7 @@ public abstract sealed class DecantException extends RuntimeException {
         }
 
         /** For a refused plan, what is wrong with which lines. */
-        public List<LineProblem> problems() {
+        public List<PlanLineProblem> problems() {
             return problems;
         }
     }

@@ -137,7 +137,7 @@ final class Transport {
     private record Problem(
             @Nullable String code,
             @Nullable String detail,
-            @Nullable List<LineProblem> problems) {
+            @Nullable List<PlanLineProblem> problems) {
         static Problem in(byte[] body) {
             try {
                 return Json.read(body, Problem.class);

@@ -7,8 +7,8 @@ import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.SeededRandom;
 import dev.decant.sim.machine.SimulatedWakeups;
 import dev.decant.sim.machine.Trace;
-import dev.decant.sim.store.Session;
 import dev.decant.sim.store.Store;
+import dev.decant.sim.store.StoreConnection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +68,7 @@ public final class World {
     }
 
     public Ports ports(Machine machine, EventListener events) {
-        Session session = new Session(store, machine);
+        StoreConnection session = new StoreConnection(store, machine);
         return new Ports(
                 machine,
                 session.metadata(),

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.decant.client.DecantException.Refused;
 import dev.decant.client.DecantException.Unanswered;
-import dev.decant.client.LineProblem;
+import dev.decant.client.PlanLineProblem;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
@@ -26,7 +26,7 @@ public final class FailureMessages {
             @JsonIgnore ExitCode exit,
             @Nullable String code,
             @Nullable String detail,
-            List<LineProblem> problems) {
+            List<PlanLineProblem> problems) {
         Failure(ExitCode exit, @Nullable String detail) {
             this(exit, null, detail, List.of());
         }

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
 @SuppressWarnings("ReferenceEquality") // newer() answers with one of its arguments
-record SimulatedBulk(Session session) implements BulkTransfer {
+record SimulatedBulk(StoreConnection session) implements BulkTransfer {
     private static final long DISK_BYTES = 1L << 40;
 
     private record Doubts(List<Key> lacking, List<HashRange> unproven) {}

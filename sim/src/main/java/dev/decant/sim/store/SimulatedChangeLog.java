@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A node's name is its number in its site. */
-record SimulatedChangeLog(Session session) implements ChangeLog {
+record SimulatedChangeLog(StoreConnection session) implements ChangeLog {
 
     private static final List<String> NODES = IntStream.range(0, NodeLogs.NODES_PER_SITE)
             .mapToObj(Integer::toString)

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 
-record SimulatedMetadataStore(Session session) implements MetadataStore {
+record SimulatedMetadataStore(StoreConnection session) implements MetadataStore {
     /** Sooner than the real store forgets, so that erased rows come back within a run. */
     private static final Duration ERASURES_LAST = Duration.ofMinutes(2);
 
@@ -49,7 +49,7 @@ record SimulatedMetadataStore(Session session) implements MetadataStore {
                 new Call(session.machine, verb, partition.name()),
                 session.store.catalog(),
                 replicas(partition),
-                new Session.Range<>(from, null, limit),
+                new StoreConnection.Range<>(from, null, limit),
                 rows -> rows);
     }
 

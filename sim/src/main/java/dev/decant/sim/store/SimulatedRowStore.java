@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-record SimulatedRowStore(Session session) implements RowStore {
+record SimulatedRowStore(StoreConnection session) implements RowStore {
     /** How many rows of one hash a page can keep together. Tests make such keys; SHA-256 does not. */
     private static final int MOST_COLLISIONS = 8;
 
@@ -25,7 +25,7 @@ record SimulatedRowStore(Session session) implements RowStore {
                 new Call(session.machine, Verb.READ, storage, List.of(key.text())),
                 session.ring(storage),
                 session.partition(storage),
-                new Session.Range<>(key, new Key(key.hash(), key.text() + '\0'), 1),
+                new StoreConnection.Range<>(key, new Key(key.hash(), key.text() + '\0'), 1),
                 rows -> rows.isEmpty() ? Optional.empty() : Optional.of(rows.get(0)));
     }
 
@@ -72,7 +72,7 @@ record SimulatedRowStore(Session session) implements RowStore {
                 hashes.stream()
                         .sorted()
                         .distinct()
-                        .map(hash -> new Session.Range<>(edge(hash), edge(hash + 1), Integer.MAX_VALUE))
+                        .map(hash -> new StoreConnection.Range<>(edge(hash), edge(hash + 1), Integer.MAX_VALUE))
                         .toList(),
                 rows -> hashes.size() > 1 && isTooLarge(rows) ? null : rows);
     }
@@ -95,7 +95,7 @@ record SimulatedRowStore(Session session) implements RowStore {
                 new Call(session.machine, verb, storage),
                 session.ring(storage),
                 session.partition(storage),
-                new Session.Range<>(edge(range.from()), edge(end), asked),
+                new StoreConnection.Range<>(edge(range.from()), edge(end), asked),
                 rows -> page(rows, limit, end));
     }
 

@@ -24,7 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** All storage nodes of all sites. Processes reach them through a {@link Session}; checkers look inside. */
+/** All storage nodes of all sites. Processes reach them through a {@link StoreConnection}; checkers look inside. */
 public final class Store {
     public static final String CATALOG = "catalog";
 

@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
         name = "audit",
         description = "Show what operators did, newest first.",
         footer = "%nExample:%n  decant audit reviews --limit 10")
-public final class AuditVerb implements Runnable {
+public final class AuditLogVerb implements Runnable {
     @Parameters(paramLabel = "TABLE", arity = "0..1", description = "Only what was done to this table.")
     private String table;
 
@@ -23,7 +23,7 @@ public final class AuditVerb implements Runnable {
 
     @Override
     public void run() {
-        session.show(limit.of(session.client().tokens().audit(table), session.terminal()), AuditVerb::summary);
+        session.show(limit.of(session.client().tokens().audit(table), session.terminal()), AuditLogVerb::summary);
     }
 
     private static Columns summary(List<Action> actions) {

@@ -18,7 +18,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One process's connection to its site's storage nodes. It deals each call its {@link CallOutcome}, and plays it out. */
-public final class Session {
+public final class StoreConnection {
     private static final long FASTEST_NANOS = 200_000;
     private static final long JITTER_NANOS = 2_000_000;
     private static final Duration SHORTEST_PAUSE = Duration.ofMillis(2);
@@ -27,7 +27,7 @@ public final class Session {
     final Machine machine;
     final int site;
 
-    public Session(Store store, Machine machine) {
+    public StoreConnection(Store store, Machine machine) {
         this.store = store;
         this.machine = machine;
         site = machine.site();
