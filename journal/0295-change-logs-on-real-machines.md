@@ -79,3 +79,8 @@ On other machines, so this is weak evidence. A `hot` node used 1.9 cores, as it 
 
 Each site's clients were checked by themselves, and a sample of their writes was read back in every site. There was no violation in 14.1 million requests. 37,412 failed, all in one load process within 30 s, for want of connections.
 We had started it beside the last one's checker, on a machine of 3 cores that was then full. Its site's servers were not.
+
+## A fault of the simulator
+
+Taking the scan's change out again failed `theRepairAfterACutBeginsWithNoBurst`, with 430 keys in a second. We first blamed a round's unpaced probe, wrongly. The simulated read repair wrote to every replica that it had asked, so
+the repairing site logged all 6,000 keys anew, and settled them again at twice the pace. Whether the test's last second met that round was luck. Cassandra writes only to the replicas that lack a row, and now the simulator does too.

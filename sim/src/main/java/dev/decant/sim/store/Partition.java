@@ -153,8 +153,10 @@ final class Partition<K extends Comparable<K>, V> {
             Cell<K, V> newest = newest(entry.getValue(), replicas);
             if (newest != null && (disputed.isEmpty() || disputed.stream().noneMatch(e -> e.hides(newest)))) {
                 cells.add(newest);
-                if (!allHold(entry.getValue(), replicas, newest)) {
-                    repairs.add(writing(newest, reader));
+                // As in Cassandra, a replica that has the cell is not sent it, and so does not log it again.
+                int lacking = lacking(entry.getValue(), replicas, newest);
+                if (lacking != 0) {
+                    repairs.add(reached -> put(reached & lacking, newest, reader));
                 }
             }
         }
@@ -205,14 +207,15 @@ final class Partition<K extends Comparable<K>, V> {
         return newest;
     }
 
-    private boolean allHold(Cell<K, V>[] held, int replicas, Cell<K, V> cell) {
+    private int lacking(Cell<K, V>[] held, int replicas, Cell<K, V> cell) {
+        int lacking = 0;
         for (int rest = replicas; rest != 0; rest &= rest - 1) {
             Cell<K, V> own = held[Integer.numberOfTrailingZeros(rest)];
             if (newer(own, cell) != own) {
-                return false;
+                lacking |= Integer.lowestOneBit(rest);
             }
         }
-        return true;
+        return lacking;
     }
 
     private @Nullable Cell<K, V> live(Cell<K, V> cell) {
