@@ -80,6 +80,8 @@ Two more were stopped: `soak-rings` on db50858 after 932 of 2,000 moves, as it w
 
 ## What is open
 
+[0281](0281-four-limits-on-time.md) takes these up.
+
 - **`rush`: the round of repair after a cut hurts clients for 10 to 20 s.** We blamed documents of 1 MiB, and were wrong: one run of each gave these.
 
   | `rush` with | p99 of writes in the worst of the first three 5 s, ms | in all 90 s, and normally |

@@ -90,10 +90,11 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 - [0200](0200-states-that-mean-what-they-say.md) `mirroring` mirrors and `consistent` compares the sites, so a move strands no write.
 - [0201](0201-every-replicas-log.md) A sweep reads the change log of every replica, or else every row.
 - [0202](0202-no-one-clock-ends-a-retention.md) A retention ends only when every site's clock says so, and no later move cuts it short.
-- [0203](0203-a-higher-floor.md) The copy's rate has a floor of 8 MiB/s, so that moves end.
+- [0203](0203-a-higher-floor.md) The copy's rate has a floor of 8 MiB/s, so that moves end. 0281 raises it to 12.
 - [0270](0270-a-change-log-that-outlives-a-kill.md) The change log adds no sync to a write, and still outlives `kill -9`.
 - [0271](0271-comparing-both-ways-and-settling-by-key.md) Digests compare two storages both ways, and rows are settled by key.
 - [0280](0280-repair-what-changed.md) The repair reads what the change logs list, and not every table.
+- [0281](0281-four-limits-on-time.md) Repair pays before it reads and takes the newest keys first. `rush` still fails, and `backlog` on a slow machine.
 - [0295](0295-change-logs-on-real-machines.md) On 56 machines a rollback took as long as its move, and a backlog was repaired more than twice.
 
 ## Disks and memory

@@ -64,7 +64,7 @@ public interface Limits extends ProtocolLimits {
 
     /** Clients may be slow for reasons of their own, and a move must end all the same. */
     default long leastBytesPerSecond() {
-        return 8 << 20;
+        return 12 << 20;
     }
 
     default long mostBytesPerSecond() {
