@@ -127,6 +127,7 @@ public final class CatchUp implements ReplicaPeers {
     public CompletableFuture<Void> pull(String peer) {
         InetAddressAndPort address = addressOf(peer);
         if (!PeerRequests.hasSchema(address, requireNonNull(schema)).join()) {
+            PeerRequests.pullSchema(address).join();
             throw new Unavailable("waiting for " + peer + " to have the same schema");
         }
         pullsFrom(List.of(address)).forEach(this::run);

@@ -2,10 +2,12 @@ package dev.decant.node.internals;
 
 import java.net.UnknownHostException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.cassandra.db.Mutation;
 import org.apache.cassandra.db.ReadCommand;
 import org.apache.cassandra.db.SinglePartitionReadCommand;
 import org.apache.cassandra.db.SystemKeyspace;
@@ -18,6 +20,7 @@ import org.apache.cassandra.net.RequestCallbackWithFailure;
 import org.apache.cassandra.net.Verb;
 import org.apache.cassandra.schema.Schema;
 import org.apache.cassandra.schema.SchemaConstants;
+import org.apache.cassandra.schema.SchemaPushVerbHandler;
 import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.utils.ByteBufferUtil;
 import org.apache.cassandra.utils.FBUtilities;
@@ -48,6 +51,17 @@ public final class PeerRequests {
         return ask(peer, Message.out(Verb.SCHEMA_VERSION_REQ, NoPayload.noPayload))
                 .thenApply(answer ->
                         answer.filter(it -> version.equals(it.payload)).isPresent());
+    }
+
+    /** Merges the peer's schema into this node's, soon. Cassandra does so too, but never again once an answer is lost. */
+    public static CompletableFuture<Void> pullSchema(InetAddressAndPort peer) {
+        return ask(peer, Message.out(Verb.SCHEMA_PULL_REQ, NoPayload.noPayload))
+                .thenAccept(answer -> answer.ifPresent(schema -> {
+                    List<Mutation> mutations = ((Collection<?>) schema.payload)
+                            .stream().map(Mutation.class::cast).toList();
+                    SchemaPushVerbHandler.instance.doVerb(
+                            Message.<Collection<Mutation>>out(Verb.SCHEMA_PUSH_REQ, mutations));
+                }));
     }
 
     /** Empty if no answer comes in time. */
