@@ -156,6 +156,25 @@ abstract class DamageCases extends SiteCases {
         assertEveryRowIsOn(a);
     }
 
+    /** As when the answer to its request is lost, after which Cassandra does not ask again. */
+    @Test
+    void anEmptiedNodeGetsTheSchemaThatCassandraDoesNotPull() throws IOException {
+        writeEverywhere();
+        Path options = Path.of(a.dataDir()).getParent().resolveSibling("conf").resolve(a.name() + "/java.args");
+        String usual = Files.readString(options);
+        try (CqlSession session = store.connect()) {
+            Object version = session.execute("SELECT schema_version FROM system.local")
+                    .one()
+                    .getUuid(0);
+            Files.writeString(options, "-Dcassandra.skip_schema_check_for_versions=" + version + "\n" + usual);
+            emptyAndStart(a);
+            awaitReady(a);
+        } finally {
+            Files.writeString(options, usual);
+        }
+        assertEveryRowIsOn(a);
+    }
+
     @Test
     void aNodeWithItsNeighboursFilesKeepsItsOwnPlaceInTheRing() throws IOException {
         writeEverywhere();
