@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
@@ -48,6 +49,10 @@ final class ComponentChecksums {
         return checksums;
     }
 
+    void forget(String component) {
+        pages.remove(component);
+    }
+
     int @Nullable [] of(String component) {
         return pages.get(component);
     }
@@ -85,7 +90,7 @@ final class ComponentChecksums {
         return dataDir.resolve(FOLDER).resolve(sstable.name() + "Checksums.db");
     }
 
-    void save(Path file) throws IOException {
+    void save(Path file, OpenOption... options) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         DataOutputStream out = new DataOutputStream(bytes);
         out.writeByte(FORMAT);
@@ -98,7 +103,7 @@ final class ComponentChecksums {
         }
         out.writeInt(crc(ByteBuffer.wrap(bytes.toByteArray())));
         Files.createDirectories(file.getParent());
-        Files.write(file, bytes.toByteArray());
+        Files.write(file, bytes.toByteArray(), options);
     }
 
     static Optional<ComponentChecksums> load(Path file) throws IOException {

@@ -1,5 +1,8 @@
 package dev.decant.node.integrity;
 
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.decant.node.catchup.DiskContinuityMarker;
@@ -53,6 +56,7 @@ public final class DiskCheck {
     /** Takes what the {@link DiskContinuityMarker} says of the disk, and gives that or worse. */
     public DiskState run(DiskState judged) throws IOException {
         setAsideUnreadableHints();
+        restoreBlankContents();
         boolean damaged = hasDamagedCommitLog(judged) || judged == DiskState.DAMAGED || hasDamagedSSTable();
         if (damaged) {
             // First, so that a start which ends halfway is not taken for one that found nothing.
@@ -64,6 +68,20 @@ public final class DiskCheck {
         }
         forgetChecksumsOfDeletedSSTables();
         return damaged ? DiskState.DAMAGED : judged;
+    }
+
+    private void restoreBlankContents() throws IOException {
+        for (SSTableFiles sstable : sstables()) {
+            if (sstable.hasBlankContents()) {
+                Optional<ComponentChecksums> checksums = checksumsOf(sstable);
+                // First and synced, or a start that ends in between would take the new list for damage.
+                if (checksums.isPresent()) {
+                    checksums.get().forget(SSTableFiles.CONTENTS);
+                    checksums.get().save(ComponentChecksums.fileFor(dataDir, sstable), TRUNCATE_EXISTING, SYNC);
+                }
+                sstable.listContents();
+            }
+        }
     }
 
     private boolean hasDamagedCommitLog(DiskState judged) throws IOException {

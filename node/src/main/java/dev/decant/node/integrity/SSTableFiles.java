@@ -10,11 +10,14 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 
 /**
@@ -24,8 +27,8 @@ import java.util.zip.CRC32;
  */
 record SSTableFiles(Path folder, String prefix) {
     static final String DATA = "Data.db";
+    static final String CONTENTS = "TOC.txt";
 
-    private static final String CONTENTS = "TOC.txt";
     private static final String DIGEST = "Digest.crc32";
     private static final Pattern COMPONENT = Pattern.compile("(\\w+-\\w+-[a-z]+-)\\w+\\.\\w+");
     private static final int PIECE_BYTES = 64 << 10;
@@ -54,6 +57,32 @@ record SSTableFiles(Path folder, String prefix) {
             throw new IOException(CONTENTS + " is no list of components");
         }
         return names;
+    }
+
+    /**
+     * Cassandra syncs every component but the list, so a loss of power leaves that blank beside rows that are safe, and
+     * may be nowhere else.
+     */
+    boolean hasBlankContents() throws IOException {
+        return Files.exists(file(CONTENTS))
+                && Files.readString(file(CONTENTS), StandardCharsets.ISO_8859_1)
+                        .chars()
+                        .allMatch(it -> it == 0);
+    }
+
+    /** Writes the list again, from the files that are there. */
+    void listContents() throws IOException {
+        Path list = file(CONTENTS);
+        // An unfinished compaction's log knows its files by their times.
+        FileTime written = Files.getLastModifiedTime(list);
+        try (Stream<Path> files = Files.list(folder)) {
+            List<String> components = files.filter(file -> of(file).equals(Optional.of(this)))
+                    .map(file -> String.valueOf(file.getFileName()).substring(prefix.length()))
+                    .sorted()
+                    .toList();
+            Files.write(list, components, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
+        }
+        Files.setLastModifiedTime(list, written);
     }
 
     /** Whether a check failed because of the file, rather than for want of permission or of file descriptors. */

@@ -46,6 +46,25 @@ class DiskCheckTest {
         assertThat(ComponentChecksums.fileFor(disk, bad)).doesNotExist();
     }
 
+    /** Neither the list nor the checksums are synced, and either may have reached the disk. */
+    @Test
+    void aLossOfPowerThatBlanksTheListOfComponentsCostsNoSSTable() throws IOException {
+        SSTableFiles empty = sstable("hot", 1);
+        SSTableFiles zeroed = sstable("hot", 2);
+        SSTableFiles unchecked = sstable("hot", 3);
+        Files.write(empty.file("TOC.txt"), new byte[0]);
+        Files.write(zeroed.file("TOC.txt"), new byte[94]);
+        Files.write(unchecked.file("TOC.txt"), new byte[0]);
+        Files.write(ComponentChecksums.fileFor(disk, unchecked), new byte[0]);
+
+        assertThat(check(DiskState.UNPROVEN)).isEqualTo(DiskState.UNPROVEN);
+        check(DiskState.DAMAGED);
+
+        for (SSTableFiles sstable : List.of(empty, zeroed, unchecked)) {
+            assertThat(sstable.contents()).hasSize(8).containsAll(BESIDE_THE_DATA);
+        }
+    }
+
     @Test
     void theChecksumsOfAnSSTableAreAStoredFormat(@TempDir Path folder) throws IOException {
         byte[] stored =
