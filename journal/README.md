@@ -101,6 +101,7 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 
 - [0210](0210-a-node-that-trusted-its-disk.md) A node checks its indexes and filters too, and sets damaged files aside.
 - [0211](0211-two-lost-disks.md) A pull counts only if the peer did not restart meanwhile.
+- [0212](0212-a-list-that-was-never-synced.md) A loss of power blanks an SSTable's list of components, which is written again and no longer taken for damage.
 - [0220](0220-room-is-measured-and-reserved.md) A table's size comes from its files' indexes, and a load reserves its room.
 - [0221](0221-a-purge-that-ends-and-frees.md) A purge is stamped above the newest timestamp in the storage's files, so that it ends and frees the space.
 - [0222](0222-seeing-a-dead-node.md) Each node gossips its state, so that a dead one shows without the catalog.
