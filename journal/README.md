@@ -124,6 +124,7 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 - [0290](0290-checking-the-new-lifecycle.md) The simulator and every long scenario on the new moves and repair, with the failures and what is still open.
 - [0291](0291-attacking-the-servers-again.md) An hour's attack on the servers: four ways to fill a heap, and two wrong answers to commands.
 - [0292](0292-attacking-the-storage-nodes.md) Six more ways in which a bad disk spoilt answers or stopped a node, and all else that was tried.
+- [0293](0293-the-last-check.md) Everything once more after the last fixes. A loss of power on every machine destroyed the cluster, which is fixed; `cut`, two other scenarios and one seed failed.
 
 ## The shape of the code
 
