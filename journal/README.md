@@ -107,6 +107,7 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 - [0222](0222-seeing-a-dead-node.md) Each node gossips its state, so that a dead one shows without the catalog.
 - [0230](0230-bytes-counted-where-they-are-read.md) A node counts the bytes of a read as it reads, and refuses what does not fit.
 - [0231](0231-room-for-each-token.md) One token may hold only twice the room that it leaves free.
+- [0232](0232-a-line-that-outlasted-its-overload.md) A long line of calls is refused after a second, so that it does not outlast an overload.
 
 ## Names, records and formats
 
