@@ -2,9 +2,11 @@ package dev.decant.bulk;
 
 import dev.decant.bulk.wire.ReusableBuffer;
 import dev.decant.bulk.wire.RpcAddress;
+import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.BulkTransfer.Disk;
 import dev.decant.protocol.port.BulkTransfer.Footprint;
 import dev.decant.protocol.port.ChangeLog.Mark;
+import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Storage;
@@ -122,6 +124,12 @@ public interface BulkNode {
 
     /** Why a replica of the range, in any site, cannot take so many more bytes of a move; empty if none is known. */
     String lackOfRoom(StorageRef ref, HashRange range, long bytes);
+
+    /** Takes what is newer in the policy, and says how busy the node is. */
+    NodeLoad follow(BackgroundPolicy policy);
+
+    /** Returns when this node's budget has room for so much work, which the caller will then do through CQL. */
+    void admit(long rows, long bytes);
 
     /** Writes out what is in memory, and returns once no compaction is running or due. */
     void quiesce(String keyspace);

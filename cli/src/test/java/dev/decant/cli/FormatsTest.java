@@ -10,7 +10,7 @@ import com.tngtech.archunit.core.domain.JavaMethod;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import dev.decant.bulk.BulkNode;
 import dev.decant.protocol.port.MetadataRow;
-import dev.decant.protocol.support.Coded;
+import dev.decant.protocol.row.Coded;
 import dev.decant.protocol.support.RecordCodec;
 import dev.decant.server.json.Json;
 import java.io.IOException;

@@ -3,7 +3,6 @@ package dev.decant.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.node.bulk.ChangeRecorder;
-import dev.decant.node.bulk.CommitLogSmoother;
 import dev.decant.node.bulk.WriteHook;
 import dev.decant.node.catchup.DiskState;
 import dev.decant.node.catchup.ReadGate;
@@ -77,7 +76,6 @@ final class EmbeddedCassandra extends CassandraDaemon {
         startRememberingPeersDisks();
         RunStatus.publish(gate);
         HintPacing.install();
-        CommitLogSmoother.forgetLastRun();
         Overrides.handleDiskErrorsWith(errors);
         super.runStartupChecks();
         if (SystemKeyspace.getLocalHostId() == null) {

@@ -14,7 +14,6 @@ import dev.decant.node.integrity.DiskOwner;
 import dev.decant.node.integrity.Quarantine;
 import dev.decant.node.internals.PeerRequests;
 import dev.decant.os.ProcessRestart;
-import dev.decant.os.TimeSlices;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +44,6 @@ public final class NodeMain {
 
     private static void start(NodeConfig config) throws IOException, InterruptedException {
         VersionCheck.require(VersionCheck.cassandraVersion(), config.dataDir());
-        TimeSlices.favourRequests();
         DiskOwner owner = new DiskOwner(config.dataDir(), config.name());
         owner.refuseAnothersDisk();
         DiskContinuityMarker marker = DiskContinuityMarker.of(config.dataDir(), config.runDir());

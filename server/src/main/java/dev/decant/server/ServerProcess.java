@@ -7,7 +7,6 @@ import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
 import dev.decant.os.StopSignal;
-import dev.decant.os.TimeSlices;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.access.AuditLog;
@@ -97,7 +96,6 @@ public final class ServerProcess {
      */
     public static int run(Role role, Config config, ProcessEnvironment environment) {
         config.requireRunnable();
-        TimeSlices.favourRequests();
         Optional<SslContext> tls = Optional.ofNullable(config.tls()).map(ServerProcess::loadTls);
         CompletableFuture<String> signalled = StopSignal.listen();
 

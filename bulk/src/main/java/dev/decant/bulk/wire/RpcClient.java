@@ -72,7 +72,7 @@ public final class RpcClient implements AutoCloseable {
             throws IOException, ReflectiveOperationException {
         boolean inStep = false;
         try {
-            connection.sendValues(method.getName());
+            connection.sendValues(method.getName(), CallPriority.current().code());
             connection.sendValues(arguments);
             connection.flush();
             Signal outcome = awaitOutcome(connection);
@@ -102,7 +102,9 @@ public final class RpcClient implements AutoCloseable {
         long start = System.nanoTime();
         while (System.nanoTime() - start < LONGEST_CALL.toNanos()) {
             Signal signal = connection.receiveSignal();
-            if (signal != Signal.WORKING) {
+            if (signal == Signal.HELD) {
+                start = System.nanoTime();
+            } else if (signal != Signal.WORKING) {
                 return signal;
             }
         }

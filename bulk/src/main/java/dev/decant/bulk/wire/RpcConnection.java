@@ -2,7 +2,7 @@ package dev.decant.bulk.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.decant.protocol.support.Coded;
+import dev.decant.protocol.row.Coded;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -20,12 +20,13 @@ import javax.crypto.spec.SecretKeySpec;
 
 /** One socket between two ends that have proved the secret to each other, carrying checksummed frames. */
 final class RpcConnection implements AutoCloseable {
-    /** What a callee sends: any number of {@code WORKING}, then one of the others and its frames. */
+    /** What a callee sends: any number of {@code WORKING} and {@code HELD}, then one of the others and its frames. */
     enum Signal implements Coded {
         WORKING(1),
         DONE(2),
         FAILED(3),
-        CORRUPT(4);
+        CORRUPT(4),
+        HELD(5);
 
         private final int code;
 
@@ -46,7 +47,7 @@ final class RpcConnection implements AutoCloseable {
     }
 
     /** Goes into the proof too, so that ends that would misread each other do not talk at all. */
-    private static final String PROTOCOL = "decant bulk 2";
+    private static final String PROTOCOL = "decant bulk 3";
 
     private static final int MAX_FRAME_BYTES = 32 << 20;
     private static final int NONCE_BYTES = 32;

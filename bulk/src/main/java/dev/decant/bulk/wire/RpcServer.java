@@ -6,12 +6,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.bulk.wire.RpcConnection.Signal;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.Coded;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** Answers {@link RpcClient}s' calls from one object, with a thread for each connection. */
@@ -32,6 +36,7 @@ public final class RpcServer implements AutoCloseable {
     private static final Duration TO_PROVE_THE_SECRET = Duration.ofSeconds(5);
 
     private final Object target;
+    private final BooleanSupplier isHeld;
     private final Map<String, Method> methods;
     private final List<String> secrets;
     private final ServerSocket server;
@@ -39,9 +44,12 @@ public final class RpcServer implements AutoCloseable {
     private final ScheduledExecutorService keepAlive =
             Executors.newSingleThreadScheduledExecutor(RpcThreads.named("bulk-keep-alive"));
 
-    public <T> RpcServer(InetSocketAddress address, RpcCredentials access, Class<T> service, T target)
+    /** @param isHeld whether an operator holds the work, so that the time must not count against a call */
+    public <T> RpcServer(
+            InetSocketAddress address, RpcCredentials access, Class<T> service, T target, BooleanSupplier isHeld)
             throws IOException {
         this.target = target;
+        this.isHeld = isHeld;
         this.methods = Arrays.stream(service.getMethods()).collect(Collectors.toMap(Method::getName, method -> method));
         this.secrets = access.secrets();
         server = access.tls().isPresent()
@@ -103,7 +111,9 @@ public final class RpcServer implements AutoCloseable {
                 connection = new RpcConnection(socket, RpcConnection.End.CALLEE, secrets);
                 setWorking(false);
                 while (true) {
-                    Method method = methods.get((String) RpcCodec.read(String.class, connection.receiveValues()));
+                    ByteBuffer header = connection.receiveValues();
+                    Method method = methods.get((String) RpcCodec.read(String.class, header));
+                    CallPriority.set(Coded.of(WorkPriority.class, header.getInt()));
                     if (method == null) {
                         throw new NoSuchMethodException("the caller asked for a call that this node lacks");
                     }
@@ -167,7 +177,7 @@ public final class RpcServer implements AutoCloseable {
         synchronized void keepAlive() {
             try {
                 if (working) {
-                    connection.send(Signal.WORKING);
+                    connection.send(isHeld.getAsBoolean() ? Signal.HELD : Signal.WORKING);
                     connection.flush();
                 } else if (System.nanoTime() - deadline > 0) {
                     close();

@@ -104,7 +104,8 @@ public class WireTest {
                     }
                     into.room(LARGE.length).put(LARGE);
                     return List.of(ranges, ranges);
-                });
+                },
+                () -> false);
     }
 
     private static Echo dial(RpcCredentials access, int port) {

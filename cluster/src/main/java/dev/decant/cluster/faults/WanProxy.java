@@ -1,7 +1,6 @@
 package dev.decant.cluster.faults;
 
 import dev.decant.cluster.layout.Ring;
-import dev.decant.os.TimeSlices;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -47,7 +46,6 @@ public final class WanProxy implements AutoCloseable {
     }
 
     public static void main(String[] args) throws InterruptedException {
-        TimeSlices.favourRequests();
         Path file = Path.of(args[0]);
         try (WanProxy link = new WanProxy(new FaultSwitches(file))) {
             List.of(args).subList(1, args.length).forEach(link::listenBeside);

@@ -19,7 +19,6 @@ import dev.decant.lab.load.Load;
 import dev.decant.lab.load.RequestMix;
 import dev.decant.lab.load.TargetServers;
 import dev.decant.lab.load.Traffic;
-import dev.decant.os.TimeSlices;
 import dev.decant.protocol.row.PlacementName;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,7 +50,6 @@ final class Testbed implements AutoCloseable {
     Testbed(BenchOptions setup, List<Table> tables, Report report) throws IOException {
         this.setup = setup;
         this.report = report;
-        TimeSlices.favourRequests();
         dir = setup.dir != null ? setup.dir : Files.createTempDirectory("decant-bench");
         cluster = LocalCluster.up(dir, setup.shape());
         load = new Load(TargetServers.read(dir.resolve("cluster.json")), tables, dir.resolve("history"));

@@ -5,7 +5,7 @@ import dev.decant.lab.history.HistoryEntry.Access;
 import dev.decant.lab.history.HistoryEntry.Order;
 import dev.decant.lab.history.HistoryEntry.Settled;
 import dev.decant.lab.history.HistoryEntry.Sighting;
-import dev.decant.protocol.support.Coded;
+import dev.decant.protocol.row.Coded;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

@@ -1,6 +1,6 @@
 package dev.decant.lab.history;
 
-import dev.decant.protocol.support.Coded;
+import dev.decant.protocol.row.Coded;
 
 /** What an answer tells a client. */
 public enum Outcome implements Coded {

@@ -1,6 +1,6 @@
 package dev.decant.lab.history;
 
-import dev.decant.protocol.support.Coded;
+import dev.decant.protocol.row.Coded;
 
 /** What a client did to a document. */
 public enum Verb implements Coded {

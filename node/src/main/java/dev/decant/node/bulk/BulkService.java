@@ -4,14 +4,18 @@ import dev.decant.bulk.BulkNode;
 import dev.decant.bulk.NodeConnections;
 import dev.decant.bulk.NodeStatus;
 import dev.decant.bulk.RangeOwnership;
+import dev.decant.bulk.wire.CallPriority;
 import dev.decant.bulk.wire.ReusableBuffer;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.bulk.wire.RpcClient;
 import dev.decant.bulk.wire.RpcCredentials;
 import dev.decant.bulk.wire.RpcServer;
+import dev.decant.node.admission.BackgroundBudget;
+import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.BulkTransfer.Disk;
 import dev.decant.protocol.port.BulkTransfer.Footprint;
 import dev.decant.protocol.port.ChangeLog.Mark;
+import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import java.io.IOException;
@@ -30,6 +34,7 @@ import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.compaction.CompactionManager;
 import org.apache.cassandra.io.sstable.CorruptSSTableException;
 import org.apache.cassandra.security.SSLFactory;
+import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.utils.FBUtilities;
 import org.apache.cassandra.utils.JVMStabilityInspector;
 
@@ -37,6 +42,9 @@ import org.apache.cassandra.utils.JVMStabilityInspector;
 public final class BulkService implements BulkNode {
     private static final Duration LONGEST_QUIESCE = Duration.ofSeconds(100);
     private static final Duration POLL = Duration.ofMillis(50);
+
+    /** What a row that is read or written through CQL costs this site's replicas together. */
+    private static final long NANOS_PER_STATEMENT_ROW = 100_000;
 
     private final LocalRingView site;
     private final StatusGossip status;
@@ -46,14 +54,6 @@ public final class BulkService implements BulkNode {
     private final SSTableLoader loader;
     private final Map<ColumnFamilyStore, SpaceReclaimer> reclaimers = new ConcurrentHashMap<>();
 
-    // Apart, because a writer waits for a reader, which may be on the same node.
-    private final IdlePriorityExecutor readers =
-            new IdlePriorityExecutor("bulk-read", FBUtilities.getAvailableProcessors());
-    private final IdlePriorityExecutor writers =
-            new IdlePriorityExecutor("bulk-write", FBUtilities.getAvailableProcessors());
-    private final IdlePriorityExecutor takers =
-            new IdlePriorityExecutor("bulk-take", 2 * FBUtilities.getAvailableProcessors());
-
     private BulkService(int port, RpcCredentials access, ChangeRecorder changes, StatusGossip status) {
         this.status = status;
         this.changes = changes;
@@ -61,7 +61,7 @@ public final class BulkService implements BulkNode {
         dialer = new RpcClient(access, () -> {});
         NodeConnections nodes = new NodeConnections(address -> dialer.dial(BulkNode.class, address));
         replicator = new SSTableReplicator(site, nodes);
-        loader = new SSTableLoader(nodes, replicator, writers);
+        loader = new SSTableLoader(nodes, replicator);
     }
 
     /**
@@ -76,9 +76,15 @@ public final class BulkService implements BulkNode {
         RpcCredentials access = new RpcCredentials(secrets, tls);
         InetSocketAddress address = new InetSocketAddress(DatabaseDescriptor.getRpcAddress(), port);
         DeferredCompaction.useForAll();
-        CommitLogSmoother.tend();
         new FreeSpaceGossip().start();
-        new RpcServer(address, access, BulkNode.class, new BulkService(port, access, changes, status));
+        BackgroundBudget.NODE.start();
+        StorageService.instance.addPreShutdownHook(BackgroundBudget.NODE::lift);
+        new RpcServer(
+                address,
+                access,
+                BulkNode.class,
+                new BulkService(port, access, changes, status),
+                BackgroundBudget.NODE::isHeld);
     }
 
     @Override
@@ -113,13 +119,15 @@ public final class BulkService implements BulkNode {
 
     @Override
     public ReadPosition read(StorageRef ref, List<HashRange> ranges, ReusableBuffer into) {
-        return scan(ref, ranges, scans -> scans.read(ranges, into));
+        ReadPosition reached = scan(ref, ranges, scans -> scans.read(ranges, into));
+        BackgroundBudget.NODE.admit(into.size());
+        return reached;
     }
 
     private <T> T scan(StorageRef ref, List<HashRange> ranges, Function<LocalScanner, T> question) {
         RowTable table = RowTable.of(ref.keyspace());
         try {
-            T answer = readers.call(() -> question.apply(new LocalScanner(table, ref.storage())));
+            T answer = question.apply(new LocalScanner(table, ref.storage()));
             // Afterwards, since a node drops a shard's rows only once it knows that it no longer holds the shard.
             site.requireReplica(table, ref.storage(), ranges);
             return answer;
@@ -146,7 +154,7 @@ public final class BulkService implements BulkNode {
         DeferredCompaction.use(store);
         DataDisks.unchecked(() -> {
             try (StagedSSTable staged = StagedSSTable.emptyFor(store, shipment)) {
-                takers.run(() -> staged.take(shipment, dialer.dial(BulkNode.class, shipment.writer())));
+                staged.take(shipment, dialer.dial(BulkNode.class, shipment.writer()));
                 staged.unpack();
             }
         });
@@ -155,6 +163,7 @@ public final class BulkService implements BulkNode {
     @Override
     public void fetch(String shipmentId, String part, long offset, ReusableBuffer into) {
         DataDisks.unchecked(() -> replicator.give(shipmentId, part, offset, into));
+        BackgroundBudget.NODE.admit(into.size());
     }
 
     @Override
@@ -183,7 +192,7 @@ public final class BulkService implements BulkNode {
     @Override
     public List<Footprint> measure(StorageRef ref, List<HashRange> ranges) {
         StorageSizes footprints = new StorageSizes(RowTable.of(ref.keyspace()), ref.storage());
-        return readers.call(() -> ranges.stream().map(footprints::of).toList());
+        return ranges.stream().map(footprints::of).toList();
     }
 
     @Override
@@ -193,6 +202,16 @@ public final class BulkService implements BulkNode {
 
     private Optional<String> lackOfRoom(StorageRef ref, List<HashRange> ranges, long bytes) {
         return FreeSpaceGossip.objection(site.allReplicas(RowTable.of(ref.keyspace()), ref.storage(), ranges), bytes);
+    }
+
+    @Override
+    public NodeLoad follow(BackgroundPolicy policy) {
+        return BackgroundBudget.NODE.follow(policy);
+    }
+
+    @Override
+    public void admit(long rows, long bytes) {
+        BackgroundBudget.NODE.admit(CallPriority.current(), bytes, rows * NANOS_PER_STATEMENT_ROW);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.decant.node.bulk;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.bulk.wire.RpcThreads;
+import dev.decant.protocol.port.WorkPriority;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -17,30 +18,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.ColumnFamilyStore;
-import org.apache.cassandra.db.SerializationHeader;
-import org.apache.cassandra.db.commitlog.CommitLogPosition;
-import org.apache.cassandra.db.commitlog.IntervalSet;
-import org.apache.cassandra.db.compaction.CompactionManager;
-import org.apache.cassandra.db.compaction.OperationType;
 import org.apache.cassandra.db.compaction.UnifiedCompactionStrategy;
 import org.apache.cassandra.db.compaction.unified.UnifiedCompactionTask;
-import org.apache.cassandra.db.lifecycle.LifecycleNewTracker;
-import org.apache.cassandra.db.memtable.AbstractAllocatorMemtable;
 import org.apache.cassandra.dht.Range;
 import org.apache.cassandra.dht.Token;
-import org.apache.cassandra.index.Index;
-import org.apache.cassandra.io.sstable.Descriptor;
 import org.apache.cassandra.io.sstable.ISSTableScanner;
-import org.apache.cassandra.io.sstable.SSTableMultiWriter;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.schema.CompactionParams;
 import org.apache.cassandra.schema.Schema;
-import org.apache.cassandra.service.ActiveRepairService;
-import org.apache.cassandra.service.StorageService;
-import org.apache.cassandra.utils.TimeUUID;
-import org.apache.cassandra.utils.memory.MemtablePool;
 
 /**
  * Unified compaction that lets loaded files gather before it merges them.
@@ -56,13 +42,8 @@ public final class DeferredCompaction extends UnifiedCompactionStrategy {
     /** Reads of other partitions never look at these, so they cost only their memory and file handles. */
     private static final int MOST_OF_ONE_PARTITION = 2048;
 
-    private static final int MOST_REST_FOR_WORK = 10;
-    private static final Duration MOST_SLOW_FLUSH = Duration.ofSeconds(8);
-    private static final double MEMTABLES_NEARLY_FULL = 0.6;
     private static final Duration LOOK_FOR_TABLES = Duration.ofSeconds(5);
     private static final AtomicInteger AWAITED = new AtomicInteger();
-
-    static final GradualFileDeleter DELETER = new GradualFileDeleter(Duration.ofMinutes(2));
 
     private boolean choosing;
 
@@ -114,51 +95,10 @@ public final class DeferredCompaction extends UnifiedCompactionStrategy {
             // The validation for a replica that is catching up. It writes nothing, and is urgent.
             return super.getScanners(files, ranges);
         }
-        IoThrottle ioThrottle = new IoThrottle(cfs, () -> AWAITED.get() > 0 ? 0 : restForWork());
         return new ScannerList(super.getScanners(files, ranges).scanners.stream()
-                .<ISSTableScanner>map(scanner -> new ThrottledScanner(scanner, ioThrottle, DELETER))
+                .<ISSTableScanner>map(scanner -> new ThrottledScanner(
+                        scanner, () -> AWAITED.get() > 0 ? WorkPriority.OVERDUE : WorkPriority.COMPACTION))
                 .toList());
-    }
-
-    /** Less with each compaction that is under way, and none once they leave no thread for the next. */
-    private static int restForWork() {
-        long busy = CompactionManager.instance.active.getCompactions().stream()
-                .filter(it -> it.getCompactionInfo().getTaskType() == OperationType.COMPACTION)
-                .count();
-        int threads = DatabaseDescriptor.getConcurrentCompactors();
-        return (int) (MOST_REST_FOR_WORK * Math.max(0, threads - busy) / threads);
-    }
-
-    /** A flush takes its time too, for a few seconds, while new writes have room and no replica is catching up. */
-    @Override
-    public SSTableMultiWriter createSSTableMultiWriter(
-            Descriptor descriptor,
-            long keys,
-            long repairedAt,
-            TimeUUID pendingRepair,
-            boolean isTransient,
-            IntervalSet<CommitLogPosition> logged,
-            int level,
-            SerializationHeader header,
-            Collection<Index.Group> indexes,
-            LifecycleNewTracker tracker) {
-        SSTableMultiWriter writer = super.createSSTableMultiWriter(
-                descriptor, keys, repairedAt, pendingRepair, isTransient, logged, level, header, indexes, tracker);
-        if (tracker.opType() != OperationType.FLUSH) {
-            return writer;
-        }
-        long began = System.nanoTime();
-        return new ThrottledFlushWriter(writer, new IoThrottle(cfs, () -> mayRest(began) ? MOST_REST_FOR_WORK : 0));
-    }
-
-    private static boolean mayRest(long flushBegan) {
-        MemtablePool pool = AbstractAllocatorMemtable.MEMORY_POOL;
-        boolean awaited = AWAITED.get() > 0
-                || StorageService.instance.isShutdown()
-                || ActiveRepairService.instance().parentRepairSessionsCount() > 0;
-        return !awaited
-                && System.nanoTime() - flushBegan < MOST_SLOW_FLUSH.toNanos()
-                && Math.max(pool.onHeap.usedRatio(), pool.offHeap.usedRatio()) < MEMTABLES_NEARLY_FULL;
     }
 
     static void hurryDuring(Runnable waiting) {

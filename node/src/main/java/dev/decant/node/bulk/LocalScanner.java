@@ -10,6 +10,7 @@ import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.bulk.RangeLists;
 import dev.decant.bulk.wire.BadChecksum;
 import dev.decant.bulk.wire.ReusableBuffer;
+import dev.decant.node.admission.BackgroundBudget;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
@@ -26,7 +27,7 @@ import org.apache.cassandra.db.commitlog.CommitLog;
 /** What this node can tell about its own rows of one storage. */
 record LocalScanner(RowTable table, Storage storage) {
     private static final int SAMPLE_ROWS = 64;
-    private static final int PAGE_BYTES = 400 << 10;
+    private static final int PAGE_BYTES = BackgroundBudget.PIECE_BYTES;
 
     Sample sample(HashRange range) {
         Counter counter = new Counter() {
@@ -88,7 +89,10 @@ record LocalScanner(RowTable table, Storage storage) {
                 visitors.get(bucket).row(hash, key, micros, cell);
             }
         };
-        RangeLists.joined(buckets).forEach(range -> table.scan(storage, range, dealer));
+        for (HashRange range : RangeLists.joined(buckets)) {
+            BackgroundBudget.NODE.admit(0);
+            table.scan(storage, range, dealer);
+        }
         syncWhatWasSeen();
         return visitors;
     }

@@ -2,6 +2,7 @@ package dev.decant.node.bulk;
 
 import dev.decant.bulk.LoggedChange;
 import dev.decant.bulk.RangeLists;
+import dev.decant.node.admission.BackgroundBudget;
 import dev.decant.protocol.port.ChangeLog.Source;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
@@ -38,9 +39,6 @@ import org.apache.cassandra.utils.btree.BTree;
 record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
     private static final String NAME = "rows";
     private static final int STORAGE_ID_DIGITS = 32;
-
-    /** A read in progress keeps flushed memtables from being freed, so a long scan is many short reads. */
-    private static final int BYTES_A_READ = 4 << 20;
 
     /** Is shown rows in order. The buffers are good only during the call. */
     @FunctionalInterface
@@ -113,7 +111,10 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
                 BTree.singleton(BufferCell.live(cellColumn, micros, cell)));
     }
 
-    /** Returns the hash below which the visitor saw every row: the span's end, unless it had enough before. */
+    /**
+     * Returns the hash below which the visitor saw every row: the span's end, unless it had enough before. A read in
+     * progress keeps flushed memtables from being freed, so a scan is many short reads, and waits only between them.
+     */
     long scan(Storage storage, HashRange range, Visitor visitor) {
         for (HashRange ofShard : RangeLists.byShard(List.of(range), storage)) {
             DecoratedKey partition = partition(storage, storage.shardOf(ofShard.from()));
@@ -122,6 +123,9 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
                     from = read(partition, ofShard.startingAt(from), visitor)) {
                 if (visitor.hasEnough()) {
                     return from;
+                }
+                if (from > ofShard.from()) {
+                    BackgroundBudget.NODE.admit(0);
                 }
             }
         }
@@ -136,7 +140,6 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
                 SinglePartitionReadCommand.create(store.metadata(), FBUtilities.nowInSeconds(), partition, slice);
         try (ReadExecutionController controller = command.executionController();
                 UnfilteredRowIterator rows = command.queryMemtableAndDisk(store, controller)) {
-            CpuYielder yielder = new CpuYielder();
             long previous = -1;
             long bytes = 0;
             while (rows.hasNext()) {
@@ -151,11 +154,10 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
                     continue;
                 }
                 long hash = hash(row.clustering());
-                if (hash != previous && (bytes >= BYTES_A_READ || visitor.hasEnough())) {
+                if (hash != previous && (bytes >= BackgroundBudget.PIECE_BYTES || visitor.hasEnough())) {
                     return hash;
                 }
                 visitor.row(hash, row.clustering().bufferAt(1), cell.timestamp(), cell.buffer());
-                yielder.offerCore();
                 previous = hash;
                 bytes += cell.valueSize();
             }

@@ -34,7 +34,6 @@ record SSTableGarbageCollector(ColumnFamilyStore store, SSTableReader file) {
     void deleteIfHidden() {
         try (LifecycleTransaction transaction = take()) {
             if (transaction != null && !file.mayHaveTombstones() && isHidden()) {
-                DeferredCompaction.DELETER.expect(file);
                 transaction.obsoleteOriginals();
                 transaction.finish();
             }

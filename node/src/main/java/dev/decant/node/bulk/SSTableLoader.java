@@ -39,14 +39,12 @@ final class SSTableLoader {
 
     private final NodeConnections nodes;
     private final SSTableReplicator replicator;
-    private final IdlePriorityExecutor writers;
     private final Map<Destination, LoadCoalescer<Held>> carpools = new ConcurrentHashMap<>();
     private final Semaphore seats = new Semaphore((int) (Runtime.getRuntime().maxMemory() / 8 / MOST_HELD_BYTES));
 
-    SSTableLoader(NodeConnections nodes, SSTableReplicator replicator, IdlePriorityExecutor writers) {
+    SSTableLoader(NodeConnections nodes, SSTableReplicator replicator) {
         this.nodes = nodes;
         this.replicator = replicator;
-        this.writers = writers;
     }
 
     Tally load(RowTable table, Load load) {
@@ -80,7 +78,7 @@ final class SSTableLoader {
     private Optional<Tally> share(Destination to, Load load) {
         seats.acquireUninterruptibly();
         try {
-            Optional<Held> held = writers.call(() -> hold(to.table(), load));
+            Optional<Held> held = hold(to.table(), load);
             held.filter(rows -> !rows.entries().isEmpty())
                     .ifPresent(
                             carpools.computeIfAbsent(to, first -> new LoadCoalescer<>(all -> writeTogether(to, all)))
@@ -139,7 +137,7 @@ final class SSTableLoader {
             StagedSSTable staged = StagedSSTable.empty(to.table().store(), expectedBytes);
             boolean filled = false;
             try {
-                filled = writers.call(() -> staged.fill(partitions));
+                filled = staged.fill(partitions);
             } finally {
                 if (!filled) {
                     staged.close();

@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import dev.decant.bulk.BulkNode.OfferedSSTable;
 import dev.decant.bulk.NodeConnections;
 import dev.decant.bulk.ShardOwners;
+import dev.decant.bulk.wire.CallPriority;
 import dev.decant.bulk.wire.ReusableBuffer;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.bulk.wire.RpcThreads;
@@ -48,7 +49,8 @@ final class SSTableReplicator {
     private final NodeConnections nodes;
     private final Map<String, StagedSSTable> onOffer = new ConcurrentHashMap<>();
     private final Queue<Delivery> kept = new ArrayBlockingQueue<>(MAX_KEPT);
-    private final Executor callers = Executors.newCachedThreadPool(RpcThreads.named("bulk-ship"));
+    private final Executor callers =
+            CallPriority.inheritedBy(Executors.newCachedThreadPool(RpcThreads.named("bulk-ship")));
 
     SSTableReplicator(LocalRingView site, NodeConnections nodes) {
         this.site = site;

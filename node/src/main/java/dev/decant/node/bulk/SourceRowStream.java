@@ -7,6 +7,7 @@ import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.bulk.NodeConnections;
 import dev.decant.bulk.ShardOwners;
 import dev.decant.bulk.wire.ReusableBuffer;
+import dev.decant.node.admission.BackgroundBudget;
 import dev.decant.protocol.row.HashRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -97,6 +98,7 @@ final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
             unread.addFirst(unread.removeFirst().startingAt(bookmark.end()));
         }
         page = buffer.contents();
+        BackgroundBudget.NODE.admit(page.remaining());
     }
 
     private ShardOwners holders(HashRange range) {

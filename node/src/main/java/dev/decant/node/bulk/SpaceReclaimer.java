@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import dev.decant.bulk.wire.RpcThreads;
+import dev.decant.node.admission.BackgroundBudget;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.WorkPriority;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -68,7 +70,6 @@ final class SpaceReclaimer {
 
     private final ColumnFamilyStore store;
     private final SSTableContents fileContents = new SSTableContents();
-    private final IdlePriorityExecutor rewriter = new IdlePriorityExecutor("bulk-rewrite", 1);
 
     /** The storages that may still take space, and when each was last asked for. */
     private final Map<String, Request> asked = new ConcurrentHashMap<>();
@@ -109,7 +110,8 @@ final class SpaceReclaimer {
         boolean hasNew = asked.values().stream().anyMatch(request -> request.at() - lastRound > -QUIET.toNanos());
         if ((hasNew && isQuiet()) || now - lastRound > MOST_GATHERING.toNanos()) {
             try {
-                rewriter.run(this::deleteDeadFiles);
+                BackgroundBudget.NODE.admit(WorkPriority.COMPACTION, 0);
+                deleteDeadFiles();
                 unflushed |= hasNew;
                 if (unflushed && DataDisks.canFlush()) {
                     // Garbage collection heeds only the tombstones that are in files.
@@ -117,7 +119,7 @@ final class SpaceReclaimer {
                     unflushed = false;
                 }
                 if (!unflushed) {
-                    rewriter.run(() -> round(now - QUIET.toNanos()));
+                    round(now - QUIET.toNanos());
                 }
             } catch (RuntimeException e) {
                 LOG.warn("Could not give back the space of purged storages in {}; will try again", store, e);

@@ -9,8 +9,9 @@ import dev.decant.bulk.BulkNode.OfferedSSTable;
 import dev.decant.bulk.BulkNode.Part;
 import dev.decant.bulk.wire.ReusableBuffer;
 import dev.decant.bulk.wire.RpcAddress;
+import dev.decant.node.admission.BackgroundBudget;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,12 +58,6 @@ final class StagedSSTable implements AutoCloseable {
 
     /** A read looks at the Bloom filter of every loaded file, so these are sized to be wrong far less than usual. */
     private static final int FILTER_SLACK = 4;
-
-    /**
-     * What goes to another node, and to the disk, at a time. A file that was synced all at once would have clients' commit
-     * log wait behind it, and Cassandra's own {@code trickle_fsync} skips compressed files.
-     */
-    private static final int PIECE_BYTES = 256 << 10;
 
     /** Nothing in a staged file needs a transaction log. */
     private static final LifecycleNewTracker UNTRACKED = new LifecycleNewTracker() {
@@ -113,17 +108,13 @@ final class StagedSSTable implements AutoCloseable {
     /** Writes the file, unless there is no row. Each supplier gives a partition's rows in order, then null. */
     boolean fill(SortedMap<DecoratedKey, Supplier<Row>> partitions) {
         try (room;
-                SSTableMultiWriter writer = writer(partitions.size());
-                FileChannel data = FileChannel.open(path(Components.DATA))) {
-            CpuYielder yielder = new CpuYielder();
-            long[] trickled = {0};
+                SSTableMultiWriter writer = writer(partitions.size())) {
+            long[] spent = {0};
             partitions.forEach((key, rows) -> writer.append(new Partition(store.metadata(), key, () -> {
-                if (writer.getOnDiskBytesWritten() - trickled[0] > PIECE_BYTES) {
-                    room.spend(writer.getOnDiskBytesWritten() - trickled[0]);
-                    trickled[0] = writer.getOnDiskBytesWritten();
-                    DataDisks.unchecked(() -> LinuxCalls.writeOut(data));
+                if (writer.getOnDiskBytesWritten() - spent[0] > BackgroundBudget.PIECE_BYTES) {
+                    room.spend(writer.getOnDiskBytesWritten() - spent[0]);
+                    spent[0] = writer.getOnDiskBytesWritten();
                 }
-                yielder.offerCore();
                 return rows.get();
             })));
             if (writer.getBytesWritten() == 0) {
@@ -132,8 +123,6 @@ final class StagedSSTable implements AutoCloseable {
             writer.setOpenResult(false).prepareToCommit();
             Throwables.maybeFail(writer.commit(null));
             return true;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 
@@ -183,7 +172,7 @@ final class StagedSSTable implements AutoCloseable {
 
     void give(String part, long offset, ReusableBuffer into) throws IOException {
         try (FileChannel file = FileChannel.open(path(component(part)))) {
-            file.read(into.room((int) Math.min(PIECE_BYTES, file.size())), offset);
+            file.read(into.room((int) Math.min(BackgroundBudget.PIECE_BYTES, file.size())), offset);
         }
     }
 
@@ -195,14 +184,17 @@ final class StagedSSTable implements AutoCloseable {
             parts.add(part);
             CRC32 crc = new CRC32();
             try (FileChannel file = FileChannel.open(path(component), CREATE_NEW, WRITE)) {
-                PacedFileWriter pacedWriter = new PacedFileWriter(file);
+
                 for (long offset = 0; offset < part.bytes(); offset += piece.size()) {
                     writer.fetch(shipment.id(), part.name(), offset, piece);
                     if (piece.size() == 0) {
                         throw new IOException(part + " ends at " + offset);
                     }
                     crc.update(piece.contents().duplicate());
-                    pacedWriter.append(piece.contents());
+                    for (ByteBuffer rest = piece.contents(); rest.hasRemaining(); ) {
+                        file.write(rest);
+                    }
+                    BackgroundBudget.NODE.admit(piece.size());
                     room.spend(piece.size());
                 }
             }

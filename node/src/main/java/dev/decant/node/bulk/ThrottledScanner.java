@@ -1,20 +1,40 @@
 package dev.decant.node.bulk;
 
+import dev.decant.node.admission.BackgroundBudget;
+import dev.decant.protocol.port.WorkPriority;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.cassandra.db.rows.Row;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
+import org.apache.cassandra.db.transform.Transformation;
 import org.apache.cassandra.io.sstable.ISSTableScanner;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.schema.TableMetadata;
 
-/**
- * Shows an {@link IoThrottle} each row that a compaction reads, as Cassandra's own limiter acts only between partitions.
- * Afterwards it tells the {@link GradualFileDeleter} of the file.
- */
-record ThrottledScanner(ISSTableScanner scanner, IoThrottle ioThrottle, GradualFileDeleter deleter)
-        implements ISSTableScanner {
+/** Puts a compaction under the node's budget, piece by piece: Cassandra's own limiter acts only between partitions. */
+final class ThrottledScanner extends Transformation<UnfilteredRowIterator> implements ISSTableScanner {
+    private final ISSTableScanner scanner;
+    private final Supplier<WorkPriority> priority;
+    private long unpaidBytes = BackgroundBudget.PIECE_BYTES;
+
+    ThrottledScanner(ISSTableScanner scanner, Supplier<WorkPriority> priority) {
+        this.scanner = scanner;
+        this.priority = priority;
+    }
+
     @Override
     public UnfilteredRowIterator next() {
-        return ioThrottle.watch(scanner.next());
+        return Transformation.apply(scanner.next(), this);
+    }
+
+    @Override
+    protected Row applyToRow(Row row) {
+        unpaidBytes += row.dataSize();
+        if (unpaidBytes >= BackgroundBudget.PIECE_BYTES) {
+            unpaidBytes = 0;
+            BackgroundBudget.NODE.admit(priority.get(), 0);
+        }
+        return row;
     }
 
     @Override
@@ -54,7 +74,6 @@ record ThrottledScanner(ISSTableScanner scanner, IoThrottle ioThrottle, GradualF
 
     @Override
     public void close() {
-        scanner.getBackingSSTables().forEach(deleter::expect);
         scanner.close();
     }
 }

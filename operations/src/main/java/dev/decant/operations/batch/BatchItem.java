@@ -2,7 +2,7 @@ package dev.decant.operations.batch;
 
 import dev.decant.operations.plan.MovePlan;
 import dev.decant.protocol.port.MetadataRow;
-import dev.decant.protocol.support.Coded;
+import dev.decant.protocol.row.Coded;
 import dev.decant.protocol.support.RecordCodec;
 
 /**

@@ -1,7 +1,7 @@
 package dev.decant.protocol.catalog;
 
 import dev.decant.protocol.port.MetadataRow;
-import dev.decant.protocol.support.Coded;
+import dev.decant.protocol.row.Coded;
 import dev.decant.protocol.support.RecordCodec;
 import java.util.HexFormat;
 

@@ -1,6 +1,6 @@
 package dev.decant.protocol.catalog;
 
-import dev.decant.protocol.support.Coded;
+import dev.decant.protocol.row.Coded;
 import java.util.Locale;
 
 /**

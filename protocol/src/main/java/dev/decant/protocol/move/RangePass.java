@@ -1,8 +1,8 @@
 package dev.decant.protocol.move;
 
+import dev.decant.protocol.row.Coded;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
-import dev.decant.protocol.support.Coded;
 import dev.decant.protocol.support.RecordCodec;
 
 /**

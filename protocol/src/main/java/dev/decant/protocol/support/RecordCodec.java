@@ -3,6 +3,7 @@ package dev.decant.protocol.support;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Coded;
 import dev.decant.protocol.row.Storage;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;

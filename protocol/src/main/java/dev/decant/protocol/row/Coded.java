@@ -1,4 +1,4 @@
-package dev.decant.protocol.support;
+package dev.decant.protocol.row;
 
 /** A constant that is stored or sent. Its code is its own for good, whatever becomes of its name or its position. */
 public interface Coded {

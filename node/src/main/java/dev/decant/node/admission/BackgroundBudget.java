@@ -1,0 +1,128 @@
+package dev.decant.node.admission;
+
+import dev.decant.bulk.wire.CallPriority;
+import dev.decant.bulk.wire.RpcThreads;
+import dev.decant.protocol.port.BackgroundPolicy;
+import dev.decant.protocol.port.NodeLoad;
+import dev.decant.protocol.port.WorkPriority;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * This node's one budget for all that is not a request: loads, digests, compaction, reclaiming, repair and hints. It is
+ * set by how busy the requests keep the machine, which is steady, and not by how long they take, which is not.
+ *
+ * <p>A background thread calls {@link #admit} after each small piece of work, holding nothing that a request or a flush
+ * could need: the call can last as long as a hold.
+ */
+public final class BackgroundBudget {
+    /** Static, since Cassandra makes some of its users by their class names. */
+    public static final BackgroundBudget NODE = new BackgroundBudget();
+
+    /** About a millisecond of work. */
+    public static final int PIECE_BYTES = 256 << 10;
+
+    /** What a byte sent or received costs outside the thread that handles it. */
+    private static final long NETWORK_NANOS_PER_BYTE = 4;
+
+    /** Moves and compaction must end, however busy the node is. */
+    private static final double LEAST_SHARE = 0.05;
+
+    /** The share is the free part of the machine to this power: 41% where requests take a fifth, and 6% where they take half. */
+    private static final double CAUTION = 4;
+
+    private static final Duration SAMPLE_EVERY = Duration.ofMillis(500);
+    private static final double WEIGHT_OF_A_SAMPLE = 0.1;
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    private final WorkQueue queue = new WorkQueue();
+    private final ThreadLocal<long[]> cpuPaidFor = ThreadLocal.withInitial(() -> new long[1]);
+    private final AtomicLong spentNanos = new AtomicLong();
+    private final AtomicLong networkNanos = new AtomicLong();
+
+    private BackgroundPolicy policy = BackgroundPolicy.DEFAULT;
+    private CpuTicks ticks = CpuTicks.now();
+    private long sampledAt = System.nanoTime();
+
+    // Shares of the machine, averaged over some seconds.
+    private double requests;
+    private double network;
+
+    private BackgroundBudget() {}
+
+    /** Until then, as while the node catches up, nothing waits. */
+    public void start() {
+        long every = SAMPLE_EVERY.toMillis();
+        Executors.newSingleThreadScheduledExecutor(RpcThreads.named("background-budget"))
+                .scheduleWithFixedDelay(this::sample, every, every, TimeUnit.MILLISECONDS);
+    }
+
+    /** Like {@link #admit(WorkPriority, long)}, at the priority of the bulk call that this thread serves. */
+    public void admit(long networkBytes) {
+        admit(CallPriority.current(), networkBytes);
+    }
+
+    /** Charges the CPU that this thread has used since its last call, and the bytes that it sent or received, and waits for its turn. */
+    public void admit(WorkPriority priority, long networkBytes) {
+        admit(priority, networkBytes, 0);
+    }
+
+    /** @param otherNanos an estimate of what this work costs in other threads */
+    public void admit(WorkPriority priority, long networkBytes, long otherNanos) {
+        long[] paidFor = cpuPaidFor.get();
+        long cpu = THREADS.getCurrentThreadCpuTime();
+        long forNetwork = networkBytes * NETWORK_NANOS_PER_BYTE;
+        long cost = cpu - paidFor[0] + forNetwork + otherNanos;
+        paidFor[0] = cpu;
+        queue.admit(priority, cost);
+        spentNanos.addAndGet(cost);
+        networkNanos.addAndGet(forNetwork);
+    }
+
+    public boolean isHeld() {
+        return queue.isHeld();
+    }
+
+    /** Several processes repeat the policy, so a hold counts only the first time that it is heard of. */
+    public synchronized NodeLoad follow(BackgroundPolicy told) {
+        if (told.holdStamp() > policy.holdStamp()) {
+            queue.holdFor(Duration.ofMillis(told.holdMillis()));
+        }
+        policy = policy.updatedBy(told);
+        return new NodeLoad("", percent(requests), percent(share()), percent(network), queue.waiting());
+    }
+
+    /** For a node that is stopping, and waits for its compactions and hints to notice. */
+    public synchronized void lift() {
+        policy = new BackgroundPolicy(Long.MAX_VALUE, 100, Long.MAX_VALUE, 0);
+        queue.setCores(Double.POSITIVE_INFINITY);
+        queue.holdFor(Duration.ZERO);
+    }
+
+    private synchronized void sample() {
+        CpuTicks now = CpuTicks.now();
+        int cores = now.cores() > 0 ? now.cores() : Runtime.getRuntime().availableProcessors();
+        double machineNanos = (double) cores * (System.nanoTime() - sampledAt);
+        sampledAt = System.nanoTime();
+        double spent = spentNanos.getAndSet(0) / machineNanos;
+        requests += WEIGHT_OF_A_SAMPLE * (now.busyShareSince(ticks) - spent - requests);
+        network += WEIGHT_OF_A_SAMPLE * (networkNanos.getAndSet(0) / machineNanos - network);
+        ticks = now;
+        queue.setCores(share() < 1 ? cores * share() : Double.POSITIVE_INFINITY);
+    }
+
+    private double share() {
+        return policy.sharePercent() > 0
+                ? policy.sharePercent() / 100.0
+                : Math.max(LEAST_SHARE, Math.pow(1 - Math.max(0, requests), CAUTION));
+    }
+
+    private static int percent(double share) {
+        return (int) Math.round(100 * Math.max(0, share));
+    }
+}

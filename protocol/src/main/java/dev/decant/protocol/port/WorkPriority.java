@@ -1,0 +1,30 @@
+package dev.decant.protocol.port;
+
+import dev.decant.protocol.row.Coded;
+
+/** The kinds of background work, in the order in which a storage node admits them. No promise rests on it. */
+public enum WorkPriority implements Coded {
+    /** Behind an operator's least rate, or far behind the writes. It waits only for a hold, and the others pay for it. */
+    OVERDUE(1),
+    /** For a table that clients write to two storages. It alone goes on during a hold. */
+    HANDOVER(2),
+    /** Compacting, and giving back the space of purged storages. */
+    COMPACTION(3),
+    /** Hints, and the repair of what changed. */
+    REPAIR(4),
+    /** Filling and verifying a move's target. */
+    MOVE(5),
+    /** The slow repair of everything. */
+    ROUTINE(6);
+
+    private final int code;
+
+    WorkPriority(int code) {
+        this.code = code;
+    }
+
+    @Override
+    public int code() {
+        return code;
+    }
+}
