@@ -6,6 +6,7 @@ import dev.decant.bulk.BulkNode.Load;
 import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.bulk.wire.BadChecksum;
+import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.bulk.wire.RpcClient;
 import dev.decant.bulk.wire.RpcCredentials;
 import dev.decant.bulk.wire.RpcThreads;
@@ -15,7 +16,6 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,7 +24,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -37,8 +36,8 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
     private final Function<String, Optional<BulkRingConfig>> placements;
     private final Runnable beforeCall;
     private final Map<RpcCredentials, RpcClient> dialers = new ConcurrentHashMap<>();
+    private final Map<RpcClient, NodeConnections> connections = new ConcurrentHashMap<>();
     private final Map<BulkRingConfig, RingTopology> rings = new ConcurrentHashMap<>();
-    private final AtomicInteger turns = new AtomicInteger();
     private final ExecutorService calls = RpcThreads.pool(MAX_CALLS, RpcThreads.named("bulk"));
 
     /** Bounded all the same: each call has at most one thread here for each node that it talks to. */
@@ -68,28 +67,24 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
     @Override
     public CompletableFuture<Chunk> load(Storage from, Storage to, HashRange range, long bytes) {
         return call(() -> {
-            ChunkPlan reach = ChunkPlan.ofLoad(locate(from, range), locate(to, range), range, bytes);
-            ReplicaReader source = reach.source();
-            ReplicaReader target = reach.target();
-            Map<ShardOwners, List<HashRange>> byTarget = new LinkedHashMap<>();
-            for (HashRange piece : target.layout().cut(List.of(reach.range()))) {
-                byTarget.computeIfAbsent(target.holders(piece), first -> new ArrayList<>())
-                        .add(piece);
-            }
-            List<CompletableFuture<Tally>> loads = new ArrayList<>();
-            byTarget.forEach((holders, ranges) -> {
-                double share = ranges.stream().mapToDouble(HashRange::fraction).sum()
-                        / reach.range().fraction();
-                Load load = new Load(
-                        source.ref(), source.layout(), target.ref(), ranges, holders, (long) (share * reach.bytes()));
-                // Small loads all go to one replica, where they can share a file.
-                int turn = load.isSmall() ? 0 : turns.incrementAndGet();
-                loads.add(supplyAsync(
-                        () -> target.nodes().askInTurn(holders.replicas(), turn, node -> node.load(load)), fanOut));
-            });
+            ChunkPlan chunk = ChunkPlan.ofLoad(locate(from, range), locate(to, range), range, bytes);
+            LoadPlan plan = new LoadPlan(chunk);
+            List<CompletableFuture<Tally>> loads = plan.loads().stream()
+                    .map(load -> supplyAsync(() -> build(plan, load), fanOut))
+                    .toList();
             Tally loaded = loads.stream().map(RpcThreads::await).reduce(Tally.NONE, Tally::plus);
-            return new Chunk(reach.range().to(), loaded.rows(), loaded.bytes());
+            return new Chunk(chunk.range().to(), loaded.rows(), loaded.bytes());
         });
+    }
+
+    private static Tally build(LoadPlan plan, Load load) {
+        NodeConnections nodes = plan.chunk().target().nodes();
+        if (load.isSmall()) {
+            // Small loads all go to one replica, where they can share a file.
+            List<RpcAddress> replicas = load.targets().replicas();
+            return nodes.askCheapest(replicas, replicas::indexOf, node -> node.load(load));
+        }
+        return nodes.askCheapest(plan.builders(load), node -> plan.cost(load, node), node -> node.load(load));
     }
 
     @Override
@@ -212,7 +207,9 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
                 .orElseThrow(() -> new Unavailable("the ring of placement " + placement + " has no bulk service"));
         return rings.computeIfAbsent(config, first -> {
             RpcClient dialer = dialers.computeIfAbsent(config.access(), access -> new RpcClient(access, beforeCall));
-            NodeConnections nodes = new NodeConnections(address -> dialer.dial(BulkNode.class, address));
+            // Rings share these, since a load may go to a node of either.
+            NodeConnections nodes = connections.computeIfAbsent(
+                    dialer, shared -> new NodeConnections(address -> shared.dial(BulkNode.class, address)));
             return new RingTopology(config.keyspace(), config.contactPoints(), nodes, fanOut);
         });
     }

@@ -66,6 +66,9 @@ public interface BulkNode {
         }
     }
 
+    /** One of a table's compression options, as its schema has them. */
+    record Option(String name, String value) {}
+
     /** One SSTable that waits on the node that wrote it. */
     record OfferedSSTable(
             RpcAddress writer, String id, String keyspace, String format, String version, List<Part> parts) {}
@@ -99,7 +102,13 @@ public interface BulkNode {
     /** Puts a page of rows into the buffer, range by range in the order given. */
     ReadPosition read(StorageRef ref, List<HashRange> ranges, ReusableBuffer into);
 
-    /** Reads the rows from their source, writes them as an SSTable, and has the other replicas adopt that file. */
+    /** Refuses unless every replica of the ranges has room. Otherwise says how to compress a file for them. */
+    List<Option> prepare(StorageRef ref, List<HashRange> ranges, long bytes);
+
+    /**
+     * Reads the rows from their source, writes them as an SSTable, and has the target's replicas adopt that file. This
+     * node may be a replica of either storage.
+     */
     Tally load(Load load);
 
     /** Fetches the shipment and makes it part of this node's table. */

@@ -1,6 +1,5 @@
 package dev.decant.bulk;
 
-import dev.decant.bulk.BulkNode.Load;
 import dev.decant.bulk.BulkNode.Sample;
 import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.protocol.row.HashRange;
@@ -45,15 +44,13 @@ record ChunkPlan(ReplicaReader source, ReplicaReader target, HashRange range, lo
         double rowsPerHash = density.rowsPerHash();
         double bytesPerHash = density.bytesPerHash();
         long end = Math.min(source.layout().end(), target.layout().end());
-        // Large shards go one by one: a file of one partition overlaps no other, and need not be compacted soon.
-        HashRange shard = to.rangeOf(to.shardOf(range.from()));
-        if ((shard.to() - shard.from()) * bytesPerHash > Math.max(bytes / 3.0, Load.SMALL_BYTES)) {
-            end = Math.min(end, shard.to());
-        }
         long width = end - range.from();
         // Taking up to half as much again spares a last call, and a last file, for a sliver.
         if (width * bytesPerHash > 1.5 * bytes) {
-            width = Math.min(width, Math.max(1, (long) (bytes / bytesPerHash)));
+            width = Math.min(width - 1, (long) (bytes / bytesPerHash));
+            // A shard that is cut in two would lie in two files.
+            long wholeShards = to.rangeOf(to.shardOf(range.from() + width)).from() - range.from();
+            width = wholeShards > 0 ? wholeShards : Math.max(1, width);
         }
         return new ChunkPlan(source, target, range.endingAt(range.from() + width), (long) (width * rowsPerHash), (long)
                 (width * bytesPerHash));

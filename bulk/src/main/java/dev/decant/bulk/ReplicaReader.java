@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToIntFunction;
 
 /** This site's replicas of a range of one storage. */
@@ -38,12 +37,12 @@ record ReplicaReader(StorageRef ref, RangeOwnership layout, NodeConnections node
             ToIntFunction<ShardOwners> needed,
             ToIntFunction<ShardOwners> wanted,
             Question<T> question) {
-        int turn = ThreadLocalRandom.current().nextInt();
         Map<ShardOwners, List<RpcAddress>> preferred = new HashMap<>();
         List<QuorumCall<T>> quorumCalls = new ArrayList<>();
         for (HashRange bucket : buckets) {
             ShardOwners holders = holders(bucket);
-            List<RpcAddress> order = preferred.computeIfAbsent(holders, h -> nodes.byPreference(h.replicas(), turn));
+            List<RpcAddress> order =
+                    preferred.computeIfAbsent(holders, h -> nodes.byPreference(h.replicas(), node -> 1));
             quorumCalls.add(new QuorumCall<>(bucket, order, needed.applyAsInt(holders), wanted.applyAsInt(holders)));
         }
         Unavailable failure =

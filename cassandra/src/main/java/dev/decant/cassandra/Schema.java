@@ -41,7 +41,7 @@ public final class Schema {
 
     private static final String ROWS =
             "(storage blob, shard int, hash bigint, key text, cell blob, PRIMARY KEY ((storage, shard), hash, key))";
-    private static final String HOT = "compression = {'class': 'LZ4Compressor', 'chunk_length_in_kb': 4}"
+    private static final String HOT = "compression = {'class': 'LZ4Compressor', 'chunk_length_in_kb': 16}"
             + " AND compaction = {'class': 'UnifiedCompactionStrategy', 'scaling_parameters': 'T4'}";
     private static final String COLD =
             "compression = {'class': 'ZstdCompressor', 'compression_level': 2, 'chunk_length_in_kb': 64}"

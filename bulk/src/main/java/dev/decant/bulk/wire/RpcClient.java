@@ -29,7 +29,8 @@ public final class RpcClient implements AutoCloseable {
 
     private static final int MAX_IDLE_CONNECTIONS = 16;
 
-    static final Duration LONGEST_CALL = Duration.ofMinutes(2);
+    /** A load may wait long for a busy node's budget. A hold does not count. */
+    private static final Duration LONGEST_CALL = Duration.ofMinutes(10);
 
     private final RpcCredentials access;
     private final Runnable beforeCall;

@@ -34,6 +34,7 @@ public final class RpcServer implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(RpcServer.class.getName());
     private static final int MAX_CONNECTIONS = 512;
     private static final Duration TO_PROVE_THE_SECRET = Duration.ofSeconds(5);
+    private static final Duration LONGEST_IDLE = Duration.ofMinutes(2);
 
     private final Object target;
     private final BooleanSupplier isHeld;
@@ -170,7 +171,7 @@ public final class RpcServer implements AutoCloseable {
 
         private synchronized void setWorking(boolean working) {
             this.working = working;
-            deadline = System.nanoTime() + RpcClient.LONGEST_CALL.toNanos();
+            deadline = System.nanoTime() + LONGEST_IDLE.toNanos();
         }
 
         /** Tells a waiting caller that its call is in hand, and lets go of a caller that is idle or stuck. */

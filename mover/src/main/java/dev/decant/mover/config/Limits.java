@@ -21,9 +21,9 @@ public interface Limits extends ProtocolLimits {
         return 16 << 20;
     }
 
-    /** What one load covers. Each makes a file. */
+    /** What one load covers. It makes a file for each set of replicas, or for each large shard. */
     default long loadBytes() {
-        return 2 * chunkBytes();
+        return 8 * chunkBytes();
     }
 
     /** What either covers before anything is known of a table's size. For most tables that is all. */
@@ -33,7 +33,7 @@ public interface Limits extends ProtocolLimits {
 
     /** A table is cut into slices of about this size, each with its own checkpoint. */
     default long sliceBytes() {
-        return 64 << 20;
+        return 128 << 20;
     }
 
     /** A table of this many slices is shared with the site's other movers. */

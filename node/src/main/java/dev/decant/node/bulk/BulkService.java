@@ -26,17 +26,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.config.EncryptionOptions;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.compaction.CompactionManager;
-import org.apache.cassandra.io.sstable.CorruptSSTableException;
 import org.apache.cassandra.security.SSLFactory;
 import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.utils.FBUtilities;
-import org.apache.cassandra.utils.JVMStabilityInspector;
 
 /** This node's answers to bulk calls: who may ask what, and on which threads the work is done. */
 public final class BulkService implements BulkNode {
@@ -61,7 +58,7 @@ public final class BulkService implements BulkNode {
         dialer = new RpcClient(access, () -> {});
         NodeConnections nodes = new NodeConnections(address -> dialer.dial(BulkNode.class, address));
         replicator = new SSTableReplicator(site, nodes);
-        loader = new SSTableLoader(nodes, replicator);
+        loader = new SSTableLoader(site, nodes, replicator);
     }
 
     /**
@@ -104,48 +101,40 @@ public final class BulkService implements BulkNode {
 
     @Override
     public Sample sample(StorageRef ref, HashRange range) {
-        return scan(ref, List.of(range), scans -> scans.sample(range));
+        return LocalScanner.ask(site, ref, List.of(range), scans -> scans.sample(range));
     }
 
     @Override
     public List<Digest> digest(StorageRef ref, List<HashRange> buckets) {
-        return scan(ref, buckets, scans -> scans.digest(buckets));
+        return LocalScanner.ask(site, ref, buckets, scans -> scans.digest(buckets));
     }
 
     @Override
     public List<List<Stamp>> stamps(StorageRef ref, List<HashRange> buckets) {
-        return scan(ref, buckets, scans -> scans.stamps(buckets));
+        return LocalScanner.ask(site, ref, buckets, scans -> scans.stamps(buckets));
     }
 
     @Override
     public ReadPosition read(StorageRef ref, List<HashRange> ranges, ReusableBuffer into) {
-        ReadPosition reached = scan(ref, ranges, scans -> scans.read(ranges, into));
+        ReadPosition reached = LocalScanner.ask(site, ref, ranges, scans -> scans.read(ranges, into));
         BackgroundBudget.NODE.admit(into.size());
         return reached;
     }
 
-    private <T> T scan(StorageRef ref, List<HashRange> ranges, Function<LocalScanner, T> question) {
+    @Override
+    public List<Option> prepare(StorageRef ref, List<HashRange> ranges, long bytes) {
         RowTable table = RowTable.of(ref.keyspace());
-        try {
-            T answer = question.apply(new LocalScanner(table, ref.storage()));
-            // Afterwards, since a node drops a shard's rows only once it knows that it no longer holds the shard.
-            site.requireReplica(table, ref.storage(), ranges);
-            return answer;
-        } catch (CorruptSSTableException damage) {
-            JVMStabilityInspector.inspectThrowable(damage);
-            throw damage;
-        }
+        site.requireReplica(table, ref.storage(), ranges);
+        lackOfRoom(ref, ranges, bytes).ifPresent(why -> {
+            throw new Unavailable(why);
+        });
+        DeferredCompaction.use(table.store());
+        return table.compression();
     }
 
     @Override
     public Tally load(Load load) {
-        RowTable table = RowTable.of(load.to().keyspace());
-        site.requireReplica(table, load.to().storage(), load.ranges());
-        lackOfRoom(load.to(), load.ranges(), load.expectedBytes()).ifPresent(why -> {
-            throw new Unavailable(why);
-        });
-        DeferredCompaction.use(table.store());
-        return loader.load(table, load);
+        return loader.load(load);
     }
 
     @Override

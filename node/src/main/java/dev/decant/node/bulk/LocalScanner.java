@@ -6,6 +6,7 @@ import dev.decant.bulk.BulkNode.Digest;
 import dev.decant.bulk.BulkNode.ReadPosition;
 import dev.decant.bulk.BulkNode.Sample;
 import dev.decant.bulk.BulkNode.Stamp;
+import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.bulk.RangeLists;
 import dev.decant.bulk.wire.BadChecksum;
@@ -19,15 +20,32 @@ import dev.decant.protocol.row.Version;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.cassandra.config.Config.CommitLogSync;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.commitlog.CommitLog;
+import org.apache.cassandra.io.sstable.CorruptSSTableException;
+import org.apache.cassandra.utils.JVMStabilityInspector;
 
 /** What this node can tell about its own rows of one storage. */
 record LocalScanner(RowTable table, Storage storage) {
     private static final int SAMPLE_ROWS = 64;
     private static final int PAGE_BYTES = BackgroundBudget.PIECE_BYTES;
+
+    /** Fails unless this node is a replica of the ranges. */
+    static <T> T ask(LocalRingView site, StorageRef ref, List<HashRange> ranges, Function<LocalScanner, T> question) {
+        RowTable table = RowTable.of(ref.keyspace());
+        try {
+            T answer = question.apply(new LocalScanner(table, ref.storage()));
+            // Afterwards, since a node drops a shard's rows only once it knows that it no longer holds the shard.
+            site.requireReplica(table, ref.storage(), ranges);
+            return answer;
+        } catch (CorruptSSTableException damage) {
+            JVMStabilityInspector.inspectThrowable(damage);
+            throw damage;
+        }
+    }
 
     Sample sample(HashRange range) {
         Counter counter = new Counter() {

@@ -1,5 +1,6 @@
 package dev.decant.node.bulk;
 
+import dev.decant.bulk.BulkNode.Option;
 import dev.decant.bulk.LoggedChange;
 import dev.decant.bulk.RangeLists;
 import dev.decant.node.admission.BackgroundBudget;
@@ -9,8 +10,10 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.apache.cassandra.db.Clustering;
 import org.apache.cassandra.db.ClusteringBound;
 import org.apache.cassandra.db.ClusteringPrefix;
@@ -30,6 +33,7 @@ import org.apache.cassandra.db.rows.Row;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.schema.ColumnMetadata;
+import org.apache.cassandra.schema.CompressionParams;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.utils.ByteBufferUtil;
 import org.apache.cassandra.utils.FBUtilities;
@@ -91,6 +95,22 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
         return new HashRange(
                 bounds.start().isEmpty() ? HashRange.ALL.from() : hash(bounds.start()),
                 bounds.end().isEmpty() ? HashRange.ALL.to() : hash(bounds.end()) + 1);
+    }
+
+    List<Option> compression() {
+        return store.metadata().params.compression.asMap().entrySet().stream()
+                .map(option -> new Option(option.getKey(), option.getValue()))
+                .toList();
+    }
+
+    /** Placements differ in nothing else that a file records, so a node can write one for a ring that it is not in. */
+    TableMetadata compressedWith(List<Option> options) {
+        Map<String, String> byName = new HashMap<>();
+        options.forEach(option -> byName.put(option.name(), option.value()));
+        return store.metadata()
+                .unbuild()
+                .compression(CompressionParams.fromMap(byName))
+                .build();
     }
 
     DecoratedKey partition(Storage storage, int shard) {

@@ -1,11 +1,14 @@
 package dev.decant.node.bulk;
 
 import dev.decant.bulk.BulkNode.Load;
+import dev.decant.bulk.BulkNode.Option;
+import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.bulk.NodeConnections;
 import dev.decant.bulk.RangeLists;
 import dev.decant.bulk.ShardOwners;
 import dev.decant.bulk.wire.ReusableBuffer;
+import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import java.util.ArrayList;
@@ -33,22 +36,30 @@ final class SSTableLoader {
     /** A load that was expected to be small, and has turned out larger than this, streams after all. */
     private static final long MOST_HELD_BYTES = 2 * Load.SMALL_BYTES;
 
-    private record Destination(RowTable table, ShardOwners holders) {}
+    /** @param table where the file is staged: the target's table if this node holds the rows, and else the source's */
+    private record Destination(RowTable table, String keyspace, List<Option> compression, ShardOwners holders) {}
 
     private record Held(Storage storage, List<SourceRowStream.Entry> entries, Tally tally) {}
 
+    private final LocalRingView site;
     private final NodeConnections nodes;
     private final SSTableReplicator replicator;
     private final Map<Destination, LoadCoalescer<Held>> carpools = new ConcurrentHashMap<>();
     private final Semaphore seats = new Semaphore((int) (Runtime.getRuntime().maxMemory() / 8 / MOST_HELD_BYTES));
 
-    SSTableLoader(NodeConnections nodes, SSTableReplicator replicator) {
+    SSTableLoader(LocalRingView site, NodeConnections nodes, SSTableReplicator replicator) {
+        this.site = site;
         this.nodes = nodes;
         this.replicator = replicator;
     }
 
-    Tally load(RowTable table, Load load) {
-        Destination destination = new Destination(table, load.targets());
+    Tally load(Load load) {
+        List<RpcAddress> replicas = load.targets().replicas();
+        List<Option> compression =
+                nodes.askAny(replicas, node -> node.prepare(load.to(), load.ranges(), load.expectedBytes()));
+        StorageRef local = replicas.contains(site.self()) ? load.to() : load.from();
+        Destination destination =
+                new Destination(RowTable.of(local.keyspace()), load.to().keyspace(), compression, load.targets());
         return (load.isSmall() ? share(destination, load) : Optional.<Tally>empty())
                 .orElseGet(() -> stream(destination, load));
     }
@@ -61,7 +72,7 @@ final class SSTableLoader {
         }
         ReusableBuffer page = new ReusableBuffer();
         SourceRowStream rowStream =
-                new SourceRowStream(load, List.copyOf(byToken.values()), to.table(), nodes, () -> page);
+                new SourceRowStream(load, List.copyOf(byToken.values()), to.table(), site, nodes, () -> page);
         SortedMap<DecoratedKey, Supplier<Row>> partitions = new TreeMap<>();
         byToken.forEach((key, range) -> {
             int shard = storage.shardOf(range.from());
@@ -90,7 +101,7 @@ final class SSTableLoader {
     }
 
     private Optional<Held> hold(RowTable table, Load load) {
-        SourceRowStream rowStream = new SourceRowStream(load, load.ranges(), table, nodes, ReusableBuffer::new);
+        SourceRowStream rowStream = new SourceRowStream(load, load.ranges(), table, site, nodes, ReusableBuffer::new);
         List<SourceRowStream.Entry> entries = new ArrayList<>();
         while (rowStream.hasNext()) {
             entries.add(rowStream.next());
@@ -137,14 +148,14 @@ final class SSTableLoader {
             StagedSSTable staged = StagedSSTable.empty(to.table().store(), expectedBytes);
             boolean filled = false;
             try {
-                filled = staged.fill(partitions);
+                filled = staged.fill(to.table().compressedWith(to.compression()), partitions);
             } finally {
                 if (!filled) {
                     staged.close();
                 }
             }
             if (filled) {
-                replicator.deliver(staged, storageIds, to.holders());
+                replicator.deliver(staged, to.keyspace(), storageIds, to.holders());
             }
         });
     }

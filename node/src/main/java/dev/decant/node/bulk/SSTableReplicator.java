@@ -59,14 +59,19 @@ final class SSTableReplicator {
                 .scheduleWithFixedDelay(this::tryAgain, 0, BETWEEN_ROUNDS.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    /** Takes the staged file over, and returns once a quorum has it, this node included. */
-    void deliver(StagedSSTable staged, Set<String> storageIds, ShardOwners holders) throws IOException {
+    /** Takes the staged file over, and returns once a quorum has it. */
+    void deliver(StagedSSTable staged, String keyspace, Set<String> storageIds, ShardOwners holders)
+            throws IOException {
         Set<RpcAddress> lacking = ConcurrentHashMap.newKeySet();
         lacking.addAll(holders.replicas());
         lacking.addAll(holders.joining());
-        lacking.remove(site.self());
+        boolean isReplica = lacking.remove(site.self());
         Delivery delivery = new Delivery(
-                staged, staged.seal(site.self()), lacking, Sets.newConcurrentHashSet(storageIds), System.nanoTime());
+                staged,
+                staged.seal(site.self(), keyspace),
+                lacking,
+                Sets.newConcurrentHashSet(storageIds),
+                System.nanoTime());
         onOffer.put(delivery.shipment().id(), staged);
         boolean isKept = false;
         try {
@@ -81,7 +86,9 @@ final class SSTableReplicator {
             if (!hasQuorum(holders, lacking)) {
                 throw new Unavailable("too few replicas took the rows: " + why);
             }
-            staged.unpack();
+            if (isReplica) {
+                staged.unpack();
+            }
             isKept = !lacking.isEmpty() && kept.offer(delivery);
         } finally {
             if (!isKept) {

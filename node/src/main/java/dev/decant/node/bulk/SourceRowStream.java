@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 import org.apache.cassandra.db.rows.Row;
 import org.apache.cassandra.utils.ByteBufferUtil;
 
-/** A load's rows, checked, range by range in the order given. Each page comes from any replica that will give it. */
+/** A load's rows, checked, range by range in the order given. Each page comes from this node, or else from any replica. */
 final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
     /** A row, and the shard of the target that it belongs in. */
     record Entry(int shard, Row row) {}
@@ -26,6 +26,7 @@ final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
 
     private final Load load;
     private final RowTable target;
+    private final LocalRingView site;
     private final NodeConnections nodes;
     private final Supplier<ReusableBuffer> parcels;
     private final Deque<HashRange> unread;
@@ -37,10 +38,12 @@ final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
             Load load,
             List<HashRange> ranges,
             RowTable target,
+            LocalRingView site,
             NodeConnections nodes,
             Supplier<ReusableBuffer> parcels) {
         this.load = load;
         this.target = target;
+        this.site = site;
         this.nodes = nodes;
         this.parcels = parcels;
         this.unread = new ArrayDeque<>(load.sources().cut(ranges));
@@ -90,7 +93,10 @@ final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
                 .limit(MAX_RANGES_A_PAGE)
                 .toList();
         ReusableBuffer buffer = parcels.get();
-        ReadPosition bookmark = nodes.askAny(holders.replicas(), node -> node.read(load.from(), ranges, buffer));
+        boolean isLocal = holders.replicas().contains(site.self());
+        ReadPosition bookmark = isLocal
+                ? LocalScanner.ask(site, load.from(), ranges, rows -> rows.read(ranges, buffer.clear()))
+                : nodes.askAny(holders.replicas(), node -> node.read(load.from(), ranges, buffer));
         for (int i = 0; i < bookmark.ranges(); i++) {
             unread.removeFirst();
         }
@@ -98,7 +104,7 @@ final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
             unread.addFirst(unread.removeFirst().startingAt(bookmark.end()));
         }
         page = buffer.contents();
-        BackgroundBudget.NODE.admit(page.remaining());
+        BackgroundBudget.NODE.admit(isLocal ? 0 : page.remaining());
     }
 
     private ShardOwners holders(HashRange range) {

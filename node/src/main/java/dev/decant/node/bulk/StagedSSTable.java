@@ -45,6 +45,7 @@ import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.io.sstable.format.Version;
 import org.apache.cassandra.io.util.File;
 import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.schema.TableMetadataRef;
 import org.apache.cassandra.service.ActiveRepairService;
 import org.apache.cassandra.utils.Throwables;
 
@@ -106,11 +107,11 @@ final class StagedSSTable implements AutoCloseable {
     }
 
     /** Writes the file, unless there is no row. Each supplier gives a partition's rows in order, then null. */
-    boolean fill(SortedMap<DecoratedKey, Supplier<Row>> partitions) {
+    boolean fill(TableMetadata table, SortedMap<DecoratedKey, Supplier<Row>> partitions) {
         try (room;
-                SSTableMultiWriter writer = writer(partitions.size())) {
+                SSTableMultiWriter writer = writer(table, partitions.size())) {
             long[] spent = {0};
-            partitions.forEach((key, rows) -> writer.append(new Partition(store.metadata(), key, () -> {
+            partitions.forEach((key, rows) -> writer.append(new Partition(table, key, () -> {
                 if (writer.getOnDiskBytesWritten() - spent[0] > BackgroundBudget.PIECE_BYTES) {
                     room.spend(writer.getOnDiskBytesWritten() - spent[0]);
                     spent[0] = writer.getOnDiskBytesWritten();
@@ -126,16 +127,16 @@ final class StagedSSTable implements AutoCloseable {
         }
     }
 
-    private SSTableMultiWriter writer(int partitions) {
-        SerializationHeader header = new SerializationHeader(
-                true, store.metadata(), store.metadata().regularAndStaticColumns(), EncodingStats.NO_STATS);
+    private SSTableMultiWriter writer(TableMetadata table, int partitions) {
+        SerializationHeader header =
+                new SerializationHeader(true, table, table.regularAndStaticColumns(), EncodingStats.NO_STATS);
         return SimpleSSTableMultiWriter.create(
                 descriptor,
                 (long) partitions * FILTER_SLACK,
                 ActiveRepairService.UNREPAIRED_SSTABLE,
                 null,
                 false,
-                store.metadata,
+                TableMetadataRef.forOfflineTools(table),
                 null,
                 LEVEL,
                 header,
@@ -145,13 +146,12 @@ final class StagedSSTable implements AutoCloseable {
     }
 
     /** Describes what the writer wrote. */
-    OfferedSSTable seal(RpcAddress self) throws IOException {
+    OfferedSSTable seal(RpcAddress self, String keyspace) throws IOException {
         components.addAll(descriptor.discoverComponents());
         for (Component component : components) {
             parts.add(new Part(component.name(), Files.size(path(component)), checksum(component)));
         }
-        return new OfferedSSTable(
-                self, id, store.getKeyspaceName(), descriptor.getFormat().name(), descriptor.version.version, parts);
+        return new OfferedSSTable(self, id, keyspace, descriptor.getFormat().name(), descriptor.version.version, parts);
     }
 
     /** That of the data was worked out as it was written. */
