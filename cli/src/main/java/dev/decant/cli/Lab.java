@@ -3,6 +3,7 @@ package dev.decant.cli;
 import dev.decant.lab.check.CheckCommand;
 import dev.decant.lab.load.LoadCommand;
 import dev.decant.lab.load.ReportCommand;
+import dev.decant.lab.rig.RigCommand;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -17,6 +18,7 @@ import picocli.CommandLine.HelpCommand;
             LoadCommand.class,
             CheckCommand.class,
             ReportCommand.class,
+            RigCommand.class,
         })
 final class Lab {
     /** The release archive leaves these out. */

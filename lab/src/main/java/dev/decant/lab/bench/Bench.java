@@ -8,7 +8,6 @@ import picocli.CommandLine.Command;
         description = "Measure Decant on a local cluster of its own.",
         subcommands = {
             MoveBench.class,
-            BatchBench.class,
             IdleBench.class,
             RepairBench.class,
             WearBench.class,

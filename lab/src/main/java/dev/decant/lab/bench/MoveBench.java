@@ -10,6 +10,8 @@ import dev.decant.lab.history.Table;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,7 +33,11 @@ final class MoveBench implements Callable<Integer> {
     private static final int SMALL_TABLES = 20;
     private static final int SMALL_DOCS = 1_000;
     private static final double WARM_UP_SHARE = 0.15;
+    private static final double RAW_COPY_SHARE = 0.25;
     private static final double ROW_BY_ROW_SHARE = 0.05;
+    /** Commit logs, the small tables, and files that are being compacted. */
+    private static final double SPARE_MEGABYTES = 400;
+
     private static final int DOCS_PER_PIECE = 4_096;
 
     @Mixin
@@ -66,6 +72,7 @@ final class MoveBench implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        requireRoom();
         List<Table> moving = Workload.heavyTailed("moving", tables, megabytes, SKEW);
         List<Table> warmUp = Workload.heavyTailed("warm-up", 6, megabytes * WARM_UP_SHARE, SKEW);
         List<Table> small = Workload.alike("small", SMALL_TABLES, SMALL_DOCS);
@@ -83,6 +90,23 @@ final class MoveBench implements Callable<Integer> {
                 report.json(figures);
             }
             return figures.violations() + figures.failedRequests() == 0 ? 0 : 1;
+        }
+    }
+
+    /** Every site keeps up to three replicas of the tables, of their mirrors, and of what the references copy. */
+    private void requireRoom() throws IOException {
+        double copies = 2 * (1 + WARM_UP_SHARE) + (skipReferences ? 0 : RAW_COPY_SHARE + 2 * ROW_BY_ROW_SHARE);
+        int replicas = setup.sites * Math.min(3, setup.nodes);
+        Path where = (setup.dir != null ? setup.dir : Path.of(System.getProperty("java.io.tmpdir"))).toAbsolutePath();
+        double free = Files.getFileStore(Files.createDirectories(where)).getUsableSpace() / 1e6;
+        double fits = (free / replicas - SPARE_MEGABYTES) / copies;
+        if (megabytes > fits) {
+            throw new IllegalArgumentException("this takes %.0f GB, and %s has %.0f: at most --megabytes %.0f fit"
+                    .formatted(
+                            replicas * (megabytes * copies + SPARE_MEGABYTES) / 1e3,
+                            where,
+                            free / 1e3,
+                            Math.max(0, fits)));
         }
     }
 
@@ -140,10 +164,11 @@ final class MoveBench implements Callable<Integer> {
     private List<Cost> references(Testbed bed, List<Piece> pieces, MeasuredPeriod quiet) {
         try (ReferenceCopy copy = new ReferenceCopy(bed.cluster())) {
             List<Piece> sample = pieces.subList(0, (int) Math.ceil(pieces.size() * ROW_BY_ROW_SHARE));
+            List<Piece> raw = pieces.subList(0, (int) Math.ceil(pieces.size() * RAW_COPY_SHARE));
             copy.copy(elsewhere(sample), Style.BATCHES, referenceWorkers);
             bed.quiesce(copy::storage);
             return List.of(
-                    reference("rawCopy", bed, copy, quiet, () -> copy.copy(pieces, Style.BATCHES, referenceWorkers)),
+                    reference("rawCopy", bed, copy, quiet, () -> copy.copy(raw, Style.BATCHES, referenceWorkers)),
                     reference("rowByRow", bed, copy, quiet, () -> copy.copy(elsewhere(sample), Style.ROW_BY_ROW, 4)));
         }
     }

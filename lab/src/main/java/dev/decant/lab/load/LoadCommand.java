@@ -11,9 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -93,8 +91,8 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(names = "--searching", description = "Add batches, scans and bad puts, and write more than 1 time in 6.")
     private boolean searching;
 
-    @Option(names = "--moving", description = "Count the tables that this file names, such as a plan, as moving.")
-    private @Nullable Path moving;
+    @Option(names = "--until-file", description = "End the traffic early, once this file exists.")
+    private @Nullable Path untilFile;
 
     @Option(names = "--operate", description = "Move, cancel and roll back the first N tables while the traffic lasts.")
     private int operate;
@@ -104,6 +102,9 @@ public final class LoadCommand implements Callable<Integer> {
 
     @Option(names = "--windows", description = "Where the windows go, for `decant lab report`.")
     private Path windows = Path.of("windows.jsonl");
+
+    @Option(names = "--latencies", description = "Where each request's latency goes, for `decant lab rig report`.")
+    private Path latencies = Path.of("/dev/null");
 
     @Option(names = "--history", description = "Where the record goes, for `decant lab check`.")
     private Path history = Path.of("history.bin");
@@ -131,13 +132,15 @@ public final class LoadCommand implements Callable<Integer> {
         List<Table> all = IntStream.range(0, tables)
                 .mapToObj(i -> new Table(prefix + "-" + i, placement, shards, docs + largest / (i + 1)))
                 .toList();
-        try (Load load = new Load(TargetServers.read(cluster), all, history, !preload)) {
+        try (Load load = new Load(TargetServers.read(cluster), all, history, !preload);
+                LatencyLog log =
+                        new LatencyLog(latencies, all.stream().map(Table::name).toList())) {
             load.share(table -> table % part[1] == part[0]);
             step(create, "created", load::createTables);
             step(preload && !spread, "preloaded", load::preload);
             step(preload && spread, "preloaded", () -> load.preloadPart(clientsOf(load), i -> i % part[1] == part[0]));
             if (seconds > 0) {
-                sendTraffic(load);
+                sendTraffic(load, log);
             }
             step(readBack > 0, "read back", () -> load.settleWritten(Duration.ofSeconds(patience), readBack));
             step(audit, "audited", () -> load.settle(Duration.ofSeconds(patience)));
@@ -146,29 +149,29 @@ public final class LoadCommand implements Callable<Integer> {
             Verdict verdict = new Checker(preload && part[1] == 1, seconds > 0 ? 10 : 0)
                     .check(load.recorder().history());
             System.out.println(verdict);
+            log.endWith(verdict.violations());
             return verdict.violations() == 0 ? 0 : 1;
         }
     }
 
-    private void sendTraffic(Load load) throws IOException, InterruptedException {
+    private void sendTraffic(Load load, LatencyLog log) throws IOException, InterruptedException {
         List<Client> where = clientsOf(load);
-        Set<String> movingTables = moving == null
-                ? Set.of()
-                : Arrays.stream(Files.readString(moving).split("[\\s,\"]+")).collect(Collectors.toSet());
         Stats total = new Stats();
         try (Writer out = Files.newBufferedWriter(windows);
                 Traffic traffic = load.start(where, searching ? RequestMix.SEARCHING : RequestMix.PLAIN, rate);
                 Operators operators =
                         new Operators(load, 0, operate, List.of("hot", "cold"), Duration.ofMillis(200), 1)) {
-            traffic.moving(movingTables::contains);
+            traffic.logTo(log);
             long stop = Instant.now().getEpochSecond() + seconds;
             // Windows end on whole multiples, so that those of all machines can be added up.
             for (long end = (stop - seconds) / window * window + window; end < stop + window; end += window) {
                 Thread.sleep(Math.max(0, end * 1000 - System.currentTimeMillis()));
-                if (end >= stop) {
+                if (end >= stop || (untilFile != null && Files.exists(untilFile))) {
+                    stop = end;
                     traffic.close();
                 }
                 Stats sample = traffic.sample();
+                log.flush();
                 total = total.plus(sample);
                 out.append(StatsWindow.of(end, sample).line()).append('\n').flush();
                 System.err.println(Instant.ofEpochSecond(end) + " " + sample);

@@ -47,9 +47,7 @@ public final class ReportCommand implements Callable<Integer> {
         }
         windows.forEach((end, stats) -> System.out.println(Instant.ofEpochSecond(end) + " " + stats));
         Stats total = windows.values().stream().reduce(new Stats(), Stats::plus);
-        System.out.println("all:    " + total);
-        System.out.println("moving: " + total.moving());
-        System.out.println("still:  " + total.still());
+        System.out.println("all: " + total);
         return 0;
     }
 }

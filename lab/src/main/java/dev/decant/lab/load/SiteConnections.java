@@ -74,7 +74,7 @@ public final class SiteConnections implements AutoCloseable {
             Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true));
     private final Context loop = vertx.getOrCreateContext();
 
-    SiteConnections(TargetServers target, String name) {
+    public SiteConnections(TargetServers target, String name) {
         this.index = target.sites().indexOf(name);
         this.name = name;
 

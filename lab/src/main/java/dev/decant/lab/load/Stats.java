@@ -65,10 +65,6 @@ public final class Stats {
         return only(Group::moving);
     }
 
-    public Stats still() {
-        return only(group -> !group.moving());
-    }
-
     public Stats in(String site) {
         return only(group -> group.site().equals(site));
     }

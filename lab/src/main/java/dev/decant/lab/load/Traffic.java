@@ -39,6 +39,7 @@ public final class Traffic implements AutoCloseable {
     private final Semaphore room = new Semaphore(MOST_UNANSWERED);
     private volatile double perSecond;
     private volatile Predicate<String> moving = table -> false;
+    private volatile Optional<LatencyLog> log = Optional.empty();
     private volatile boolean stopped;
     private Stats sample = new Stats();
 
@@ -67,6 +68,10 @@ public final class Traffic implements AutoCloseable {
         this.moving = moving;
     }
 
+    void logTo(LatencyLog log) {
+        this.log = Optional.of(log);
+    }
+
     /** What has ended since the last sample. */
     public synchronized Stats sample() {
         Stats ended = sample;
@@ -83,8 +88,10 @@ public final class Traffic implements AutoCloseable {
         }
     }
 
-    private synchronized void count(Group group, long due, Optional<String> failure) {
-        sample.add(group, System.nanoTime() - due, failure);
+    private synchronized void count(int table, Group group, long due, Optional<String> failure) {
+        long nanos = System.nanoTime() - due;
+        sample.add(group, nanos, failure);
+        log.ifPresent(all -> all.add(table, group.kind(), nanos, failure.isPresent()));
     }
 
     /** One site's clients. A thread of its own keeps time to tens of microseconds, where a loop's timers round to 1 ms. */
@@ -119,14 +126,14 @@ public final class Traffic implements AutoCloseable {
             Group group = new Group(
                     client.site().name(), kind, moving.test(tables.get(table).name()));
             if (!room.tryAcquire()) {
-                count(group, due, Optional.of("too many unanswered"));
+                count(table, group, due, Optional.of("too many unanswered"));
                 return;
             }
             var sent = op != null
                     ? sender.send(client, op)
                     : draw < mix.batches() ? client.send(batch(random, table)) : page(random, table);
             sent.whenComplete((failure, bug) -> {
-                count(group, due, bug == null ? failure : Optional.of(bug.toString()));
+                count(table, group, due, bug == null ? failure : Optional.of(bug.toString()));
                 room.release();
             });
         }

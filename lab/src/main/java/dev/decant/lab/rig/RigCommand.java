@@ -1,0 +1,10 @@
+package dev.decant.lab.rig;
+
+import picocli.CommandLine.Command;
+
+/** {@code decant lab rig}. */
+@Command(
+        name = "rig",
+        description = "Count how fast batches move under traffic, on machines of your own. See docs/rig.md.",
+        subcommands = {RigCpuCommand.class, RigRunCommand.class, RigReportCommand.class})
+public final class RigCommand {}
