@@ -2,7 +2,7 @@ package dev.decant.mover.catalog;
 
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
-import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
@@ -18,8 +18,11 @@ public final class CatalogIndexes {
     /** Every table's name. The stamp is its incarnation, so that erasing a deleted table cannot hide the next one. */
     public static final MetadataPartition DIRECTORY = MetadataPartition.everywhere("directory");
 
-    /** The orders that movers have not finished with. */
-    public static final MetadataPartition OPEN_ORDERS = MetadataPartition.everywhere("agenda");
+    /**
+     * The orders that movers have not finished with, by the time at which they were given. A read passes over the
+     * erased rows that lie in its way, so polls read only the end.
+     */
+    public static final MetadataPartition OPEN_ORDERS = MetadataPartition.everywhere("open-orders");
 
     /** The moves of the last months, the latest first. */
     public static final MetadataPartition MOVES =
@@ -34,7 +37,7 @@ public final class CatalogIndexes {
     }
 
     public CompletableFuture<Void> enter(String table, Order order) {
-        MetadataRow entry = new MetadataRow(indexKey(table, order.rank().key()), Fact.STAMP, NOTHING);
+        MetadataRow entry = new MetadataRow(keyOf(table, order), Fact.STAMP, NOTHING);
         return CompletableFuture.allOf(metadata.write(OPEN_ORDERS, List.of(entry)), list(table, order));
     }
 
@@ -51,19 +54,27 @@ public final class CatalogIndexes {
     }
 
     /** Takes a finished order off the index of open orders, with the orders of its incarnation that it outranks. */
-    public CompletableFuture<Void> leave(String table, Order order) {
-        OrderRank rank = order.rank();
-        CompletableFuture<Void> unlisted =
-                order.isDeletion() ? metadata.erase(DIRECTORY, table, table, rank.incarnation()) : Async.done();
-        return unlisted.thenCompose(erased -> metadata.erase(
-                OPEN_ORDERS,
-                indexKey(table, OrderRank.incarnationKey(rank.incarnation())),
-                indexKey(table, rank.key()),
-                Fact.STAMP));
+    public CompletableFuture<Void> leave(String table, TableIncarnation finished) {
+        CompletableFuture<Void> unlisted = finished.top().order().isDeletion()
+                ? metadata.erase(DIRECTORY, table, table, finished.number())
+                : Async.done();
+        List<String> keys =
+                finished.orders().stream().map(it -> keyOf(table, it.order())).toList();
+        return unlisted.thenCompose(
+                erased -> Async.forEach(keys, keys.size(), key -> metadata.erase(OPEN_ORDERS, key, key, Fact.STAMP)));
+    }
+
+    /** Where the open orders begin that were given at this time or later, each by its writer's clock. */
+    public static String openOrdersSince(long micros) {
+        return HexFormat.of().toHexDigits(Math.max(0, micros));
     }
 
     public static String tableOfOpenOrder(MetadataRow row) {
-        return row.key().substring(0, Math.max(0, row.key().indexOf(' ')));
+        return row.key().split(" ", -1)[1];
+    }
+
+    public static String rankOfOpenOrder(MetadataRow row) {
+        return row.key().split(" ", -1)[2];
     }
 
     public static String tableOfMove(MetadataRow row) {
@@ -74,8 +85,8 @@ public final class CatalogIndexes {
         return mirrored(row.key());
     }
 
-    private static String indexKey(String table, String rankKey) {
-        return table + " " + rankKey;
+    private static String keyOf(String table, Order order) {
+        return String.join(" ", openOrdersSince(order.origin().micros()), table, order.rank().key());
     }
 
     /** Turns the order of hex strings around, and back again. */

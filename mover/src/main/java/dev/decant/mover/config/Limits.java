@@ -153,7 +153,7 @@ public interface Limits extends ProtocolLimits {
     }
 
     default int scannedTablesPerSecond() {
-        return 50;
+        return 32;
     }
 
     /** The rest between two scans of the whole catalog, and between two repairs of a ring without change logs. */
@@ -194,11 +194,11 @@ public interface Limits extends ProtocolLimits {
 
     /** How often a process reads the placements, and a mover the operator's cap. */
     default Duration placementPoll() {
-        return Duration.ofSeconds(1);
+        return Duration.ofSeconds(5);
     }
 
     default Duration usagePeriod() {
-        return Duration.ofSeconds(5);
+        return Duration.ofSeconds(15);
     }
 
     // Repair

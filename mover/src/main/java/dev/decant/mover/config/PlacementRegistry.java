@@ -104,7 +104,7 @@ public final class PlacementRegistry {
         return requireCompatible(placement)
                 .thenCompose(settled -> write(List.of(placement)))
                 .thenCompose(everywhere ->
-                        Async.sleep(ports.loop(), limits.placementPoll().multipliedBy(2)))
+                        Async.sleep(ports.loop(), limits.placementPoll().plus(limits.lately())))
                 .thenCompose(heard -> requireCompatible(placement));
     }
 

@@ -224,7 +224,7 @@ public final class MoveReconciler {
                 .catalog()
                 .settle(task.table())
                 .thenCompose(facts -> catalogAccess.factWriter().prune(facts, task.order(), sites))
-                .thenCompose(pruned -> catalogAccess.indexes().leave(task.table(), task.order()));
+                .thenCompose(pruned -> catalogAccess.indexes().leave(task.table(), task.incarnation()));
     }
 
     private Duration await(TableJob job, MoveTask task) {

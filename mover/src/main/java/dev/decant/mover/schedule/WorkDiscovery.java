@@ -11,9 +11,15 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.port.MetadataPartition;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -27,13 +33,15 @@ public final class WorkDiscovery {
     private final Limits limits;
     private final MoveScheduler mover;
     private final MoverNotifications notifications;
-    private final PeriodicTask openOrders;
+    private final PeriodicTask newOrders;
     private final List<PeriodicTask> routines;
 
-    /** Since when each entry of the index of open orders has shown no work, as when its order never landed. */
-    private Map<String, Long> idleSince = new HashMap<>();
+    /** The entries of the index of open orders that showed no work when it was last read whole. */
+    private Set<String> idle = new HashSet<>();
 
     private boolean catchingUp;
+    private boolean hasReadAll;
+    private long polledMicros;
 
     public WorkDiscovery(
             Ports ports,
@@ -45,9 +53,13 @@ public final class WorkDiscovery {
         this.limits = limits;
         this.mover = mover;
         this.notifications = notifications;
-        this.openOrders = new PeriodicTask(ports, limits::openOrdersPoll, this::readOpenOrders);
+        this.newOrders = new PeriodicTask(ports, limits::openOrdersPoll, this::readNewOrders);
+        this.polledMicros = ports.loop().wallMicros();
+        PeriodicTask openOrders = new PeriodicTask(
+                ports, () -> hasReadAll ? limits.logKeep().dividedBy(2) : limits.openOrdersPoll(), this::readOpenOrders);
         this.routines = List.of(
                 new PeriodicTask(ports, mover::notificationPoll, this::listen),
+                newOrders,
                 openOrders,
                 new PeriodicTask(ports, limits::roundRest, this::scanCatalog));
         membership.onChange(openOrders::hurry);
@@ -64,57 +76,68 @@ public final class WorkDiscovery {
                 ports.loop().after(SECOND, () -> {
                     catchingUp = false;
                     mover.wakeThoseAwaitingSites();
-                    openOrders.hurry();
+                    newOrders.hurry();
                 });
             }
         });
     }
 
-    private CompletableFuture<Void> readOpenOrders() {
-        return MetadataReads.all(ports, CatalogIndexes.OPEN_ORDERS, limits.partitionPageLines())
-                .thenCompose(rows -> {
-                    long now = ports.loop().nanos();
-                    Map<String, Boolean> hadJob = new HashMap<>();
-                    Map<String, Long> idle = new HashMap<>();
-                    for (MetadataRow row : rows) {
-                        String table = CatalogIndexes.tableOfOpenOrder(row);
-                        hadJob.putIfAbsent(table, mover.wakeFor(table, row.key()));
-                        if (mover.owns(table) && !hadJob.get(table)) {
-                            idle.put(row.key(), idleSince.getOrDefault(row.key(), now));
-                        }
-                    }
-                    idleSince = idle;
-                    List<MetadataRow> orphans = rows.stream()
-                            .filter(row -> now - idle.getOrDefault(row.key(), now)
-                                    > limits.logKeep().toNanos())
-                            .toList();
-                    return Async.forEach(
-                            orphans,
-                            1,
-                            row -> ports.metadata()
-                                    .erase(CatalogIndexes.OPEN_ORDERS, row.key(), row.key(), row.stamp()));
-                });
+    /** It reaches back for slow writes and slow clocks. An order from further back is left to the other ways. */
+    private CompletableFuture<Void> readNewOrders() {
+        long began = ports.loop().wallMicros();
+        long since = Math.min(began, polledMicros) - limits.slowPoll().toNanos() / 1000;
+        return walk(CatalogIndexes.OPEN_ORDERS, CatalogIndexes.openOrdersSince(since), page -> {
+                    page.forEach(this::wakeFor);
+                    return Async.done();
+                })
+                .thenRun(() -> polledMicros = began);
     }
 
+    /** An entry that shows no work at two such reads in a row is erased, as when its order never landed. */
+    private CompletableFuture<Void> readOpenOrders() {
+        Set<String> idleBefore = idle;
+        idle = new HashSet<>();
+        return walk(CatalogIndexes.OPEN_ORDERS, "", page -> {
+                    List<String> orphans = page.stream()
+                            .filter(entry -> !wakeFor(entry) && mover.owns(CatalogIndexes.tableOfOpenOrder(entry)))
+                            .map(MetadataRow::key)
+                            .filter(key -> idle.add(key) && idleBefore.contains(key))
+                            .toList();
+                    return Async.map(
+                            orphans, key -> ports.metadata().erase(CatalogIndexes.OPEN_ORDERS, key, key, Fact.STAMP));
+                })
+                .whenComplete((read, failure) -> hasReadAll = failure == null);
+    }
+
+    private boolean wakeFor(MetadataRow entry) {
+        return mover.wakeFor(CatalogIndexes.tableOfOpenOrder(entry), CatalogIndexes.rankOfOpenOrder(entry));
+    }
+
+    /** A second's tables are woken together, so that they share statements. */
     private CompletableFuture<Void> scanCatalog() {
         if (!Safeguard.CATALOG_SCAN.holds()) {
             return Async.done();
         }
-        Duration perTable = SECOND.dividedBy(limits.scannedTablesPerSecond());
+        return walk(CatalogIndexes.DIRECTORY, "", page -> {
+            Queue<String> own = page.stream()
+                    .map(MetadataRow::key)
+                    .filter(mover::owns)
+                    .collect(Collectors.toCollection(ArrayDeque::new));
+            return Async.repeatWhile(() -> !own.isEmpty(), () -> {
+                for (int i = 0; i < limits.scannedTablesPerSecond() && !own.isEmpty(); i++) {
+                    mover.wake(own.remove());
+                }
+                return Async.sleep(ports.loop(), SECOND);
+            });
+        });
+    }
+
+    private CompletableFuture<Void> walk(
+            MetadataPartition index, String from, Function<List<MetadataRow>, CompletableFuture<?>> visitor) {
         return MetadataReads.walk(
-                (from, limit) -> ports.metadata().read(CatalogIndexes.DIRECTORY, from, limit),
-                "",
+                (key, limit) -> ports.metadata().read(index, key, limit),
+                from,
                 limits.partitionPageLines(),
-                page -> Async.forEach(
-                                page.stream()
-                                        .map(MetadataRow::key)
-                                        .filter(mover::owns)
-                                        .toList(),
-                                1,
-                                table -> {
-                                    mover.wake(table);
-                                    return Async.sleep(ports.loop(), perTable);
-                                })
-                        .thenApply(scanned -> true));
+                page -> visitor.apply(page).thenApply(visited -> true));
     }
 }

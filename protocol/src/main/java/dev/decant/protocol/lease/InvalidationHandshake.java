@@ -20,6 +20,9 @@ import java.util.function.Supplier;
 public final class InvalidationHandshake {
     private static final Duration FIRST_LOOK = Duration.ofMillis(4);
 
+    /** A wakeup may be lost, or its server may be new, and the next heartbeat is seconds away. */
+    private static final Duration WAKE_AGAIN_AFTER = Duration.ofMillis(100);
+
     /** An announcement on its way. */
     private record Unsent(InvalidationLog.Entry entry, List<CompletableFuture<Void>> waiters) {}
 
@@ -88,7 +91,7 @@ public final class InvalidationHandshake {
             unsent.remove();
             announced = next.entry().number();
             stored.add(new Stored(announced, ports.loop().nanos(), next.waiters()));
-            servers.forEach(server -> ports.wakeup().wake(server.heartbeat().wakeup()));
+            wake(servers);
             ports.loop().after(FIRST_LOOK, watching::hurry);
             if (!asked.isEmpty()) {
                 announcing.hurry();
@@ -96,6 +99,10 @@ public final class InvalidationHandshake {
             // Every server answers every announcement, so the more there are, the longer the next one gathers.
             return Async.sleep(ports.loop(), gathering.get().plusMillis(20 + 2L * servers.size()));
         });
+    }
+
+    private void wake(List<ServerRegistry.Server> some) {
+        some.forEach(server -> ports.wakeup().wake(server.heartbeat().wakeup()));
     }
 
     private Unsent gather() {
@@ -130,10 +137,13 @@ public final class InvalidationHandshake {
         List<ServerRegistry.Server> behind = servers.stream()
                 .filter(server -> server.heartbeat().applied().getOrDefault(run, 0L) < announcement.number())
                 .toList();
-        awaited = behind.stream()
+        List<ServerRegistry.Server> leased = behind.stream()
                 .filter(server -> !server.leaseEndsWithin(server.still()) && !server.leaseEndsWithin(age))
-                .map(ServerRegistry.Server::name)
                 .toList();
+        awaited = leased.stream().map(ServerRegistry.Server::name).toList();
+        if (age.compareTo(WAKE_AGAIN_AFTER) > 0) {
+            wake(leased);
+        }
         if (awaited.isEmpty()) {
             Event how = behind.isEmpty() ? Event.HANDSHAKE_DONE : Event.HANDSHAKE_OUTWAITED;
             ports.events().record(how, run, announcement.waiters().size() + " tables in " + age.toMillis() + " ms");

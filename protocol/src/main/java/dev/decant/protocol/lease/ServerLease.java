@@ -20,6 +20,8 @@ import java.util.function.Supplier;
 
 /** A server's right to trust its cache, renewed with every heartbeat. */
 public final class ServerLease {
+    private static final int RENEWALS_PER_LEASE = 4;
+
     /** A moment by both clocks, because the monotonic one may stand still while the machine is suspended. */
     private record Moment(long nanos, long wallMicros) {
         static Moment now(ProtocolLoop loop) {
@@ -55,7 +57,7 @@ public final class ServerLease {
         this.cache = cache;
         this.registry = new ServerRegistry(ports, settings.limits());
         this.invalidations = new InvalidationLog(ports, settings.limits());
-        this.heartbeats = new PeriodicTask(ports, settings.limits()::heartbeat, this::round);
+        this.heartbeats = new PeriodicTask(ports, this::untilNextRound, this::round);
         this.report = report;
     }
 
@@ -87,6 +89,13 @@ public final class ServerLease {
                         () -> renewal.completeExceptionally(new Unavailable("server " + settings.name()
                                 + " has no lease: it cannot reach the catalog in " + settings.site())));
         return renewal;
+    }
+
+    /** Movers wake a server when they need it, so it only has to keep its lease. After a failure it tries again soon. */
+    private Duration untilNextRound() {
+        Duration period = settings.lease().dividedBy(RENEWALS_PER_LEASE);
+        boolean isFresh = renewed.isPresent() && renewed.get().isWithin(period, ports.loop());
+        return isFresh ? period.minusNanos(ports.loop().nanos() - renewed.get().nanos()) : settings.limits().heartbeat();
     }
 
     /** After a wakeup, reading first lets this very heartbeat tell the mover what it waits for. */

@@ -16,9 +16,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
-/** Every two seconds a process writes down how it is. This is only for people to look at: nothing is decided by it. */
+/** Every five seconds a process writes down how it is. This is only for people to look at: nothing is decided by it. */
 public final class ProcessHealth {
-    static final Duration EVERY = Duration.ofSeconds(2);
+    static final Duration EVERY = Duration.ofSeconds(5);
     static final MetadataPartition PARTITION = MetadataPartition.ofSite("pulse").keptFor(Duration.ofMinutes(10));
 
     public record Who(String name, String role, String url) {
