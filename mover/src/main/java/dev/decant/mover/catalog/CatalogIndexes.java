@@ -86,7 +86,11 @@ public final class CatalogIndexes {
     }
 
     private static String keyOf(String table, Order order) {
-        return String.join(" ", openOrdersSince(order.origin().micros()), table, order.rank().key());
+        return String.join(
+                " ",
+                openOrdersSince(order.origin().micros()),
+                table,
+                order.rank().key());
     }
 
     /** Turns the order of hex strings around, and back again. */

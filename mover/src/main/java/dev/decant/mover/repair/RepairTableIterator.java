@@ -13,7 +13,9 @@ import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.protocol.support.RecordCodec;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -81,12 +83,16 @@ final class RepairTableIterator {
                 .orElseGet(() -> ports.metadata().settle(CatalogIndexes.DIRECTORY, from, limit));
     }
 
+    /** A page's facts are settled together, so that they share statements. A retry settles its table's again. */
     private CompletableFuture<Boolean> visit(List<MetadataRow> tables) {
+        Map<String, CompletableFuture<TableFacts>> settled = new HashMap<>();
+        tables.forEach(table -> settled.put(table.key(), context.catalog().settle(table.key())));
         return Async.forEach(
                         tables,
                         TABLES_AT_ONCE,
-                        table -> retry(
-                                () -> context.catalog().settle(table.key()).thenCompose(repair)))
+                        table -> retry(() -> Optional.ofNullable(settled.remove(table.key()))
+                                .orElseGet(() -> context.catalog().settle(table.key()))
+                                .thenCompose(repair)))
                 .thenCompose(repaired -> tables.size() < TABLES_PER_CHECKPOINT
                         ? Async.done()
                         : checkpoint(MetadataReads.after(

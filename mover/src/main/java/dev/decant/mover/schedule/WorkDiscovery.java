@@ -5,6 +5,8 @@ import dev.decant.mover.catalog.MoverNotifications;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.membership.MoverMembership;
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.Async;
@@ -16,11 +18,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import dev.decant.protocol.catalog.Fact;
-import dev.decant.protocol.port.MetadataPartition;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Finds a mover's work in three ways, each slower and surer than the last: notifications, the index of open orders, and a scan of the
@@ -56,7 +56,9 @@ public final class WorkDiscovery {
         this.newOrders = new PeriodicTask(ports, limits::openOrdersPoll, this::readNewOrders);
         this.polledMicros = ports.loop().wallMicros();
         PeriodicTask openOrders = new PeriodicTask(
-                ports, () -> hasReadAll ? limits.logKeep().dividedBy(2) : limits.openOrdersPoll(), this::readOpenOrders);
+                ports,
+                () -> hasReadAll ? limits.logKeep().dividedBy(2) : limits.openOrdersPoll(),
+                this::readOpenOrders);
         this.routines = List.of(
                 new PeriodicTask(ports, mover::notificationPoll, this::listen),
                 newOrders,

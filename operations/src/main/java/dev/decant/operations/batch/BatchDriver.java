@@ -24,13 +24,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Takes one batch forward, a round at a time. Only a window of its moves is ordered at once, so that a pause, a cancel or
  * a look at its progress costs the same for 50,000 moves as for 500. Small and large tables have a window each.
  */
 final class BatchDriver {
+    private static final int WATCHED_CLOSELY = 32;
+
     /** A promoted item, and when to see whether it has been purged. */
     private record Retained(BatchItem item, long dueNanos) {}
 
@@ -100,6 +105,15 @@ final class BatchDriver {
                 Stage.MOVING);
     }
 
+    /** Their notes and checkpoints are read too: the large tables for the progress, the first for what holds all up. */
+    private Set<String> watchedClosely() {
+        List<BatchItem> moving = in(Stage.MOVING);
+        return Stream.concat(
+                        moving.stream().limit(WATCHED_CLOSELY), moving.stream().filter(this::isLarge))
+                .map(item -> item.move().table().name())
+                .collect(Collectors.toSet());
+    }
+
     private boolean isQueued(BatchItem item) {
         MoveStatus seen = lastSeen.get(item.move().table().name());
         return seen == null || seen.step() == Step.QUEUED;
@@ -113,11 +127,15 @@ final class BatchDriver {
     private CompletableFuture<Void> attend(List<BatchItem> moving, DesiredState desired) {
         Optional<DesiredState> newDesired = Optional.of(desired).filter(it -> it.isCancel() || !it.equals(obeyed));
         List<BatchItemExecutor.Seen> seen = new ArrayList<>();
+        Set<String> detailed = watchedClosely();
         return Async.forEach(
                         moving,
                         limits.batchedCalls(),
                         item -> itemExecutor
-                                .attend(item, newDesired)
+                                .attend(
+                                        item,
+                                        newDesired,
+                                        detailed.contains(item.move().table().name()))
                                 .thenAccept(seen::add)
                                 .exceptionally(this::tolerate))
                 .thenCompose(attended -> {
@@ -163,7 +181,9 @@ final class BatchDriver {
 
     /** The last report must reach every site, since no later one will make up for it. */
     private CompletableFuture<Void> report(MoveBatch batch) {
-        Progress progress = batchProgress.of(items.values(), lastSeen, batch.desired(), obeyed);
+        Map<String, MoveStatus> watched = new HashMap<>(lastSeen);
+        watched.keySet().retainAll(watchedClosely());
+        Progress progress = batchProgress.of(items.values(), watched, batch.desired(), obeyed);
         boolean finished = retained.isEmpty()
                 && progress.moves().waiting() + progress.moves().moving() == 0;
         if (finished) {

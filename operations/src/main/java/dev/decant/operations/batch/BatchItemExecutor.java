@@ -28,14 +28,14 @@ record BatchItemExecutor(Settings settings, Catalog catalog, MoveCommands moves,
      *
      * @param newDesired to pass on. An old one is not, so that an operator can still pause or resume one move by hand
      */
-    CompletableFuture<Seen> attend(BatchItem item, Optional<DesiredState> newDesired) {
+    CompletableFuture<Seen> attend(BatchItem item, Optional<DesiredState> newDesired, boolean detailed) {
         MovePlan.Move line = item.move();
         MoveRequest request = new MoveRequest(
                 line.placement(),
                 line.shards(),
                 new Order.Terms(line.retain(), line.hold(), line.priority(), header.name()),
                 Optional.of("batch " + header.name() + " " + header.digest()));
-        return moves.start(line.table(), request, header.origin().by())
+        return moves.start(line.table(), request, header.origin().by(), detailed)
                 .thenCompose(move -> judge(item, move, newDesired))
                 .exceptionallyCompose(failure -> Async.cause(failure) instanceof RequestRefused refusal
                         ? refused(item, refusal)

@@ -35,7 +35,7 @@ final class BatchProgress {
         this.loop = loop;
     }
 
-    /** @param underWay by table */
+    /** @param underWay by table, for some of the moves that are under way */
     Progress of(
             Collection<BatchItem> items, Map<String, MoveStatus> underWay, DesiredState desired, DesiredState obeyed) {
         Map<Stage, Integer> in = new EnumMap<>(Stage.class);
@@ -101,6 +101,7 @@ final class BatchProgress {
                         .entrySet()
                         .stream()
                         .max(Map.Entry.comparingByValue())
-                        .map(most -> "%s (%d of %d moves)".formatted(most.getKey(), most.getValue(), moves.size()));
+                        .map(most -> "%s (%d of %d moves looked at)"
+                                .formatted(most.getKey(), most.getValue(), moves.size()));
     }
 }

@@ -77,7 +77,7 @@ public final class MoverRole {
         routines.add(passes.helping());
         routines.add(purge.routine());
         routines.add(new BatchScheduler(
-                        batched,
+                        ports,
                         settings,
                         CatalogAccess.open(batched, limits, run + "/batches"),
                         batchingDelay,

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Orders, shows and steers moves. {@code by} names the operator, for the record. */
 public final class MoveCommands {
@@ -45,13 +46,18 @@ public final class MoveCommands {
     }
 
     public CompletableFuture<MoveStatus> start(TableRef table, MoveRequest request, String by) {
+        return start(table, request, by, true);
+    }
+
+    /** @param detailed whether a repeat's answer is worth two more reads, for the movers' notes and checkpoints */
+    public CompletableFuture<MoveStatus> start(TableRef table, MoveRequest request, String by, boolean detailed) {
         return commandQueue.change(table.name(), facts -> {
             TableIncarnation incarnation = table.in(facts).orElseThrow(table::notFound);
             String key = TableCommandQueue.digest(String.valueOf(incarnation.number()), request.idempotencyKey());
             return commandQueue
                     .findRepeated(facts, key, request::gave)
                     .thenCompose(same -> same.isPresent()
-                            ? statuses.ofMove(facts, same.get())
+                            ? describe(facts, same.get(), detailed)
                             : place(
                                     facts,
                                     newMove(table.name(), incarnation, request, commandQueue.origin(by, key)),
@@ -145,15 +151,13 @@ public final class MoveCommands {
         int scan = state.isEmpty() && batch.isEmpty() && prefix.isEmpty() ? limit : Math.max(limit, LISTING_SCAN);
         return ports.metadata().read(CatalogIndexes.MOVES, from, scan + 1).thenCompose(lines -> {
             List<MetadataRow> page = lines.stream().limit(scan).toList();
-            return Async.map(page, line -> listed(line, prefix)).thenApply(found -> {
+            Predicate<MoveStatus> wanted = it -> state.map(it.state()::equals).orElse(true)
+                    && batch.map(it.order().terms().batch()::equals).orElse(true);
+            return Async.map(page, line -> listed(line, prefix, wanted)).thenApply(found -> {
                 List<MoveStatus> moves = new ArrayList<>();
                 int next = 0;
                 while (next < page.size() && moves.size() < limit) {
-                    found.get(next++)
-                            .filter(it -> state.map(it.state()::equals).orElse(true))
-                            .filter(it -> batch.map(it.order().terms().batch()::equals)
-                                    .orElse(true))
-                            .ifPresent(moves::add);
+                    found.get(next++).ifPresent(moves::add);
                 }
                 return new ResultPage<>(
                         moves, lines.stream().skip(next).findFirst().map(MetadataRow::key));
@@ -234,13 +238,18 @@ public final class MoveCommands {
         return Optional.of(new Fact.Toggled(move.rank(), move.toggles() + 1));
     }
 
+    private CompletableFuture<MoveStatus> describe(TableFacts facts, OrderState move, boolean detailed) {
+        return detailed ? statuses.ofMove(facts, move) : CompletableFuture.completedFuture(statuses.brief(facts, move));
+    }
+
     private MoveStatus plainStatus(TableFacts facts, OrderRank rank) {
         OrderState move =
                 facts.orders().filter(it -> it.rank().equals(rank)).findFirst().orElseThrow();
-        return statuses.ofMove(facts, move, List.of(), List.of());
+        return statuses.brief(facts, move);
     }
 
-    private CompletableFuture<Optional<MoveStatus>> listed(MetadataRow line, String prefix) {
+    private CompletableFuture<Optional<MoveStatus>> listed(
+            MetadataRow line, String prefix, Predicate<MoveStatus> wanted) {
         String table = CatalogIndexes.tableOfMove(line);
         if (!table.startsWith(prefix)) {
             return CompletableFuture.completedFuture(Optional.empty());
@@ -248,8 +257,8 @@ public final class MoveCommands {
         return commandQueue
                 .look(table)
                 .thenCompose(facts -> findMove(facts, CatalogIndexes.idOfMove(line))
-                        .thenCompose(found -> found.map(
-                                        move -> statuses.ofMove(facts, move).thenApply(Optional::of))
+                        .thenCompose(found -> found.filter(move -> wanted.test(statuses.brief(facts, move)))
+                                .map(move -> statuses.ofMove(facts, move).thenApply(Optional::of))
                                 .orElse(CompletableFuture.completedFuture(Optional.empty()))));
     }
 

@@ -66,7 +66,12 @@ final class StatusReporter {
         return noted.thenCombine(copying, (obstacles, slices) -> ofMove(facts, move, obstacles, slices));
     }
 
-    MoveStatus ofMove(TableFacts facts, OrderState move, List<String> obstacles, List<Checkpoint> slices) {
+    /** From the facts alone. */
+    MoveStatus brief(TableFacts facts, OrderState move) {
+        return ofMove(facts, move, List.of(), List.of());
+    }
+
+    private MoveStatus ofMove(TableFacts facts, OrderState move, List<String> obstacles, List<Checkpoint> slices) {
         boolean purged = move.isPurgedIn(sites);
         boolean driven = facts.isDriven(move.rank());
         Storage from = from(facts, move).orElseThrow();

@@ -95,7 +95,9 @@ public final class ServerLease {
     private Duration untilNextRound() {
         Duration period = settings.lease().dividedBy(RENEWALS_PER_LEASE);
         boolean isFresh = renewed.isPresent() && renewed.get().isWithin(period, ports.loop());
-        return isFresh ? period.minusNanos(ports.loop().nanos() - renewed.get().nanos()) : settings.limits().heartbeat();
+        return isFresh
+                ? period.minusNanos(ports.loop().nanos() - renewed.get().nanos())
+                : settings.limits().heartbeat();
     }
 
     /** After a wakeup, reading first lets this very heartbeat tell the mover what it waits for. */

@@ -26,7 +26,8 @@ public final class SiteReports {
 
     private static final MetadataPartition PARTITION = MetadataPartition.everywhere("site-reports");
     private static final int MOST_HEALTH_ROWS = 4096;
-    private static final Duration SILENT_AFTER = ProcessHealth.EVERY.multipliedBy(2).plusSeconds(1);
+    private static final Duration SILENT_AFTER =
+            ProcessHealth.EVERY.multipliedBy(2).plusSeconds(1);
 
     public record Disk(String placement, long usedBytes, long freeBytes) {}
 
