@@ -82,8 +82,11 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(names = "--seconds", description = "How long to send traffic.")
     private int seconds;
 
-    @Option(names = "--rate", description = "Requests a second from this process.")
-    private double rate = 1000;
+    @Option(
+            names = "--rate",
+            split = ",",
+            description = "Requests a second from this process. Several rates share the time evenly.")
+    private List<Double> rates = List.of(1000.0);
 
     @Option(names = "--site", description = "Run clients only in these sites.")
     private @Nullable List<String> sites;
@@ -158,13 +161,16 @@ public final class LoadCommand implements Callable<Integer> {
         List<Client> where = clientsOf(load);
         Stats total = new Stats();
         try (Writer out = Files.newBufferedWriter(windows);
-                Traffic traffic = load.start(where, searching ? RequestMix.SEARCHING : RequestMix.PLAIN, rate);
+                Traffic traffic = load.start(where, searching ? RequestMix.SEARCHING : RequestMix.PLAIN, rates.get(0));
                 Operators operators =
                         new Operators(load, 0, operate, List.of("hot", "cold"), Duration.ofMillis(200), 1)) {
             traffic.logTo(log);
-            long stop = Instant.now().getEpochSecond() + seconds;
+            long began = Instant.now().getEpochSecond();
+            long stop = began + seconds;
             // Windows end on whole multiples, so that those of all machines can be added up.
-            for (long end = (stop - seconds) / window * window + window; end < stop + window; end += window) {
+            for (long end = began / window * window + window; end < stop + window; end += window) {
+                double rate = rates.get((int) (Math.max(0, end - window - began) * rates.size() / seconds));
+                traffic.rate(rate);
                 Thread.sleep(Math.max(0, end * 1000 - System.currentTimeMillis()));
                 if (end >= stop || (untilFile != null && Files.exists(untilFile))) {
                     stop = end;
@@ -174,7 +180,7 @@ public final class LoadCommand implements Callable<Integer> {
                 log.flush();
                 total = total.plus(sample);
                 out.append(StatsWindow.of(end, sample).line()).append('\n').flush();
-                System.err.println(Instant.ofEpochSecond(end) + " " + sample);
+                System.err.println(Instant.ofEpochSecond(end) + " at " + Math.round(rate) + "/s: " + sample);
             }
             if (operate > 0) {
                 System.out.println("promoted: " + operators.promotedByKind());

@@ -142,7 +142,8 @@ final class BatchDriver {
         JsonNode batch = get(first, "/v1/batches/" + name);
         long disk = 0;
         long compactions = 0;
-        for (JsonNode node : get(first, "/v1/nodes").path("nodes")) {
+        HttpAnswer nodes = first.call("GET", "/v1/nodes", "").join();
+        for (JsonNode node : nodes.json().path("nodes")) {
             disk += node.path("usedBytes").asLong();
             compactions += node.path("state").asText().equals("down")
                     ? 0
@@ -161,7 +162,7 @@ final class BatchDriver {
                     disk / 1e9,
                     batch.path("waitingFor").asText(""));
         }
-        return new Look(batch, compactions == 0);
+        return new Look(batch, nodes.ok() && compactions == 0);
     }
 
     private BatchTimeline end(List<JsonNode> moves, double promoted, long diskWorkEnded, String unfinished) {
