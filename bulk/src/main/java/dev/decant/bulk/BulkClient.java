@@ -3,7 +3,6 @@ package dev.decant.bulk;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import dev.decant.bulk.BulkNode.Load;
-import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.bulk.wire.BadChecksum;
 import dev.decant.bulk.wire.RpcAddress;
@@ -147,15 +146,6 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
             rest = rest.startingAt(replicas.layout().end());
         }
         return answers;
-    }
-
-    @Override
-    public CompletableFuture<Void> reclaim(Storage storage) {
-        return call(() -> {
-            RingTopology ring = ring(storage.placement());
-            tellAll(ring, node -> node.reclaim(new StorageRef(ring.keyspace(), storage)));
-            return null;
-        });
     }
 
     @Override

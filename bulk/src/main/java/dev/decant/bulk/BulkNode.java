@@ -123,9 +123,6 @@ public interface BulkNode {
     /** One page, or none if the mark is unknown. The contract is {@link dev.decant.protocol.port.ChangeLog}'s. */
     List<ChangePage> changes(String keyspace, String storageId, Mark from, int limit);
 
-    /** Gives back, soon, the space of rows that this storage's purge hides. */
-    void reclaim(StorageRef ref);
-
     Disk disk(String keyspace);
 
     /** For each range, of the whole shards that it touches. */

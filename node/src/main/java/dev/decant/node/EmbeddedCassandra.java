@@ -9,6 +9,7 @@ import dev.decant.node.catchup.ReadGate;
 import dev.decant.node.catchup.RunStatus;
 import dev.decant.node.catchup.StaleDiskDetector;
 import dev.decant.node.changes.ChangeLogFolder;
+import dev.decant.node.compaction.Compactor;
 import dev.decant.node.hints.HintPacing;
 import dev.decant.node.integrity.DiskErrorHandler;
 import dev.decant.node.integrity.SSTableVerifier;
@@ -90,6 +91,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
     public void scrubDataDirectories() throws StartupException {
         super.scrubDataDirectories();
         changes = ChangeRecorder.start(changeLog);
+        Compactor.takeOverTables();
         if (disk == DiskState.DAMAGED) {
             replayAllButSystem();
             SSTableVerifier.rewriteUnchecked(config.dataDir());

@@ -7,6 +7,7 @@ import dev.decant.node.catchup.DiskContinuityMarker;
 import dev.decant.node.catchup.DiskState;
 import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.changes.ChangeLogFolder.History;
+import dev.decant.node.compaction.Compactor;
 import dev.decant.node.integrity.CommitLogProgress;
 import dev.decant.node.integrity.DiskCheck;
 import dev.decant.node.integrity.DiskErrorHandler;
@@ -71,7 +72,9 @@ public final class NodeMain {
             throw failure;
         }
 
-        StatusGossip status = new StatusGossip(config.members(), quarantine::size);
+        Compactor compactor = new Compactor();
+        compactor.start();
+        StatusGossip status = new StatusGossip(config.members(), quarantine::size, compactor::pending);
         List<InetAddressAndPort> neighbours = PeerRequests.resolve(config.neighbours());
         List<InetAddressAndPort> distant = PeerRequests.resolve(config.distant());
         new CatchUp(marker, daemon.staleDiskDetector(), neighbours, distant).run(disk);

@@ -1,12 +1,24 @@
 package dev.decant.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.node.bulk.RowTable;
 import dev.decant.node.bulk.WriteHook;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.cql3.statements.schema.CreateTableStatement;
+import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.db.commitlog.CommitLog;
+import org.apache.cassandra.schema.KeyspaceMetadata;
+import org.apache.cassandra.schema.KeyspaceParams;
+import org.apache.cassandra.schema.Schema;
+import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.schema.Tables;
 
 /** Cassandra's storage engine in the test's own process, with no gossip and no port. It can start only once. */
 public final class StorageEngine {
@@ -23,6 +35,8 @@ public final class StorageEngine {
             memtable: {configurations: {default: {class_name: TrieMemtable}}}
             """;
 
+    private static final AtomicInteger KEYSPACES = new AtomicInteger();
+
     private StorageEngine() {}
 
     public static void start(Path dir) throws IOException {
@@ -34,5 +48,24 @@ public final class StorageEngine {
         DatabaseDescriptor.daemonInitialization();
         CommitLog.instance.start();
         Keyspace.setInitialized();
+    }
+
+    public static RowTable createRowTable() {
+        String keyspace = "placement" + KEYSPACES.incrementAndGet();
+        TableMetadata rows = CreateTableStatement.parse(
+                        "CREATE TABLE rows (storage blob, shard int, hash bigint, key text, cell blob,"
+                                + " PRIMARY KEY ((storage, shard), hash, key))",
+                        keyspace)
+                .build();
+        Schema.instance.transform(schema -> schema.withAddedOrUpdated(
+                KeyspaceMetadata.create(keyspace, KeyspaceParams.simple(1), Tables.of(rows))));
+        return RowTable.of(keyspace);
+    }
+
+    public static void flushAndImport(ColumnFamilyStore from, ColumnFamilyStore into) {
+        from.forceBlockingFlush(ColumnFamilyStore.FlushReason.UNIT_TESTS);
+        String folder = from.getDirectories().getDirectoryForNewSSTables().path();
+        assertThat(into.importNewSSTables(Set.of(folder), false, false, false, false, false, false, true))
+                .isEmpty();
     }
 }

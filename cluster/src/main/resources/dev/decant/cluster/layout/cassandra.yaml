@@ -49,8 +49,8 @@ memtable_allocation_type: offheap_objects
 key_cache_size: 0MiB
 counter_cache_size: 0MiB
 trickle_fsync: true
-# Compactions mostly rest, and hurry only once this many are under way.
-concurrent_compactors: 6
+# Small tables are moved through the memtable, and should take no more of a cold disk for that.
+flush_compression: table
 
 # Rows that travel together are written in one batch.
 batch_size_warn_threshold: 8MiB

@@ -110,8 +110,6 @@ class BulkOnNodesIT {
         long before = usedBytes();
 
         store.callUntilAnswered(0, ports -> ports.rows().purge(purged, 2));
-        store.callUntilAnswered(0, ports -> ports.bulk().reclaim(purged));
-        store.callUntilAnswered(0, ports -> ports.bulk().reclaim(neighbour));
 
         until(() -> before - usedBytes() > 2.5 * rows.size() * DOCUMENT_BYTES);
         assertThat(copiesOfRows(neighbour)).isEqualTo(3L * rows.size());
@@ -210,11 +208,15 @@ class BulkOnNodesIT {
     }
 
     @Test
-    void aLargeStorageShowsTheNewestRowOfAnyOtherThatSharesItsFiles() {
+    void aLargeStorageShowsItsNewestRowAndNoneOfAnother() {
         long nextYear = Instant.now().plus(Duration.ofDays(365)).toEpochMilli() * 1000;
         ring.bulkAddresses().forEach(node -> node(node).quiesce("decant_hot"));
         Storage small = filled("hot", 64, Samples.rows(500, nextYear));
         Storage large = filled("hot", 1, incompressible(5_000));
+        ring.bulkAddresses().forEach(node -> node(node).quiesce("decant_hot"));
+        assertThat(footprint(large).newestMicros()).isEqualTo(1);
+
+        store.callUntilAnswered(0, ports -> ports.rows().write(large, Samples.rows(1, nextYear)));
         ring.bulkAddresses().forEach(node -> node(node).quiesce("decant_hot"));
 
         assertThat(footprint(large).newestMicros()).isEqualTo(nextYear);
@@ -326,7 +328,6 @@ class BulkOnNodesIT {
 
     private static void purge(Storage storage) {
         store.callUntilAnswered(0, ports -> ports.rows().purge(storage, 2));
-        store.callUntilAnswered(0, ports -> ports.bulk().reclaim(storage));
     }
 
     private static BulkTransfer.Footprint footprint(Storage storage) {

@@ -66,7 +66,7 @@ final class StorageEraser {
         ReadBack readBack = new ReadBack(storage, width);
         return Async.repeatWhile(readBack::hasMore, readBack::next).thenCompose(read -> {
             if (readBack.newest.isEmpty()) {
-                return reclaim(storage).thenApply(asked -> round > 0);
+                return CompletableFuture.completedFuture(round > 0);
             }
             if (round == ROUNDS) {
                 throw new Unavailable("rows to stop appearing in retired storage " + storage);
@@ -78,12 +78,6 @@ final class StorageEraser {
 
     private CompletableFuture<Void> writeTombstones(Storage storage, long newest) {
         return ports.rows().purge(storage, Math.max(newest, ports.loop().wallMicros()) + MARGIN_MICROS);
-    }
-
-    private CompletableFuture<Void> reclaim(Storage storage) {
-        return ports.bulk().serves(storage.placement())
-                ? Async.bestEffort(ports.bulk().reclaim(storage))
-                : Async.done();
     }
 
     /** Looks for the first page that has rows. */

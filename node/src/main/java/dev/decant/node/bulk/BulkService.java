@@ -22,18 +22,14 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.config.EncryptionOptions;
 import org.apache.cassandra.db.ColumnFamilyStore;
-import org.apache.cassandra.db.compaction.CompactionManager;
 import org.apache.cassandra.security.SSLFactory;
 import org.apache.cassandra.service.StorageService;
-import org.apache.cassandra.utils.FBUtilities;
 
 /** This node's answers to bulk calls: who may ask what, and on which threads the work is done. */
 public final class BulkService implements BulkNode {
@@ -49,7 +45,6 @@ public final class BulkService implements BulkNode {
     private final RpcClient dialer;
     private final SSTableReplicator replicator;
     private final SSTableLoader loader;
-    private final Map<ColumnFamilyStore, SpaceReclaimer> reclaimers = new ConcurrentHashMap<>();
 
     private BulkService(int port, RpcCredentials access, ChangeRecorder changes, StatusGossip status) {
         this.status = status;
@@ -58,6 +53,7 @@ public final class BulkService implements BulkNode {
         dialer = new RpcClient(access, () -> {});
         NodeConnections nodes = new NodeConnections(address -> dialer.dial(BulkNode.class, address));
         replicator = new SSTableReplicator(site, nodes);
+        WriteHook.onPurge((storageId, micros) -> replicator.forget(storageId));
         loader = new SSTableLoader(site, nodes, replicator);
     }
 
@@ -72,7 +68,6 @@ public final class BulkService implements BulkNode {
                 encryption.getEnabled() ? Optional.of(SSLFactory.createSSLContext(encryption, true)) : Optional.empty();
         RpcCredentials access = new RpcCredentials(secrets, tls);
         InetSocketAddress address = new InetSocketAddress(DatabaseDescriptor.getRpcAddress(), port);
-        DeferredCompaction.useForAll();
         new FreeSpaceGossip().start();
         BackgroundBudget.NODE.start();
         StorageService.instance.addPreShutdownHook(BackgroundBudget.NODE::lift);
@@ -128,7 +123,6 @@ public final class BulkService implements BulkNode {
         lackOfRoom(ref, ranges, bytes).ifPresent(why -> {
             throw new Unavailable(why);
         });
-        DeferredCompaction.use(table.store());
         return table.compression();
     }
 
@@ -140,7 +134,6 @@ public final class BulkService implements BulkNode {
     @Override
     public void adopt(OfferedSSTable shipment) {
         ColumnFamilyStore store = RowTable.of(shipment.keyspace()).store();
-        DeferredCompaction.use(store);
         DataDisks.unchecked(() -> {
             try (StagedSSTable staged = StagedSSTable.emptyFor(store, shipment)) {
                 staged.take(shipment, dialer.dial(BulkNode.class, shipment.writer()));
@@ -164,13 +157,6 @@ public final class BulkService implements BulkNode {
     public List<ChangePage> changes(String keyspace, String storageId, Mark from, int limit) {
         return changes.read(RowTable.of(keyspace).store(), storageId, from, limit).stream()
                 .toList();
-    }
-
-    @Override
-    public void reclaim(StorageRef ref) {
-        ColumnFamilyStore store = RowTable.of(ref.keyspace()).store();
-        replicator.forget(ref.storage().id());
-        reclaimers.computeIfAbsent(store, SpaceReclaimer::new).ask(ref.storage().id());
     }
 
     @Override
@@ -205,22 +191,13 @@ public final class BulkService implements BulkNode {
 
     @Override
     public void quiesce(String keyspace) {
-        ColumnFamilyStore store = RowTable.of(keyspace).store();
-        DeferredCompaction.hurryDuring(() -> {
-            store.forceBlockingFlush(ColumnFamilyStore.FlushReason.USER_FORCED);
-            awaitCompactions(store);
-        });
-    }
-
-    private static void awaitCompactions(ColumnFamilyStore store) {
+        RowTable.of(keyspace).store().forceBlockingFlush(ColumnFamilyStore.FlushReason.USER_FORCED);
         long start = System.nanoTime();
-        do {
+        while (status.pendingCompactions() > 0) {
             if (System.nanoTime() - start > LONGEST_QUIESCE.toNanos()) {
-                throw new Unavailable("it is still compacting " + store.getKeyspaceName());
+                throw new Unavailable("it is still compacting");
             }
             LockSupport.parkNanos(POLL.toNanos());
-            FBUtilities.waitOnFutures(CompactionManager.instance.submitBackground(store));
-        } while (!store.getTracker().getCompacting().isEmpty()
-                || store.getCompactionStrategyManager().getEstimatedRemainingTasks() > 0);
+        }
     }
 }

@@ -10,15 +10,12 @@ import java.util.stream.Stream;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.Directories;
-import org.apache.cassandra.db.compaction.CompactionInfo;
-import org.apache.cassandra.db.compaction.CompactionManager;
-import org.apache.cassandra.db.compaction.OperationType;
 import org.apache.cassandra.db.memtable.Memtable;
 import org.apache.cassandra.io.util.File;
 import org.apache.cassandra.locator.NetworkTopologyStrategy;
 
 /** The room on this node's disks, and how much of it each kind of work must leave. */
-final class DataDisks {
+public final class DataDisks {
     /** Loads leave a twentieth of the disks for clients' writes, but no more than this. */
     private static final long MOST_RESERVE = 8L << 30;
 
@@ -67,23 +64,12 @@ final class DataDisks {
     }
 
     /** A rewrite gives back more than it takes, so it may use the room that moves leave. */
-    static Reservation reserveForRewrite(long bytes) {
+    public static Reservation reserveForRewrite(long bytes) {
         return SPACE.reserve(bytes, DataDisks::neededToFlush);
     }
 
-    static boolean canFlush() {
-        return SPACE.unpromised() > neededToFlush();
-    }
-
     private static long leftByMoves() {
-        long compactions = CompactionManager.instance.active.getCompactions().stream()
-                .map(CompactionInfo.Holder::getCompactionInfo)
-                .filter(task -> task.getTaskType() == OperationType.COMPACTION)
-                .mapToLong(task -> Math.max(0, task.getTotal() - task.getCompleted()))
-                .sum();
-        return Math.max(
-                Math.min(MOST_RESERVE, sum(FileStore::getTotalSpace) / 20),
-                LEAST_RESERVE + neededToFlush() + compactions);
+        return Math.max(Math.min(MOST_RESERVE, sum(FileStore::getTotalSpace) / 20), LEAST_RESERVE + neededToFlush());
     }
 
     /** Cassandra ends at a flush that would leave less than its own minimum. */

@@ -4,7 +4,7 @@ import dev.decant.protocol.port.Unavailable;
 import java.util.function.LongSupplier;
 
 /** A disk's free bytes, less those that are promised to the files being written. */
-final class DiskSpace {
+public final class DiskSpace {
     /** Flushes and the commit log ask nobody, so a writer looks at the disk again after this many bytes. */
     private static final long PIECE_BYTES = 1 << 20;
 
@@ -31,7 +31,7 @@ final class DiskSpace {
     }
 
     /** The room for one file. */
-    final class Reservation implements AutoCloseable {
+    public final class Reservation implements AutoCloseable {
         private final LongSupplier toLeave;
         private long held;
         private long written;
@@ -41,7 +41,7 @@ final class DiskSpace {
         }
 
         /** Counts bytes that were written. Fails once the disk has no room for the rest, or for any beyond the estimate. */
-        void spend(long bytes) {
+        public void spend(long bytes) {
             written += bytes;
             if (written >= PIECE_BYTES) {
                 hold(Math.max(held - written, PIECE_BYTES));

@@ -19,6 +19,7 @@ import org.apache.cassandra.db.ClusteringBound;
 import org.apache.cassandra.db.ClusteringPrefix;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.DecoratedKey;
+import org.apache.cassandra.db.DeletionTime;
 import org.apache.cassandra.db.LivenessInfo;
 import org.apache.cassandra.db.ReadExecutionController;
 import org.apache.cassandra.db.SinglePartitionReadCommand;
@@ -40,7 +41,10 @@ import org.apache.cassandra.utils.FBUtilities;
 import org.apache.cassandra.utils.btree.BTree;
 
 /** A placement's table on this node: {@code (storage, shard), hash, key -> cell}. Only this class knows the columns. */
-record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
+public record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
+    /** A partition that is no larger in a file holds only its tombstone. */
+    public static final int EMPTY_PARTITION_BYTES = 48;
+
     private static final String NAME = "rows";
     private static final int STORAGE_ID_DIGITS = 32;
 
@@ -54,7 +58,7 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
         }
     }
 
-    static RowTable of(String keyspace) {
+    public static RowTable of(String keyspace) {
         ColumnFamilyStore store = ColumnFamilyStore.getIfExists(keyspace, NAME);
         if (store == null) {
             throw new Unavailable("it has no table " + keyspace + ".rows");
@@ -74,7 +78,7 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
         if (storageId.length() != STORAGE_ID_DIGITS) {
             return List.of();
         }
-        int shard = ByteBufferUtil.toInt(CompositeType.extractComponent(partitionKey, 1));
+        int shard = shard(partitionKey);
         return ranges.stream()
                 .map(range -> LoggedChange.of(storageId, shard, range, source))
                 .toList();
@@ -90,7 +94,7 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
     }
 
     /** From the least hash in any partition to the greatest. Reads pass over a file by the same bounds. */
-    static HashRange hashesOf(SSTableReader file) {
+    public static HashRange hashesOf(SSTableReader file) {
         Slice bounds = file.getSSTableMetadata().coveredClustering;
         return new HashRange(
                 bounds.start().isEmpty() ? HashRange.ALL.from() : hash(bounds.start()),
@@ -113,17 +117,33 @@ record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
                 .build();
     }
 
-    DecoratedKey partition(Storage storage, int shard) {
+    public DecoratedKey partition(Storage storage, int shard) {
         ByteBuffer id = ByteBuffer.wrap(HexFormat.of().parseHex(storage.id()));
         return store.decorateKey(CompositeType.build(ByteBufferAccessor.instance, id, ByteBufferUtil.bytes(shard)));
     }
 
-    static String storageId(ByteBuffer partitionKey) {
+    public static String storageId(ByteBuffer partitionKey) {
         return ByteBufferUtil.bytesToHex(CompositeType.extractComponent(partitionKey, 0));
     }
 
+    public static int shard(ByteBuffer partitionKey) {
+        return ByteBufferUtil.toInt(CompositeType.extractComponent(partitionKey, 1));
+    }
+
+    /** The newest in any memtable or file. It reads no row. */
+    public DeletionTime tombstoneOf(DecoratedKey partition) {
+        Slice noRow =
+                Slice.make(ClusteringBound.BOTTOM, ClusteringBound.create(store.getComparator(), false, false, 0L));
+        SinglePartitionReadCommand command =
+                SinglePartitionReadCommand.create(store.metadata(), FBUtilities.nowInSeconds(), partition, noRow);
+        try (ReadExecutionController controller = command.executionController();
+                UnfilteredRowIterator rows = command.queryMemtableAndDisk(store, controller)) {
+            return rows.partitionLevelDeletion();
+        }
+    }
+
     /** Just what an INSERT makes, row marker and all, or Cassandra's reads would find replicas to differ. */
-    Row row(long hash, ByteBuffer key, long micros, ByteBuffer cell) {
+    public Row row(long hash, ByteBuffer key, long micros, ByteBuffer cell) {
         return BTreeRow.create(
                 Clustering.make(ByteBufferUtil.bytes(hash), key),
                 LivenessInfo.create(micros, 0),

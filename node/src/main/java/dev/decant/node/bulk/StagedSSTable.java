@@ -54,12 +54,6 @@ import org.apache.cassandra.utils.Throwables;
  * which Cassandra empties when it starts, so a crash leaves nothing behind.
  */
 final class StagedSSTable implements AutoCloseable {
-    /** Marks a file as loaded, for {@link DeferredCompaction}. Unified compaction has no use for a file's level. */
-    static final int LEVEL = 1;
-
-    /** A read looks at the Bloom filter of every loaded file, so these are sized to be wrong far less than usual. */
-    private static final int FILTER_SLACK = 4;
-
     /** Nothing in a staged file needs a transaction log. */
     private static final LifecycleNewTracker UNTRACKED = new LifecycleNewTracker() {
         @Override
@@ -132,13 +126,13 @@ final class StagedSSTable implements AutoCloseable {
                 new SerializationHeader(true, table, table.regularAndStaticColumns(), EncodingStats.NO_STATS);
         return SimpleSSTableMultiWriter.create(
                 descriptor,
-                (long) partitions * FILTER_SLACK,
+                partitions,
                 ActiveRepairService.UNREPAIRED_SSTABLE,
                 null,
                 false,
                 TableMetadataRef.forOfflineTools(table),
                 null,
-                LEVEL,
+                0,
                 header,
                 List.of(),
                 UNTRACKED,

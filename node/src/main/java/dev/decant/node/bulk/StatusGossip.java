@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.apache.cassandra.concurrent.ScheduledExecutors;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.ColumnFamilyStore;
-import org.apache.cassandra.db.compaction.CompactionManager;
 import org.apache.cassandra.gms.ApplicationState;
 import org.apache.cassandra.gms.EndpointState;
 import org.apache.cassandra.gms.Gossiper;
@@ -40,12 +39,14 @@ public final class StatusGossip {
 
     private final List<RingMember> members;
     private final IntSupplier filesSetAside;
+    private final IntSupplier pendingCompactions;
     private String state = NodeStatus.CATCHING_UP;
     private long requests = countRequests();
     private long countedAt = System.nanoTime();
 
     /** Only once the node gossips. */
-    public StatusGossip(List<RingMember> members, IntSupplier filesSetAside) {
+    public StatusGossip(List<RingMember> members, IntSupplier filesSetAside, IntSupplier pendingCompactions) {
+        this.pendingCompactions = pendingCompactions;
         this.filesSetAside = filesSetAside;
         this.members = members;
         ScheduledExecutors.optionalTasks.scheduleWithFixedDelay(this::tell, 0, EVERY.toMillis(), TimeUnit.MILLISECONDS);
@@ -62,11 +63,15 @@ public final class StatusGossip {
                         DataDisks.freeBytes(),
                         requestRate(),
                         hintBytes(),
-                        CompactionManager.instance.getPendingTasks(),
+                        pendingCompactions(),
                         filesSetAside.getAsInt())
                 .mapToObj(Long::toString)
                 .collect(Collectors.joining(" "));
         Overrides.gossip(STATE, state + " " + figures);
+    }
+
+    int pendingCompactions() {
+        return pendingCompactions.getAsInt();
     }
 
     private long requestRate() {

@@ -42,7 +42,7 @@ record StorageSizes(RowTable table, Storage storage) {
                         ? file.getPositionsForBounds(new Bounds<>(partition, partition))
                         : null;
                 long bytes = at == null ? 0 : at.upperPosition - at.lowerPosition;
-                if (bytes > SSTableContents.EMPTY_PARTITION_BYTES) {
+                if (bytes > RowTable.EMPTY_PARTITION_BYTES) {
                     held = held.plus(new Footprint(bytes, file.getMaxTimestamp()));
                 }
             }

@@ -5,9 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.decant.node.internals.MessageHooks;
 import dev.decant.protocol.port.ChangeLog.Source;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.ObjLongConsumer;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.DecoratedKey;
+import org.apache.cassandra.db.DeletionTime;
 import org.apache.cassandra.db.Slices;
 import org.apache.cassandra.db.StorageHook;
 import org.apache.cassandra.db.filter.ClusteringIndexFilter;
@@ -28,7 +32,14 @@ public final class WriteHook implements StorageHook {
     private static final Set<Verb> WRITES = EnumSet.of(Verb.MUTATION_REQ, Verb.HINT_REQ, Verb.READ_REPAIR_REQ);
     private static final ThreadLocal<Source> SOURCE = ThreadLocal.withInitial(() -> Source.LOCAL_WRITE);
 
+    private static final List<ObjLongConsumer<String>> PURGE_LISTENERS = new CopyOnWriteArrayList<>();
+
     private static volatile @Nullable ChangeRecorder recorder;
+
+    /** The listener is given the storage's id and the timestamp of each tombstone, on the thread that writes it. */
+    public static void onPurge(ObjLongConsumer<String> listener) {
+        PURGE_LISTENERS.add(listener);
+    }
 
     static void reportTo(ChangeRecorder started) {
         if (!(StorageHook.instance instanceof WriteHook)) {
@@ -65,6 +76,11 @@ public final class WriteHook implements StorageHook {
     public void reportWrite(TableId table, PartitionUpdate update) {
         if (RowTable.isOne(update.metadata())) {
             requireNonNull(recorder).written(update, SOURCE.get());
+            DeletionTime tombstone = update.partitionLevelDeletion();
+            if (!tombstone.isLive()) {
+                String storageId = RowTable.storageId(update.partitionKey().getKey());
+                PURGE_LISTENERS.forEach(listener -> listener.accept(storageId, tombstone.markedForDeleteAt()));
+            }
         }
     }
 

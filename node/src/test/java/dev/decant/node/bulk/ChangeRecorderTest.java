@@ -19,9 +19,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.apache.cassandra.cql3.statements.schema.CreateTableStatement;
 import org.apache.cassandra.db.CassandraWriteContext;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.Keyspace;
@@ -31,11 +29,6 @@ import org.apache.cassandra.index.transactions.UpdateTransaction;
 import org.apache.cassandra.io.sstable.IScrubber;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.notifications.SSTableAddedNotification;
-import org.apache.cassandra.schema.KeyspaceMetadata;
-import org.apache.cassandra.schema.KeyspaceParams;
-import org.apache.cassandra.schema.Schema;
-import org.apache.cassandra.schema.TableMetadata;
-import org.apache.cassandra.schema.Tables;
 import org.apache.cassandra.utils.ByteBufferUtil;
 import org.apache.cassandra.utils.concurrent.OpOrder;
 import org.junit.jupiter.api.BeforeAll;
@@ -50,7 +43,6 @@ import org.junit.jupiter.api.io.TempDir;
 class ChangeRecorderTest {
     private static final Storage STORAGE = new Storage("a".repeat(32), "hot", 1);
     private static final Storage OTHER = new Storage("b".repeat(32), "hot", 1);
-    private static final AtomicInteger KEYSPACES = new AtomicInteger();
 
     private static Path root;
 
@@ -71,7 +63,7 @@ class ChangeRecorderTest {
 
     @BeforeEach
     void startRecording() throws IOException {
-        table = createTable();
+        table = StorageEngine.createRowTable();
         store = table.store();
         store.getTracker().subscribe((notification, sender) -> {
             if (notification instanceof SSTableAddedNotification) {
@@ -114,13 +106,12 @@ class ChangeRecorderTest {
 
     @Test
     void anImportedFileIsListedForEachOfItsStorages() {
-        RowTable elsewhere = createTable();
+        RowTable elsewhere = StorageEngine.createRowTable();
         new Mutation(update(elsewhere, STORAGE, 5)).apply();
         new Mutation(update(elsewhere, OTHER, 9)).apply();
-        elsewhere.store().forceBlockingFlush(ColumnFamilyStore.FlushReason.UNIT_TESTS);
         Mark mark = recorder.mark(store);
 
-        importFrom(elsewhere);
+        StorageEngine.flushAndImport(elsewhere.store(), store);
 
         assertThat(read(mark))
                 .containsExactlyInAnyOrder(change(STORAGE, 5, 10, Source.FILE), change(OTHER, 5, 10, Source.FILE));
@@ -243,7 +234,7 @@ class ChangeRecorderTest {
     @Test
     void aFileIsListedInATableThatWasMadeAfterTheStart() {
         Mark mark = recorder.mark(store);
-        table = createTable();
+        table = StorageEngine.createRowTable();
         store = table.store();
 
         addFile(STORAGE, 7);
@@ -256,18 +247,6 @@ class ChangeRecorderTest {
         recorder = ChangeRecorder.start(folder);
     }
 
-    private static RowTable createTable() {
-        String keyspace = "placement" + KEYSPACES.incrementAndGet();
-        TableMetadata rows = CreateTableStatement.parse(
-                        "CREATE TABLE rows (storage blob, shard int, hash bigint, key text, cell blob,"
-                                + " PRIMARY KEY ((storage, shard), hash, key))",
-                        keyspace)
-                .build();
-        Schema.instance.transform(schema -> schema.withAddedOrUpdated(
-                KeyspaceMetadata.create(keyspace, KeyspaceParams.simple(1), Tables.of(rows))));
-        return RowTable.of(keyspace);
-    }
-
     private void write(long hash) {
         new Mutation(update(table, STORAGE, hash)).apply();
     }
@@ -278,17 +257,9 @@ class ChangeRecorderTest {
 
     /** With the commit log positions of another table, as a streamed file has its sender's. */
     private void addFile(Storage storage, long hash) {
-        RowTable elsewhere = createTable();
+        RowTable elsewhere = StorageEngine.createRowTable();
         new Mutation(update(elsewhere, storage, hash)).apply();
-        elsewhere.store().forceBlockingFlush(ColumnFamilyStore.FlushReason.UNIT_TESTS);
-        importFrom(elsewhere);
-    }
-
-    private void importFrom(RowTable other) {
-        String from =
-                other.store().getDirectories().getDirectoryForNewSSTables().path();
-        assertThat(store.importNewSSTables(Set.of(from), false, false, false, false, false, false, true))
-                .isEmpty();
+        StorageEngine.flushAndImport(elsewhere.store(), store);
     }
 
     private static PartitionUpdate update(RowTable into, Storage storage, long hash) {

@@ -73,8 +73,5 @@ public interface BulkTransfer {
      */
     CompletableFuture<Void> requireRoom(Storage storage, HashRange range, long bytes);
 
-    /** Asks this site's nodes to give back, soon, the disk space of a storage that has been purged. */
-    CompletableFuture<Void> reclaim(Storage storage);
-
     CompletableFuture<Disk> disk(String placement);
 }

@@ -20,7 +20,6 @@ public record Call(Machine caller, Verb verb, Object target, List<?> payload) {
         PURGE,
         LOAD,
         COMPARE,
-        RECLAIM,
         MEASURE,
         ROOM,
         MARK,

@@ -137,12 +137,6 @@ record SimulatedBulk(StoreConnection session) implements BulkTransfer {
     }
 
     @Override
-    public CompletableFuture<Void> reclaim(Storage storage) {
-        Call call = new Call(session.machine, Verb.RECLAIM, storage);
-        return session.send(call, session.ring(storage), exchange -> exchange.answer(null));
-    }
-
-    @Override
     public CompletableFuture<Disk> disk(String placement) {
         Ring ring = session.store.ring(placement);
         return session.send(new Call(session.machine, Verb.MEASURE, placement), ring, exchange -> {
