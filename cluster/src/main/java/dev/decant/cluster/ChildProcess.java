@@ -27,17 +27,11 @@ record ChildProcess(ClusterFolder folder, String name, long pid) {
      */
     private static final String DETACH = "set -m; nohup \"$@\" </dev/null >>\"$0\" 2>&1 & echo $!";
 
-    /**
-     * An idle Cassandra worker polls by sleeping 10 µs at a time, which on a virtual machine costs more than light
-     * traffic does. Coarser timers cut that. See journal/0023.
-     */
-    private static final String COARSE_TIMERS = "echo 250000 >/proc/self/timerslack_ns; ";
-
     static ChildProcess launch(ClusterFolder folder, String name, List<String> arguments) {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         Path log = folder.log(name);
-        List<String> command = new ArrayList<>(
-                List.of("bash", "-c", COARSE_TIMERS + DETACH, log.toString(), java, "@" + folder.arguments(name)));
+        List<String> command =
+                new ArrayList<>(List.of("bash", "-c", DETACH, log.toString(), java, "@" + folder.arguments(name)));
         command.addAll(arguments);
         try {
             ProcessBuilder builder = new ProcessBuilder(command)

@@ -15,6 +15,7 @@ import dev.decant.node.integrity.DiskErrorHandler;
 import dev.decant.node.integrity.SSTableVerifier;
 import dev.decant.node.internals.Overrides;
 import dev.decant.node.internals.PeerRequests;
+import dev.decant.node.internals.Stages;
 import dev.decant.node.reads.BoundedQueryHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -67,6 +68,13 @@ final class EmbeddedCassandra extends CassandraDaemon {
         SpeculativeReads.install();
         BoundedQueryHandler.install();
         return daemon;
+    }
+
+    /** Cassandra's first step. */
+    @Override
+    public void applyConfig() {
+        super.applyConfig();
+        Stages.replaceExecutors((write, task) -> false);
     }
 
     /** Cassandra's last step before it reads the disk or listens. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.node.internals.MessageHooks;
 import dev.decant.node.internals.Overrides;
+import dev.decant.node.internals.StageExecutor;
+import dev.decant.node.internals.Stages;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
+import org.apache.cassandra.concurrent.Stage;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.db.SystemKeyspace;
@@ -19,6 +22,8 @@ import org.apache.cassandra.net.Message;
 import org.apache.cassandra.net.MessagingService;
 import org.apache.cassandra.net.NoPayload;
 import org.apache.cassandra.net.Verb;
+import org.apache.cassandra.transport.Dispatcher;
+import org.apache.cassandra.utils.FBUtilities;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -57,6 +62,17 @@ class InternalsTest {
                 .send(Message.out(Verb.ECHO_REQ, NoPayload.noPayload), InetAddressAndPort.getByName("127.0.0.2"));
 
         assertThat(threads).containsExactly(Thread.currentThread());
+    }
+
+    @Test
+    void everyStageOfARequestGetsTheNewExecutor() throws IllegalAccessException {
+        Stages.replaceExecutors((write, task) -> false);
+
+        assertThat(List.of(Stage.READ, Stage.MUTATION, Stage.REQUEST_RESPONSE))
+                .allMatch(stage -> stage.executor() instanceof StageExecutor);
+        assertThat(FBUtilities.getProtectedField(Dispatcher.class, "requestExecutor")
+                        .get(null))
+                .isInstanceOf(StageExecutor.class);
     }
 
     @Test

@@ -1,0 +1,153 @@
+package dev.decant.node.internals;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.apache.cassandra.concurrent.LocalAwareExecutorPlus;
+import org.apache.cassandra.concurrent.NamedThreadFactory;
+import org.apache.cassandra.concurrent.TaskFactory;
+import org.apache.cassandra.concurrent.ThreadPoolExecutorBase;
+import org.apache.cassandra.utils.WithResources;
+import org.apache.cassandra.utils.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one of Cassandra's stages on threads that sleep until they are given a task, where Cassandra's own poll for one.
+ * The thread that went idle last gets the next task, since its caches are warm.
+ */
+public final class StageExecutor extends ThreadPoolExecutorBase implements LocalAwareExecutorPlus {
+    /** Cassandra's limits on the bytes in flight come first. Past this, whoever submits a task runs it. */
+    static final int MAX_QUEUED = 1 << 16;
+
+    private static final int IDLE_SECONDS = 60;
+    private static final TaskFactory TASKS = TaskFactory.localAware();
+
+    private final int concurrency;
+    private final Predicate<Runnable> diverted;
+    private final Queue<Runnable> queued = new ArrayDeque<>();
+    private int running;
+
+    /** @param diverted sees the task of each message from another node, and is true if it has taken that task over */
+    StageExecutor(String name, int concurrency, Predicate<Runnable> diverted) {
+        // The pool only lends threads: the limit and the queue are here, so that a task run in place counts too.
+        super(1, IDLE_SECONDS, TimeUnit.SECONDS, new SynchronousQueue<>(), new NamedThreadFactory(name));
+        setCorePoolSize(0);
+        setMaximumPoolSize(Integer.MAX_VALUE);
+        this.concurrency = concurrency;
+        this.diverted = diverted;
+    }
+
+    private enum Admission {
+        RUN,
+        QUEUED,
+        FULL
+    }
+
+    private synchronized Admission admit(Runnable task) {
+        if (running < concurrency) {
+            running++;
+            return Admission.RUN;
+        }
+        return queued.size() < MAX_QUEUED && queued.add(task) ? Admission.QUEUED : Admission.FULL;
+    }
+
+    /** The task that inherits the place of one that has ended. */
+    private synchronized @Nullable Runnable next() {
+        Runnable next = queued.poll();
+        if (next == null) {
+            running--;
+        }
+        return next;
+    }
+
+    private <T extends Runnable> T add(T task) {
+        switch (admit(task)) {
+            case RUN -> startWorker(task);
+            case FULL -> task.run();
+            case QUEUED -> {}
+        }
+        return task;
+    }
+
+    /** Cassandra's tasks report their own failures, and throw nothing. */
+    private void startWorker(Runnable first) {
+        super.execute(() -> {
+            for (Runnable task = first; task != null; task = next()) {
+                task.run();
+            }
+        });
+    }
+
+    @Override
+    public void maybeExecuteImmediately(Runnable work) {
+        Runnable task = TASKS.toExecute(work);
+        Admission admission = admit(task);
+        if (admission != Admission.QUEUED) {
+            task.run();
+        }
+        Runnable next = admission == Admission.RUN ? next() : null;
+        if (next != null) {
+            startWorker(next);
+        }
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        add(TASKS.toExecute(task));
+    }
+
+    @Override
+    public void execute(WithResources resources, Runnable task) {
+        if (!diverted.test(task)) {
+            add(TASKS.toExecute(resources, task));
+        }
+    }
+
+    @Override
+    public Future<?> submit(Runnable task) {
+        return add(TASKS.toSubmit(task));
+    }
+
+    @Override
+    public <T> Future<T> submit(Runnable task, T result) {
+        return add(TASKS.toSubmit(task, result));
+    }
+
+    @Override
+    public <T> Future<T> submit(Callable<T> task) {
+        return add(TASKS.toSubmit(task));
+    }
+
+    @Override
+    public Future<?> submit(WithResources resources, Runnable task) {
+        return add(TASKS.toSubmit(resources, task));
+    }
+
+    @Override
+    public <T> Future<T> submit(WithResources resources, Runnable task, T result) {
+        return add(TASKS.toSubmit(resources, task, result));
+    }
+
+    @Override
+    public <T> Future<T> submit(WithResources resources, Callable<T> task) {
+        return add(TASKS.toSubmit(resources, task));
+    }
+
+    @Override
+    public boolean inExecutor() {
+        throw new UnsupportedOperationException("as in the executor that this replaces");
+    }
+
+    @Override
+    public synchronized int getActiveTaskCount() {
+        return running;
+    }
+
+    @Override
+    public synchronized int getPendingTaskCount() {
+        return queued.size();
+    }
+}

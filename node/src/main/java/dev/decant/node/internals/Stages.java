@@ -1,0 +1,72 @@
+package dev.decant.node.internals;
+
+import java.lang.reflect.Field;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import org.apache.cassandra.concurrent.Stage;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.net.InboundMessageHandler;
+import org.apache.cassandra.net.Message;
+import org.apache.cassandra.net.Verb;
+import org.apache.cassandra.transport.Dispatcher;
+import org.apache.cassandra.utils.FBUtilities;
+import sun.misc.Unsafe;
+
+/** Puts a {@link StageExecutor} under each of the stages that requests pass through. */
+public final class Stages {
+    /** The task that handles a message of up to 64 KiB. A larger one is not parsed before its task runs. */
+    private static final Class<?> SMALL_MESSAGE_TASK =
+            FBUtilities.classForName(InboundMessageHandler.class.getName() + "$ProcessSmallMessage", "task");
+
+    private static final Field MESSAGE = FBUtilities.getProtectedField(SMALL_MESSAGE_TASK, "message");
+
+    private Stages() {}
+
+    /**
+     * Call it once Cassandra has read its configuration, and before it runs any task.
+     *
+     * @param divertsWrite gets each small write from another node on the event loop, with the task that handles it. If it
+     *     is true, it must run that task, and the message counts against the sender's limit until then.
+     */
+    public static void replaceExecutors(BiPredicate<Message<?>, Runnable> divertsWrite) {
+        replace(Stage.READ, DatabaseDescriptor.getConcurrentReaders(), task -> false);
+        replace(Stage.MUTATION, DatabaseDescriptor.getConcurrentWriters(), ifSmallMessage(divertsWrite));
+        replace(Stage.REQUEST_RESPONSE, FBUtilities.getAvailableProcessors(), ifSmallMessage(Stages::runsInPlace));
+        replaceCqlExecutor(new StageExecutor(
+                "Native-Transport-Requests", DatabaseDescriptor.getNativeTransportMaxThreads(), task -> false));
+    }
+
+    private static void replace(Stage stage, int concurrency, Predicate<Runnable> diverted) {
+        stage.unsafeSetExecutor(new StageExecutor(stage.jmxName, concurrency, diverted));
+    }
+
+    /** These answers only count toward a quorum and wake its thread, which is less work than handing them over. */
+    private static boolean runsInPlace(Message<?> answer, Runnable task) {
+        boolean isLight = answer.verb() == Verb.READ_RSP || answer.verb() == Verb.MUTATION_RSP;
+        if (isLight) {
+            Stage.IMMEDIATE.execute(task);
+        }
+        return isLight;
+    }
+
+    private static Predicate<Runnable> ifSmallMessage(BiPredicate<Message<?>, Runnable> diverts) {
+        return task -> SMALL_MESSAGE_TASK.isInstance(task) && diverts.test((Message<?>) read(MESSAGE, task), task);
+    }
+
+    /** The field is static and final, which reflection cannot write. No code that reads it has been compiled yet. */
+    private static void replaceCqlExecutor(StageExecutor executor) {
+        Unsafe unsafe = (Unsafe) read(FBUtilities.getProtectedField(Unsafe.class, "theUnsafe"), Unsafe.class);
+        Field field = FBUtilities.getProtectedField(Dispatcher.class, "requestExecutor");
+        // Reading it initializes the class, which would otherwise overwrite it later.
+        read(field, Dispatcher.class);
+        unsafe.putObjectVolatile(unsafe.staticFieldBase(field), unsafe.staticFieldOffset(field), executor);
+    }
+
+    static Object read(Field field, Object owner) {
+        try {
+            return field.get(owner);
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package dev.decant.node.internals;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StageExecutorTest {
+    private final StageExecutor executor = new StageExecutor("test", 1, task -> false);
+    private final CompletableFuture<Void> released = new CompletableFuture<>();
+    private final List<Thread> threads = new CopyOnWriteArrayList<>();
+
+    @Test
+    void aTaskThatRunsInPlaceCountsAndHandsItsPlaceOn() throws Exception {
+        CompletableFuture<Future<?>> waiting = new CompletableFuture<>();
+
+        executor.maybeExecuteImmediately(() -> {
+            threads.add(Thread.currentThread());
+            waiting.complete(executor.submit(() -> threads.add(Thread.currentThread())));
+            assertThat(executor.getPendingTaskCount()).isOne();
+            threads.add(Thread.currentThread());
+        });
+
+        waiting.get().get(10, SECONDS);
+        assertThat(threads).hasSize(3).startsWith(Thread.currentThread(), Thread.currentThread());
+        assertThat(threads.get(2)).isNotSameAs(Thread.currentThread());
+    }
+
+    @Test
+    void pastTheBoundTheCallerRunsItsTaskAndAShutdownLosesNone() throws InterruptedException {
+        AtomicInteger ran = new AtomicInteger();
+        executor.execute(released::join);
+        IntStream.range(0, StageExecutor.MAX_QUEUED).forEach(i -> executor.execute(ran::incrementAndGet));
+
+        executor.execute(() -> threads.add(Thread.currentThread()));
+
+        assertThat(threads).containsExactly(Thread.currentThread());
+        assertThat(ran).hasValue(0);
+        executor.shutdown();
+        released.complete(null);
+        assertThat(executor.awaitTermination(60, SECONDS)).isTrue();
+        assertThat(ran).hasValue(StageExecutor.MAX_QUEUED);
+    }
+}
