@@ -13,10 +13,12 @@ import dev.decant.node.compaction.Compactor;
 import dev.decant.node.hints.HintPacing;
 import dev.decant.node.integrity.DiskErrorHandler;
 import dev.decant.node.integrity.SSTableVerifier;
+import dev.decant.node.internals.GroupCommit;
 import dev.decant.node.internals.Overrides;
 import dev.decant.node.internals.PeerRequests;
 import dev.decant.node.internals.Stages;
 import dev.decant.node.reads.BoundedQueryHandler;
+import dev.decant.node.replication.CrossSiteWrites;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -70,17 +72,17 @@ final class EmbeddedCassandra extends CassandraDaemon {
         return daemon;
     }
 
-    /** Cassandra's first step. */
+    /** Cassandra's first step, before it starts the commit log. */
     @Override
     public void applyConfig() {
         super.applyConfig();
-        Stages.replaceExecutors((write, task) -> false);
+        GroupCommit.install();
     }
 
     /** Cassandra's last step before it reads the disk or listens. */
     @Override
     public void runStartupChecks() {
-        markRemoteWrites();
+        installWritePath();
         gate.shut();
         startRememberingPeersDisks();
         RunStatus.publish(gate);
@@ -117,9 +119,13 @@ final class EmbeddedCassandra extends CassandraDaemon {
         return requireNonNull(changes);
     }
 
-    private void markRemoteWrites() {
+    private void installWritePath() {
         try {
-            WriteHook.markWritesOf(Set.copyOf(PeerRequests.resolve(config.distant())));
+            Set<InetAddressAndPort> otherSites = Set.copyOf(PeerRequests.resolve(config.distant()));
+            WriteHook.markWritesOf(otherSites);
+            CrossSiteWrites crossSite = new CrossSiteWrites(otherSites);
+            crossSite.install();
+            Stages.replaceExecutors(crossSite::takes);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -32,6 +32,7 @@ class BackDoorsTest {
     enum BackDoor {
         REFLECTION(named("(java.lang.reflect|java.lang.invoke|sun.misc)\\..*|.*\\.getProtectedField\\(.*")),
         MESSAGING(named("org.apache.cassandra.net.(MessagingService.instance|Verb.handler|Message.(out|builder)).*")),
+        CLASS_IN_CASSANDRAS_PACKAGE(named("org.apache.cassandra.db.commitlog.SharedSyncService\\..*")),
         UNSAFE_METHOD(named("org.apache.cassandra[^(]*\\.\\w*[uU]nsafe\\w*\\(.*")),
         GLOBAL_SETTER(named(
                 "org.apache.cassandra[^(]*\\.(DatabaseDescriptor|Storage(Proxy|Service)|Keyspace|FileUtils).set.*")),

@@ -22,7 +22,6 @@ import org.apache.cassandra.db.rows.UnfilteredRowIteratorWithLowerBound;
 import org.apache.cassandra.io.sstable.SSTableReadsListener;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.locator.InetAddressAndPort;
-import org.apache.cassandra.net.Message;
 import org.apache.cassandra.net.Verb;
 import org.apache.cassandra.schema.TableId;
 import org.jspecify.annotations.Nullable;
@@ -57,16 +56,17 @@ public final class WriteHook implements StorageHook {
             // A write that a neighbour forwards is answered to its coordinator.
             boolean isRemote = WRITES.contains(message.verb()) && otherSites.contains(message.respondTo());
             if (isRemote) {
-                handleAsRemote(message);
+                asRemote(() -> MessageHooks.handle(message));
             }
             return !isRemote;
         });
     }
 
-    private static void handleAsRemote(Message<?> message) {
+    /** What this thread applies meanwhile is logged as another site's. */
+    public static void asRemote(Runnable writes) {
         SOURCE.set(Source.REMOTE_WRITE);
         try {
-            MessageHooks.handle(message);
+            writes.run();
         } finally {
             SOURCE.set(Source.LOCAL_WRITE);
         }

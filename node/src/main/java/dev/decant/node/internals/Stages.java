@@ -1,5 +1,7 @@
 package dev.decant.node.internals;
 
+import static org.jctools.util.UnsafeAccess.UNSAFE;
+
 import java.lang.reflect.Field;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -10,7 +12,6 @@ import org.apache.cassandra.net.Message;
 import org.apache.cassandra.net.Verb;
 import org.apache.cassandra.transport.Dispatcher;
 import org.apache.cassandra.utils.FBUtilities;
-import sun.misc.Unsafe;
 
 /** Puts a {@link StageExecutor} under each of the stages that requests pass through. */
 public final class Stages {
@@ -55,11 +56,10 @@ public final class Stages {
 
     /** The field is static and final, which reflection cannot write. No code that reads it has been compiled yet. */
     private static void replaceCqlExecutor(StageExecutor executor) {
-        Unsafe unsafe = (Unsafe) read(FBUtilities.getProtectedField(Unsafe.class, "theUnsafe"), Unsafe.class);
         Field field = FBUtilities.getProtectedField(Dispatcher.class, "requestExecutor");
         // Reading it initializes the class, which would otherwise overwrite it later.
         read(field, Dispatcher.class);
-        unsafe.putObjectVolatile(unsafe.staticFieldBase(field), unsafe.staticFieldOffset(field), executor);
+        UNSAFE.putObjectVolatile(UNSAFE.staticFieldBase(field), UNSAFE.staticFieldOffset(field), executor);
     }
 
     static Object read(Field field, Object owner) {

@@ -1,0 +1,117 @@
+package dev.decant.node.replication;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.decant.node.bulk.WriteHook;
+import dev.decant.node.internals.Envelope;
+import dev.decant.node.internals.GroupCommit;
+import dev.decant.node.internals.MessageHooks;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.apache.cassandra.concurrent.NamedThreadFactory;
+import org.apache.cassandra.concurrent.Stage;
+import org.apache.cassandra.db.Mutation;
+import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.net.Message;
+import org.apache.cassandra.net.Verb;
+import org.apache.cassandra.service.StorageService;
+
+/** A write waits in three batches: to leave its coordinator, to be applied on a replica, and to be acknowledged. */
+public final class CrossSiteWrites {
+    private static final Duration SEND_DELAY = Duration.ofMillis(25);
+    private static final Duration APPLY_DELAY = Duration.ofMillis(25);
+    /** An acknowledgement only spares the coordinator a hint, which it would write after four seconds. */
+    private static final Duration ACK_DELAY = Duration.ofMillis(200);
+
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+    /** The writes of the batch that this thread is applying, as they come through the inbound filters. */
+    private static final ThreadLocal<List<Message<?>>> ADMITTED = new ThreadLocal<>();
+
+    private final Set<InetAddressAndPort> otherSites;
+
+    /** Apart, so that a slow disk does not hold up what the node sends. */
+    private final ScheduledExecutorService sender =
+            Executors.newSingleThreadScheduledExecutor(new NamedThreadFactory("CrossSiteSend"));
+
+    private final ScheduledExecutorService appliers = Executors.newScheduledThreadPool(
+            Math.max(2, Runtime.getRuntime().availableProcessors() / 2), new NamedThreadFactory("CrossSiteApply"));
+
+    private final Batcher<Envelope> outgoing = new Batcher<>(sender, SEND_DELAY, CrossSiteWrites::send);
+    private final Batcher<Runnable> incoming = new Batcher<>(appliers, APPLY_DELAY, CrossSiteWrites::apply);
+    private final Batcher<Envelope> acks = new Batcher<>(sender, ACK_DELAY, Envelope::sendTogether);
+
+    public CrossSiteWrites(Set<InetAddressAndPort> otherSites) {
+        this.otherSites = otherSites;
+    }
+
+    /** Call it before any filter that may drop a write is added, so that those run first. */
+    public void install() {
+        MessageHooks.filterInbound(
+                message -> ADMITTED.get() == null || !ADMITTED.get().add(message));
+        MessageHooks.filterOutbound((message, to) -> !holds(message, to));
+        StorageService.instance.addPreShutdownHook(this::stop);
+    }
+
+    /** Whether the task that handles this message has been taken over. Cassandra bounds the bytes of those that wait. */
+    public boolean takes(Message<?> message, Runnable task) {
+        return message.verb() == Verb.MUTATION_REQ && otherSites.contains(message.respondTo()) && incoming.offer(task);
+    }
+
+    private boolean holds(Message<?> message, InetAddressAndPort to) {
+        boolean isWrite = message.verb() == Verb.MUTATION_REQ;
+        if (!(isWrite || message.verb() == Verb.MUTATION_RSP) || !otherSites.contains(to)) {
+            return false;
+        }
+        Envelope envelope = new Envelope(message, to);
+        return envelope.canShareAFrame() && (isWrite ? outgoing : acks).offer(envelope);
+    }
+
+    /** Cassandra draws a replica of each site to forward each write. Here a batch goes to as few as it can. */
+    private static void send(List<Envelope> writes) {
+        Set<InetAddressAndPort> forwarders = new LinkedHashSet<>();
+        List<Envelope> routed = new ArrayList<>();
+        for (Envelope write : writes) {
+            Envelope envelope = write.forwardedByAnyOf(forwarders);
+            forwarders.add(envelope.to());
+            routed.add(envelope);
+        }
+        Envelope.sendTogether(routed);
+    }
+
+    /** If it fails, none is acknowledged, and their coordinators keep hints. */
+    private static void apply(List<Runnable> tasks) {
+        List<Message<?>> writes = admit(tasks);
+        Envelope.sendTogether(writes.stream()
+                .flatMap(write -> Envelope.forwardsOf(write).stream())
+                .toList());
+        WriteHook.asRemote(() -> GroupCommit.apply(
+                writes.stream().map(write -> (Mutation) write.payload).toList()));
+        writes.forEach(write -> new Envelope(write.emptyResponse(), write.respondTo()).send());
+    }
+
+    /** Cassandra's tasks drop what has expired, and pass the rest through the filters. */
+    private static List<Message<?>> admit(List<Runnable> tasks) {
+        List<Message<?>> writes = new ArrayList<>();
+        ADMITTED.set(writes);
+        try {
+            tasks.forEach(Stage.IMMEDIATE::execute);
+        } finally {
+            ADMITTED.remove();
+        }
+        return writes;
+    }
+
+    /** Cassandra is about to close its connections and flush for the last time. Later writes take its own path. */
+    private void stop() {
+        incoming.close();
+        outgoing.close();
+        acks.close();
+        MoreExecutors.shutdownAndAwaitTermination(appliers, STOP_TIMEOUT);
+        MoreExecutors.shutdownAndAwaitTermination(sender, STOP_TIMEOUT);
+    }
+}
