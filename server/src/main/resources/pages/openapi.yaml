@@ -522,31 +522,59 @@ paths:
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
-  /v1/pace:
+  /v1/background:
     get:
       tags: [Batches]
-      operationId: getPace
-      summary: Show the cap on copying
+      operationId: getBackground
+      summary: Show the limits on background work
       x-role: reader
       responses:
         "200":
-          description: The cap.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Pace"}}}
+          description: The limits, and this site's hold.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Background"}}}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
     put:
       tags: [Batches]
-      operationId: setPace
-      summary: Cap all copying in each site
+      operationId: setBackground
+      summary: Replace the limits on background work, in every site
+      description: A limit that is left out is lifted. `409 cannot-finish` if `finishWithin` finds no running batch, or needs more than the greatest rate.
       x-role: operator
       requestBody:
         content:
           application/json:
-            schema: {$ref: "#/components/schemas/Pace"}
+            schema:
+              type: object
+              properties:
+                minBytesPerSecond: {type: [integer, "null"], description: "Moves copy and verify at least this fast in each site, whatever clients see."}
+                maxBytesPerSecond: {type: [integer, "null"]}
+                nodeSharePercent: {type: [integer, "null"], description: "Of each storage node's cores, in place of what the node would choose. 100 lifts the budget."}
+                finishWithin: {type: [string, "null"], description: A duration. Sets the least rate to what the running batches need.}
       responses:
         "200":
-          description: The cap.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Pace"}}}
+          description: The limits, and this site's hold.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Background"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/background/hold:
+    post:
+      tags: [Batches]
+      operationId: holdBackground
+      summary: Hold this site's background work
+      description: >-
+        Within a second, and for so long, the answering server's site does no copying, comparing, repairing, compacting or
+        reclaiming, and sends no hints. No move enters `mirroring`; those already there go on to `promoted`. Flushes and a
+        node's catching up go on too. A later call replaces it, so `0s` ends it.
+      x-role: operator
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [for], properties: {for: {type: string, description: A duration of at most 10m., examples: [8s]}}}
+      responses:
+        "200":
+          description: The limits, and this site's hold.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Background"}}}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
@@ -977,9 +1005,13 @@ components:
         moves:
           type: array
           items: {type: object, properties: {line: {type: integer}, table: {type: string}, from: {$ref: "#/components/schemas/Shape"}, to: {$ref: "#/components/schemas/Shape"}, bytes: {type: integer}}}
-    Pace:
+    Background:
       type: object
-      properties: {maxBytesPerSecond: {type: [integer, "null"], description: Null for no cap.}}
+      properties:
+        minBytesPerSecond: {type: [integer, "null"]}
+        maxBytesPerSecond: {type: [integer, "null"]}
+        nodeSharePercent: {type: [integer, "null"]}
+        heldForMillis: {type: integer, description: What is left of this site's hold.}
     Placement:
       type: object
       required: [name, ring, state, tables, bytes, usedBytes, freeBytes]
@@ -1033,6 +1065,7 @@ components:
         - {const: move-in-progress, title: "409", description: Another move of the table is not promoted yet.}
         - {const: move-superseded, title: "409", description: A later order has taken over.}
         - {const: old-copy-expired, title: "409", description: It is too late to roll back. Start a new move.}
+        - {const: cannot-finish, title: "409", description: "No batch is running, or the time asked for needs more than the greatest rate."}
         - {const: batch-exists, title: "409", description: A batch of that name has other moves.}
         - {const: no-destination, title: "409", description: No placement can take the tables.}
         - {const: placement-exists, title: "409", description: The name stands for another ring or profile.}

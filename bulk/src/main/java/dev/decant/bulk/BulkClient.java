@@ -5,15 +5,20 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 import dev.decant.bulk.BulkNode.Load;
 import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.bulk.wire.BadChecksum;
+import dev.decant.bulk.wire.CallPriority;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.bulk.wire.RpcClient;
 import dev.decant.bulk.wire.RpcCredentials;
 import dev.decant.bulk.wire.RpcThreads;
+import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.BulkTransfer;
 import dev.decant.protocol.port.ChangeLog;
+import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +34,11 @@ import java.util.function.Supplier;
 
 /** The {@link BulkTransfer} port, over the service in this site's storage nodes. Calls block on threads of their own. */
 public final class BulkClient implements BulkTransfer, AutoCloseable {
-    private static final int MAX_CALLS = 64;
+    private static final int MAX_CALLS = 256;
 
     private final Executor loop;
     private final Function<String, Optional<BulkRingConfig>> placements;
+    private final List<String> ringNames;
     private final Runnable beforeCall;
     private final Map<RpcCredentials, RpcClient> dialers = new ConcurrentHashMap<>();
     private final Map<RpcClient, NodeConnections> connections = new ConcurrentHashMap<>();
@@ -40,14 +46,22 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
     private final ExecutorService calls = RpcThreads.pool(MAX_CALLS, RpcThreads.named("bulk"));
 
     /** Bounded all the same: each call has at most one thread here for each node that it talks to. */
-    private final ExecutorService fanOut = Executors.newCachedThreadPool(RpcThreads.named("bulk-node"));
+    private final ExecutorService nodeCalls = Executors.newCachedThreadPool(RpcThreads.named("bulk-node"));
+
+    private final Executor fanOut = CallPriority.inheritedBy(nodeCalls);
 
     /**
      * @param loop where futures complete
      * @param placements how to reach a placement, if its ring has the service. Any thread may ask
+     * @param ringNames those whose nodes {@link #follow} tells
      * @param beforeCall runs before each call to a node, and cuts this process off from them by throwing
      */
-    public BulkClient(Executor loop, Function<String, Optional<BulkRingConfig>> placements, Runnable beforeCall) {
+    public BulkClient(
+            Executor loop,
+            Function<String, Optional<BulkRingConfig>> placements,
+            List<String> ringNames,
+            Runnable beforeCall) {
+        this.ringNames = ringNames;
         this.loop = loop;
         this.placements = placements;
         this.beforeCall = beforeCall;
@@ -64,8 +78,8 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Chunk> load(Storage from, Storage to, HashRange range, long bytes) {
-        return call(() -> {
+    public CompletableFuture<Chunk> load(Storage from, Storage to, HashRange range, long bytes, WorkPriority priority) {
+        return call(priority, () -> {
             ChunkPlan chunk = ChunkPlan.ofLoad(locate(from, range), locate(to, range), range, bytes);
             LoadPlan plan = new LoadPlan(chunk);
             List<CompletableFuture<Tally>> loads = plan.loads().stream()
@@ -87,8 +101,9 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Chunk> compare(Storage from, Storage to, HashRange range, long bytes) {
-        return call(() -> {
+    public CompletableFuture<Chunk> compare(
+            Storage from, Storage to, HashRange range, long bytes, WorkPriority priority) {
+        return call(priority, () -> {
             ChunkPlan reach = ChunkPlan.ofComparison(locate(from, range), locate(to, range), range, bytes);
             Chunk chunk = new DigestComparison(reach).run();
             // A quorum of the replicas that were proves nothing about the replicas that are.
@@ -149,6 +164,29 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Void> admit(WorkPriority priority, Storage storage, long hash, long rows, long bytes) {
+        return call(priority, () -> {
+            HashRange range = new HashRange(hash, hash + 1);
+            ReplicaReader replicas = locate(storage, range);
+            return replicas.nodes().askAny(replicas.holders(range).replicas(), node -> {
+                node.admit(rows, bytes);
+                return null;
+            });
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<NodeLoad>> follow(BackgroundPolicy policy) {
+        return Async.map(
+                        ringNames.stream().filter(this::serves).toList(),
+                        name -> call(() -> ring(name)
+                                        .askAll(node -> node.follow(policy))
+                                        .given())
+                                .exceptionally(away -> List.of()))
+                .thenApply(rings -> rings.stream().flatMap(List::stream).toList());
+    }
+
+    @Override
     public CompletableFuture<Disk> disk(String placement) {
         return call(() -> {
             RingTopology ring = ring(placement);
@@ -205,11 +243,16 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
     }
 
     <T> CompletableFuture<T> call(Supplier<T> work) {
+        return call(WorkPriority.MOVE, work);
+    }
+
+    <T> CompletableFuture<T> call(WorkPriority priority, Supplier<T> work) {
         CompletableFuture<T> result = new CompletableFuture<>();
         Consumer<RuntimeException> fail = e -> loop.execute(() -> result.completeExceptionally(forThePort(e)));
         try {
             calls.execute(() -> {
                 try {
+                    CallPriority.set(priority);
                     T value = work.get();
                     loop.execute(() -> result.complete(value));
                 } catch (RuntimeException e) {
@@ -232,7 +275,7 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
     @Override
     public void close() {
         calls.shutdownNow();
-        fanOut.shutdownNow();
+        nodeCalls.shutdownNow();
         dialers.values().forEach(RpcClient::close);
     }
 }

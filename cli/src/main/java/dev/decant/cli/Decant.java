@@ -7,6 +7,7 @@ import dev.decant.cli.terminal.FailureMessages;
 import dev.decant.cli.terminal.Units;
 import dev.decant.cli.verb.ApplyVerb;
 import dev.decant.cli.verb.AuditLogVerb;
+import dev.decant.cli.verb.BackgroundVerbs;
 import dev.decant.cli.verb.BackupVerb;
 import dev.decant.cli.verb.BatchVerbs;
 import dev.decant.cli.verb.DocVerbs;
@@ -56,6 +57,7 @@ public final class Decant {
             ApplyVerb.class,
             BatchVerbs.class,
             PlacementVerbs.class,
+            BackgroundVerbs.class,
             NodeVerbs.class,
             RepairVerbs.class,
             BackupVerb.class,

@@ -1,6 +1,5 @@
 package dev.decant.cli;
 
-import dev.decant.mover.pacing.LatencyHistogram;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.row.HashRange;
@@ -46,8 +45,7 @@ final class SampleValues {
             Map.entry(OrderRank.class, name -> RANK),
             Map.entry(Fact.class, name -> new Fact.Released(RANK)),
             Map.entry(Storage.class, name -> RANK.newStorage(name, 16)),
-            Map.entry(HashRange.class, name -> new HashRange(1, 1 + numberOf(name))),
-            Map.entry(LatencyHistogram.class, name -> new LatencyHistogram()));
+            Map.entry(HashRange.class, name -> new HashRange(1, 1 + numberOf(name))));
 
     private SampleValues() {}
 

@@ -19,7 +19,7 @@ class UsageTest {
             table create reviews                                  | --placement
             move start reviews                                    | give --placement, --shards or both
             move start reviews --shards 4 --retain soon           | not a duration such as
-            batch pace fast                                       | not a rate such as
+            background set --max-rate fast                        | not a rate such as
             table list --url localhost                            | is not a URL
             table list --dir /nowhere                             | decant cluster up --dir /nowhere
             apply /nowhere.plan --url http://127.0.0.1:1 --token t     | no such file: /nowhere.plan

@@ -16,9 +16,6 @@ public final class Batches {
 
     public record PlannedMove(int line, String table, Shape from, Shape to, long bytes) {}
 
-    /** The operator's cap on all copying in each site; null for none. */
-    public record Pace(@Nullable Long maxBytesPerSecond) {}
-
     private record Goal(
             String kind,
             @Nullable String placement,
@@ -79,14 +76,6 @@ public final class Batches {
     /** Stops the moves that are not promoted yet. The others stay. */
     public Call<Batch> cancel(String name) {
         return transport.call(Request.post("batches", name, "cancel"), Batch.class);
-    }
-
-    public Call<Pace> pace() {
-        return transport.call(Request.get("pace"), Pace.class);
-    }
-
-    public Call<Pace> setPace(Pace pace) {
-        return transport.call(Request.put("pace").body(pace), Pace.class);
     }
 
     private Call<Proposal> propose(Goal goal) {

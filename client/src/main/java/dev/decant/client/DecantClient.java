@@ -59,6 +59,10 @@ public final class DecantClient {
         return new Moves(transport);
     }
 
+    public Background background() {
+        return new Background(transport);
+    }
+
     public Repairs repairs() {
         return new Repairs(transport);
     }

@@ -3,6 +3,7 @@ package dev.decant.server;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.api.AuditRoutes;
+import dev.decant.server.api.BackgroundRoutes;
 import dev.decant.server.api.BatchRoutes;
 import dev.decant.server.api.BodyParser;
 import dev.decant.server.api.DocumentRoutes;
@@ -51,6 +52,7 @@ final class ApiServer implements ProcessRole {
                 new MoveRoutes(role.moves()),
                 new PlanRoutes(role.plans()),
                 new BatchRoutes(role.batches(), role.plans()),
+                new BackgroundRoutes(role.background(), role.batches()),
                 new PlacementRoutes(role.plans(), components.keyspaces()),
                 new RepairRoutes(role.repairs()),
                 new TokenRoutes(components.authorizer().tokens()),

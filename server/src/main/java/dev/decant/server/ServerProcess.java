@@ -124,6 +124,7 @@ public final class ServerProcess {
         BulkClient bulk = new BulkClient(
                 loop,
                 placement -> config.bulk() ? store.bulkRing(placement) : Optional.empty(),
+                List.copyOf(config.storage().rings().keySet()),
                 environment.beforeBulkCall());
         UdpWakeupChannel wakeup = new UdpWakeupChannel(loop, resolve(config.advertisedHost()));
         Ports ports = new Ports(

@@ -4,7 +4,6 @@ import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
 import dev.decant.client.Batch;
 import dev.decant.client.Batches;
-import dev.decant.client.Batches.Pace;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -13,8 +12,7 @@ import picocli.CommandLine.Parameters;
 
                 Examples:
                   decant batch list
-                  decant batch watch archive-20270104-1200
-                  decant batch pace 50MB/s""")
+                  decant batch watch archive-20270104-1200""")
 public final class BatchVerbs {
     @Command(aliases = "ls", description = "List batches, newest first.")
     void list(@Mixin CommandSession session) {
@@ -63,20 +61,6 @@ public final class BatchVerbs {
         }
     }
 
-    @Command(description = "Show or set a cap on all copying in each site. Below it, the rate adapts to clients.")
-    void pace(
-            @Parameters(paramLabel = "RATE", arity = "0..1", description = "Such as 50MB/s, or 'off'.") String rate,
-            @Mixin ChangeSession change) {
-        if (rate == null) {
-            change.show(batches(change).pace().execute(), BatchVerbs::describe);
-            return;
-        }
-        var pace = new Pace(rate.equals("off") ? null : Units.parseRate(rate));
-        if (change.proceedsTo("copy with " + describe(pace))) {
-            change.show(batches(change).setPace(pace).execute(), BatchVerbs::describe);
-        }
-    }
-
     static void report(CommandSession session, ProgressWatcher.IfAsked watch, Batch batch) {
         if (watch.isAsked()) {
             followToSuccess(session, watch, batch.name());
@@ -101,12 +85,6 @@ public final class BatchVerbs {
     private static String unfinishedMoves(CommandSession session, String name) {
         Batch.Counts moves = batches(session).get(name).execute().moves();
         return Units.count(moves.waiting() + moves.moving(), "unfinished move") + " of " + name;
-    }
-
-    private static String describe(Pace pace) {
-        return pace.maxBytesPerSecond() == null
-                ? "no cap"
-                : "a cap of " + Units.bytes(pace.maxBytesPerSecond()) + "/s in each site";
     }
 
     private static Batches batches(CommandSession session) {

@@ -25,7 +25,7 @@ final class LeaseHolders implements AutoCloseable {
     private final LocalCluster cluster;
     private final List<SiteStore> sites;
     private int holders;
-    private final BulkClient noBulk = new BulkClient(Runnable::run, placement -> Optional.empty(), () -> {});
+    private final BulkClient noBulk = new BulkClient(Runnable::run, placement -> Optional.empty(), List.of(), () -> {});
 
     LeaseHolders(LocalCluster cluster) {
         this.cluster = cluster;

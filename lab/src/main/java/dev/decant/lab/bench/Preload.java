@@ -143,6 +143,7 @@ final class Preload {
                 .map(site -> new BulkClient(
                         Runnable::run,
                         name -> Testbed.bulkRing(name.equals(staging.fullName(STAGING)) ? staging : site, name),
+                        List.of(),
                         () -> {}))
                 .toList();
         List<Delivery> deliveries = new ArrayList<>();

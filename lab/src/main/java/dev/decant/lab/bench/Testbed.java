@@ -113,7 +113,7 @@ final class Testbed implements AutoCloseable {
     }
 
     private static CompletableFuture<Void> quiesce(StoreConfig site) {
-        BulkClient nodes = new BulkClient(Runnable::run, name -> bulkRing(site, name), () -> {});
+        BulkClient nodes = new BulkClient(Runnable::run, name -> bulkRing(site, name), List.of(), () -> {});
         return CompletableFuture.allOf(site.placements().keySet().stream()
                         .map(site::fullName)
                         .map(nodes::quiesce)

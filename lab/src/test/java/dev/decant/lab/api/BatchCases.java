@@ -35,14 +35,14 @@ abstract class BatchCases {
         api.put("/v1/placements/annex", "{'ring':'hot'}").expect(202);
 
         String plan = "batch in\nguest-1 placement=annex retain=0s\nguest-2 placement=annex retain=0s";
-        api.put("/v1/pace", "{'maxBytesPerSecond':1}").expect(200);
+        api.put("/v1/background", "{'maxBytesPerSecond':1}").expect(200);
         apply(api, plan).expect(202);
         apply(sites.last(), plan).expect(202);
         sites.last().post("/v1/batches/in/pause", "").expect(202);
         List<ClusterProcess> movers =
                 cluster.processes(ClusterProcess.Role.MOVER, cluster.sites().get(0));
         movers.forEach(mover -> cluster.kill(mover.name()));
-        api.put("/v1/pace", "{'maxBytesPerSecond':null}").expect(200);
+        api.put("/v1/background", "{'maxBytesPerSecond':null}").expect(200);
         api.post("/v1/batches/in/resume", "").expect(202);
         movers.forEach(mover -> cluster.start(mover.name()));
         movers.forEach(mover -> cluster.awaitReady(mover.name()));
@@ -73,7 +73,7 @@ abstract class BatchCases {
         api.get("/v1/batches/none").expect(404, "batch-not-found");
         api.post("/v1/plans", "{'kind':'archive'}").expect(400, "invalid-body");
         api.post("/v1/plans", "{'kind':'drain','placement':'none'}").expect(400, "invalid-placement");
-        api.put("/v1/pace", "{'maxBytesPerSecond':0}").expect(400, "invalid-body");
+        api.put("/v1/background", "{'maxBytesPerSecond':0}").expect(400, "invalid-body");
         api.put("/v1/placements/x", "{'ring':'unknown'}").expect(400, "invalid-placement");
         api.put("/v1/placements/catalog", "{'ring':'hot'}").expect(400, "invalid-placement");
         api.put("/v1/placements/cold", "{'ring':'hot','profile':'hot'}").expect(409, "placement-exists");

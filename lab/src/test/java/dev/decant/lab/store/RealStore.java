@@ -60,7 +60,7 @@ final class RealStore implements Subject, AutoCloseable {
             CassandraStore store =
                     CassandraStore.open(config(site), loop, new DriverNetwork(loop.netty(), channel -> {}));
             stores.add(store);
-            BulkClient bulk = new BulkClient(loop, store::bulkRing, () -> {});
+            BulkClient bulk = new BulkClient(loop, store::bulkRing, List.of(), () -> {});
             bulks.add(bulk);
             ports.add(new Ports(loop, store.metadata(), store.rows(), bulk, bulk.changeLog(), null, null));
         }

@@ -45,35 +45,21 @@ public interface Limits extends ProtocolLimits {
         return 100;
     }
 
-    // Pace. A byte counts once when it is copied, and again when it is swept.
+    // Pace
 
-    /** The steps of a move until its promotion weigh on clients about as much as this many bytes, and so does a purge. */
-    default long bytesWorthSteps() {
-        return 1 << 20;
+    /** One mover's rate toward a ring whose nodes are not Decant's, and so keep no budget. */
+    default long plainRingBytesPerSecond() {
+        return 8 << 20;
     }
 
-    /** By how much a copy may raise clients' 99th percentile. */
-    default double tolerableSlowdown() {
-        return 1.15;
+    /** How often a mover reads operators' holds and limits. */
+    default Duration holdPoll() {
+        return Duration.ofMillis(250);
     }
 
-    /** A site's rate before its movers have heard what clients make of it. */
-    default long firstBytesPerSecond() {
-        return 32 << 20;
-    }
-
-    /** Clients may be slow for reasons of their own, and a move must end all the same. */
-    default long leastBytesPerSecond() {
-        return 12 << 20;
-    }
-
-    default long mostBytesPerSecond() {
-        return 64L << 30;
-    }
-
-    /** How often a long copy takes a break of a few seconds, to hear what clients see without it. */
-    default Duration listenEvery() {
-        return Duration.ofMinutes(3);
+    /** How often it repeats them to the storage nodes, and hears how busy those are. */
+    default Duration nodePoll() {
+        return Duration.ofSeconds(5);
     }
 
     // Movers
@@ -85,7 +71,7 @@ public interface Limits extends ProtocolLimits {
 
     /** Moves toward one ring that one mover lets out of the queue. This also caps the tables on two storages. */
     default int movesAtOnce() {
-        return 1024;
+        return 256;
     }
 
     /** The same for large tables, which queue apart. */
@@ -192,7 +178,7 @@ public interface Limits extends ProtocolLimits {
         return Duration.ofSeconds(2);
     }
 
-    /** How often a process reads the placements, and a mover the operator's cap. */
+    /** How often a process reads the placements. */
     default Duration placementPoll() {
         return Duration.ofSeconds(5);
     }

@@ -4,7 +4,7 @@ import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.copy.Checkpoints.Checkpoint;
 import dev.decant.mover.membership.MoverMembership;
-import dev.decant.mover.pacing.Pace;
+import dev.decant.mover.pacing.Pacer;
 import dev.decant.protocol.catalog.CopyTotals;
 import dev.decant.protocol.move.Copier;
 import dev.decant.protocol.move.RangePass;
@@ -25,7 +25,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -34,7 +33,6 @@ import java.util.stream.IntStream;
  */
 public final class PassRunner implements Copier {
     private static final int MAX_SLICES = 1024;
-    private static final long UNKNOWN = -1;
     /** What a key that is looked up by itself counts as, in the pace. */
     private static final long KEY_BYTES = 1024;
     /** Statements about single keys spend their time on the way, mostly to other sites. */
@@ -43,18 +41,18 @@ public final class PassRunner implements Copier {
     private final Ports ports;
     private final Limits limits;
     private final MoverMembership membership;
-    private final Pace pace;
+    private final Pacer pacer;
     private final Checkpoints checkpoints;
     private final KeyCopier keys;
     private final ConcurrencyLimiter lookUps = new ConcurrencyLimiter(() -> LOOK_UPS_AT_ONCE);
     private final Set<RangePass> helped = new HashSet<>();
     private long copiedBytes;
 
-    public PassRunner(Ports ports, Settings settings, MoverMembership membership, Pace pace) {
+    public PassRunner(Ports ports, Settings settings, MoverMembership membership, Pacer pacer) {
         this.ports = ports;
         this.limits = settings.limits();
         this.membership = membership;
-        this.pace = pace;
+        this.pacer = pacer;
         this.checkpoints = new Checkpoints(ports, settings);
         this.keys = new KeyCopier(ports, limits);
     }
@@ -71,20 +69,28 @@ public final class PassRunner implements Copier {
 
     @Override
     public CompletableFuture<Void> sweep(Storage from, Storage to, List<Long> hashes) {
-        return paced(keys.group(hashes, from, to), group -> keys.sweep(from, to, group));
+        return paced(from, keys.group(hashes, from, to), group -> keys.sweep(from, to, group));
     }
 
     @Override
     public CompletableFuture<Void> settle(Storage storage, List<Long> hashes) {
-        return paced(keys.group(hashes, storage, storage), group -> keys.settle(storage, group));
+        return paced(storage, keys.group(hashes, storage, storage), group -> keys.settle(storage, group));
     }
 
-    private CompletableFuture<Void> paced(List<List<Long>> groups, Function<List<Long>, CompletableFuture<Void>> work) {
-        return Async.forEach(
-                groups,
-                LOOK_UPS_AT_ONCE,
-                group -> pace.pay(() -> group.size() * KEY_BYTES)
-                        .thenCompose(paid -> lookUps.pass(() -> work.apply(group))));
+    /** Many small groups are admitted together, as asking costs about as much as a statement. */
+    private CompletableFuture<Void> paced(
+            Storage storage, List<List<Long>> groups, Function<List<Long>, CompletableFuture<Void>> work) {
+        List<CompletableFuture<Void>> admitted = new ArrayList<>();
+        int[] paidFor = {0};
+        return Async.forEach(groups, LOOK_UPS_AT_ONCE, group -> {
+            if (paidFor[0] < group.size()) {
+                paidFor[0] += limits.keysPerLookUp();
+                long keys = Math.min(limits.keysPerLookUp(), (long) group.size() * groups.size());
+                admitted.add(pacer.admit(storage, group.get(0), keys, keys * KEY_BYTES));
+            }
+            paidFor[0] -= group.size();
+            return admitted.get(admitted.size() - 1).thenCompose(paid -> lookUps.pass(() -> work.apply(group)));
+        });
     }
 
     /** Does this mover's slices of the passes that others offer. */
@@ -102,17 +108,17 @@ public final class PassRunner implements Copier {
 
     @Override
     public Optional<String> obstacle() {
-        return pace.isThrottling() ? Optional.of("its turn: the copy is throttled") : Optional.empty();
+        return pacer.obstacle();
     }
 
     private CompletableFuture<CopyTotals> begin(RangePass pass, BooleanSupplier wanted) {
-        RangeCopier rangeCopier = new RangeCopier(ports, limits, pass);
+        RangeCopier rangeCopier = new RangeCopier(ports, limits, pacer, pass);
         Checkpoint[] at = {checkpoints.start(pass, 1, 0)};
         BooleanSupplier tooEarlyToTell =
                 () -> at[0].next() < pass.range().to() && at[0].tally().bytes() < limits.pageBytes();
         return Async.repeatWhile(
                         tooEarlyToTell,
-                        () -> advance(rangeCopier, at[0], pass.range(), UNKNOWN, wanted)
+                        () -> advance(rangeCopier, at[0], pass.range(), true, wanted)
                                 .thenAccept(next -> at[0] = next))
                 .thenCompose(sampled -> at[0].next() == pass.range().to()
                         ? CompletableFuture.completedFuture(at[0].tally())
@@ -153,7 +159,7 @@ public final class PassRunner implements Copier {
         CopyTotals[] total = {CopyTotals.NONE};
         return Async.forEach(
                         order,
-                        pace.lanes(),
+                        limits.lanes(),
                         index -> runSlice(pass, slices, index, wanted)
                                 .thenAccept(tally -> total[0] = total[0].plus(tally)))
                 .whenComplete((ended, failure) -> membership.withdraw(pass))
@@ -166,7 +172,7 @@ public final class PassRunner implements Copier {
         checkpoints
                 .slicesOf(pass)
                 .thenCompose(begun -> begun.map(slices -> Async.forEach(
-                                own(pass, slices), pace.lanes(), index -> runSlice(pass, slices, index, wanted)))
+                                own(pass, slices), limits.lanes(), index -> runSlice(pass, slices, index, wanted)))
                         .orElse(Async.done()))
                 .exceptionally(failure -> {
                     PeriodicTask.reportIfBug(ports, pass.subject(), failure);
@@ -176,12 +182,12 @@ public final class PassRunner implements Copier {
 
     private CompletableFuture<CopyTotals> runSlice(RangePass pass, int slices, int index, BooleanSupplier wanted) {
         HashRange slice = pass.slice(index, slices);
-        RangeCopier rangeCopier = new RangeCopier(ports, limits, pass);
+        RangeCopier rangeCopier = new RangeCopier(ports, limits, pacer, pass);
         return checkpoints.of(pass, slices, index).thenCompose(start -> {
             Checkpoint[] at = {start};
             return Async.repeatWhile(
                             () -> at[0].next() < slice.to(),
-                            () -> advance(rangeCopier, at[0], slice, sizeOf(slices, at[0].tally()), wanted)
+                            () -> advance(rangeCopier, at[0], slice, false, wanted)
                                     .thenCompose(next -> {
                                         at[0] = next;
                                         return Async.bestEffort(checkpoints.save(pass, next));
@@ -190,22 +196,19 @@ public final class PassRunner implements Copier {
         });
     }
 
-    /** @param tableBytes about how large the table is. One that is being copied has its sweep still before it */
     private CompletableFuture<Checkpoint> advance(
-            RangeCopier rangeCopier, Checkpoint at, HashRange range, long tableBytes, BooleanSupplier wanted) {
+            RangeCopier rangeCopier, Checkpoint at, HashRange range, boolean isFirst, BooleanSupplier wanted) {
         HashRange rest = range.startingAt(at.next());
-        long reach = Math.min(
-                rangeCopier.reach(tableBytes == UNKNOWN), Math.max(limits.firstChunkBytes(), pace.mostBytesAtOnce()));
+        long reach = Math.min(rangeCopier.reach(isFirst), Math.max(limits.firstChunkBytes(), pacer.mostBytesAtOnce()));
         CopyTotals soFar = at.tally();
         long expected = soFar.covered() == 0
                 ? reach
                 : (long) Math.min((double) reach, soFar.bytes() * rest.fraction() / soFar.covered());
         CompletableFuture<Chunk> chunk = new CompletableFuture<>();
-        Supplier<CompletableFuture<Chunk>> next =
-                () -> endIfUnwanted(chunk, wanted) ? chunk : rangeCopier.next(rest, reach);
-        (tableBytes == UNKNOWN
-                        ? pace.runSmall(expected, next)
-                        : pace.runLarge(rangeCopier.copies() ? 2 * tableBytes : tableBytes, expected, next))
+        pacer.run(
+                        isFirst,
+                        expected,
+                        priority -> endIfUnwanted(chunk, wanted) ? chunk : rangeCopier.next(rest, reach, priority))
                 .whenComplete((done, failure) -> {
                     if (failure == null) {
                         chunk.complete(done);
@@ -224,10 +227,6 @@ public final class PassRunner implements Copier {
                     new CopyTotals(
                             done.rows(), done.bytes(), rest.endingAt(done.end()).fraction()));
         });
-    }
-
-    private long sizeOf(int slices, CopyTotals ofOne) {
-        return ofOne.covered() == 0 ? slices * limits.sliceBytes() : (long) (ofOne.bytes() / ofOne.covered());
     }
 
     /** A cancel must not wait for a throttled chunk to get its turn. */

@@ -1,11 +1,13 @@
 package dev.decant.mover.copy;
 
 import dev.decant.mover.config.Limits;
+import dev.decant.mover.pacing.Pacer;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.move.RangePass;
 import dev.decant.protocol.port.BulkTransfer.Chunk;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.CorruptRow;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
@@ -29,12 +31,14 @@ final class RangeCopier {
 
     private final Ports ports;
     private final Limits limits;
+    private final Pacer pacer;
     private final RangePass pass;
     private final AdaptivePageSize size;
     private final KeyCopier keys;
     private int pagesWithoutBulk;
 
-    RangeCopier(Ports ports, Limits limits, RangePass pass) {
+    RangeCopier(Ports ports, Limits limits, Pacer pacer, RangePass pass) {
+        this.pacer = pacer;
         this.ports = ports;
         this.limits = limits;
         this.pass = pass;
@@ -63,45 +67,51 @@ final class RangeCopier {
         return pass.kind() == RangePass.Kind.LOAD || pass.kind() == RangePass.Kind.COPY;
     }
 
-    CompletableFuture<Chunk> next(HashRange rest, long reach) {
-        boolean bulk = usesBulk();
+    CompletableFuture<Chunk> next(HashRange rest, long reach, WorkPriority priority) {
+        if (usesBulk()) {
+            return pass.kind() == RangePass.Kind.LOAD ? load(rest, reach, priority) : compare(rest, reach, priority);
+        }
         pagesWithoutBulk--;
-        return switch (pass.kind()) {
-            case LOAD -> bulk ? load(rest, reach) : copyPage(rest);
-            case COPY -> copyPage(rest);
-            case SWEEP -> bulk ? compare(rest, reach) : sweepPage(rest);
-            case SETTLE ->
-                size.read(rows -> ports.rows().settle(pass.from(), rest, rows)).thenApply(RangeCopier::chunkOf);
-        };
+        CompletableFuture<Chunk> page =
+                switch (pass.kind()) {
+                    case LOAD, COPY -> copyPage(rest);
+                    case SWEEP -> sweepPage(rest);
+                    case SETTLE ->
+                        size.read(rows -> ports.rows().settle(pass.from(), rest, rows))
+                                .thenApply(RangeCopier::chunkOf);
+                };
+        return page.thenCompose(done -> pacer.awaitRoom(priority, pass.from(), rest.from(), done.rows(), done.bytes())
+                .thenApply(paid -> done));
     }
 
     /**
      * A load reads one replica, and a quorum may well have the row intact. But a load that is refused, as by a full
      * destination, must not come in through CQL instead.
      */
-    private CompletableFuture<Chunk> load(HashRange rest, long reach) {
+    private CompletableFuture<Chunk> load(HashRange rest, long reach, WorkPriority priority) {
         return ports.bulk()
-                .load(pass.from(), pass.to(), rest, reach)
+                .load(pass.from(), pass.to(), rest, reach, priority)
                 .exceptionallyCompose(failure -> Async.cause(failure) instanceof CorruptRow
-                        ? withoutBulk(rest, failure)
+                        ? withoutBulk(rest, priority, failure)
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<Chunk> compare(HashRange rest, long reach) {
+    private CompletableFuture<Chunk> compare(HashRange rest, long reach, WorkPriority priority) {
         return ports.bulk()
-                .compare(pass.from(), pass.to(), rest, reach)
-                .handle((chunk, failure) -> failure == null ? settleDoubts(chunk) : withoutBulk(rest, failure))
+                .compare(pass.from(), pass.to(), rest, reach, priority)
+                .handle((chunk, failure) ->
+                        failure == null ? settleDoubts(chunk) : withoutBulk(rest, priority, failure))
                 .thenCompose(chunk -> chunk);
     }
 
-    private CompletableFuture<Chunk> withoutBulk(HashRange rest, Throwable why) {
+    private CompletableFuture<Chunk> withoutBulk(HashRange rest, WorkPriority priority, Throwable why) {
         ports.events()
                 .record(
                         Event.BULK_FELL_BACK,
                         pass.subject(),
                         String.valueOf(Async.cause(why).getMessage()));
         pagesWithoutBulk = PAGES_WITHOUT_BULK;
-        return next(rest, limits.pageBytes());
+        return next(rest, limits.pageBytes(), priority);
     }
 
     private CompletableFuture<Chunk> settleDoubts(Chunk chunk) {

@@ -19,7 +19,6 @@ import java.util.stream.Stream;
  * saves effort: nothing goes wrong while they disagree about who is there.
  */
 public final class MoverMembership {
-    private record MoverState(boolean copying, List<RangePass> offered) {}
 
     private final Limits limits;
     private final String run;
@@ -29,14 +28,12 @@ public final class MoverMembership {
     private final List<Runnable> listeners = new ArrayList<>();
     private List<String> members = List.of();
     private List<RangePass> wanted = List.of();
-    private boolean copying;
-    private long othersCopying;
     private long counter;
 
     public MoverMembership(Ports ports, Limits limits, String run) {
         this.limits = limits;
         this.run = run;
-        this.runs = new HeartbeatTable(ports, limits, MetadataPartition.ofSite("crew"));
+        this.runs = new HeartbeatTable(ports, limits, MetadataPartition.ofSite("movers"));
         this.heartbeats = new PeriodicTask(ports, limits::heartbeat, this::beat);
     }
 
@@ -85,16 +82,8 @@ public final class MoverMembership {
         return wanted;
     }
 
-    public void setCopying(boolean copying) {
-        this.copying = copying;
-    }
-
-    public long othersCopying() {
-        return othersCopying;
-    }
-
     private CompletableFuture<?> beat() {
-        byte[] value = encode(new MoverState(copying, List.copyOf(offered)));
+        byte[] value = encode(List.copyOf(offered));
         return runs.write(run, ++counter, value)
                 .thenCompose(written -> runs.read())
                 .thenCompose(seen -> {
@@ -107,12 +96,9 @@ public final class MoverMembership {
     }
 
     private void meet(List<HeartbeatTable.Seen> others) {
-        List<MoverState> words = others.stream()
-                .map(it ->
-                        RecordCodec.read(it.row().value(), in -> new MoverState(in.flag(), in.list(RangePass::read))))
+        wanted = others.stream()
+                .flatMap(it -> RecordCodec.read(it.row().value(), in -> in.list(RangePass::read)).stream())
                 .toList();
-        wanted = words.stream().flatMap(word -> word.offered().stream()).toList();
-        othersCopying = words.stream().filter(MoverState::copying).count();
         List<String> now = Stream.concat(
                         Stream.of(run), others.stream().map(it -> it.row().key()))
                 .map(HeartbeatTable::nameOf)
@@ -132,10 +118,7 @@ public final class MoverMembership {
         return bits ^ (bits >>> 31);
     }
 
-    private static byte[] encode(MoverState word) {
-        return RecordCodec.out()
-                .flag(word.copying())
-                .list(word.offered(), (out, pass) -> pass.write(out))
-                .seal();
+    private static byte[] encode(List<RangePass> offered) {
+        return RecordCodec.out().list(offered, (out, pass) -> pass.write(out)).seal();
     }
 }

@@ -2,7 +2,6 @@ package dev.decant.mover.purge;
 
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.membership.MoverMembership;
-import dev.decant.mover.pacing.Governor;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.move.StoragePurger;
 import dev.decant.protocol.port.Event;
@@ -27,12 +26,10 @@ public final class TwoPassPurger implements StoragePurger {
     private final Ports ports;
     private final Settings settings;
     private final MoverMembership membership;
-    private final Governor governor;
     private final StorageEraser eraser;
     private final PeriodicTask polls;
 
-    public TwoPassPurger(Ports ports, Settings settings, MoverMembership membership, Governor governor) {
-        this.governor = governor;
+    public TwoPassPurger(Ports ports, Settings settings, MoverMembership membership) {
         this.ports = ports;
         this.settings = settings;
         this.membership = membership;
@@ -50,9 +47,7 @@ public final class TwoPassPurger implements StoragePurger {
         long due =
                 ports.loop().wallMicros() + settings.limits().secondPurgeAfter().toMillis() * 1000;
         MetadataRow entry = new MetadataRow(HexFormat.of().toHexDigits(due) + storage.id(), 1, encode(storage));
-        // Paced, as a handshake that outwaits a lease lets hundreds of tables go on at once.
-        return governor.opening()
-                .thenCompose(paid -> eraser.erase(storage, first))
+        return eraser.erase(storage, first)
                 .thenCompose(found -> ports.metadata().write(SECOND_PURGES, List.of(entry)))
                 .thenRun(() -> ports.events().record(Event.STORAGE_PURGED, subject, storage.toString()));
     }

@@ -1,7 +1,7 @@
 package dev.decant.mover.repair;
 
 import dev.decant.mover.copy.PassRunner;
-import dev.decant.mover.pacing.Pace;
+import dev.decant.mover.pacing.Pacer;
 import dev.decant.mover.repair.RepairRequests.State;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.TableFacts;
@@ -26,13 +26,13 @@ final class FullRepair {
     private static final int MOST_SHARDS_PAID = 256;
 
     private final RepairContext context;
-    private final Pace pace;
+    private final Pacer pace;
     private final PassRunner passes;
 
     /** One table in the pace's queue at a time, so that changed keys get most of the rate. */
     private final ConcurrencyLimiter paying = new ConcurrencyLimiter(() -> 1);
 
-    FullRepair(RepairContext context, Pace pace) {
+    FullRepair(RepairContext context, Pacer pace) {
         this.context = context;
         this.pace = pace;
         this.passes = new PassRunner(context.ports(), context.settings(), context.membership(), pace);
@@ -122,8 +122,7 @@ final class FullRepair {
     }
 
     private CompletableFuture<Void> payFor(int statements) {
-        return paying.pass(() ->
-                pace.pay(() -> statements * RepairContext.BYTES_PER_STATEMENT).thenAccept(paid -> {}));
+        return paying.pass(() -> pace.awaitTurn(statements * RepairContext.BYTES_PER_STATEMENT));
     }
 
     private static RangePass pass(String id, TableFacts facts, Storage storage, HashRange range) {

@@ -3,10 +3,13 @@ package dev.decant.mover.repair;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.membership.MoverMembership;
+import dev.decant.mover.pacing.BackgroundControl;
 import dev.decant.mover.pacing.Pace;
+import dev.decant.mover.pacing.Pacer;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import java.util.List;
@@ -40,16 +43,21 @@ public final class RepairScheduler {
     private Supplier<List<MetadataPartition>> furtherPartitions = List::of;
     private boolean isCut;
 
-    /** @param urgentPace gives way to clients */
     public RepairScheduler(
-            Ports ports, Settings settings, Catalog catalog, MoverMembership membership, Pace urgentPace) {
+            Ports ports, Settings settings, Catalog catalog, MoverMembership membership, BackgroundControl background) {
         Limits limits = settings.limits();
         this.context = new RepairContext(ports, settings, catalog, membership, new RepairCounts());
         this.ports = ports;
         this.settings = settings;
-        this.urgentPace = urgentPace;
-        this.slow = new FullRepair(context, new Pace(ports.loop(), 1, limits::routineRepairBytesPerSecond));
-        this.urgent = new FullRepair(context, urgentPace);
+        this.urgentPace =
+                new Pace(ports.loop(), 16, () -> background.isHeld() ? 0 : limits.urgentRepairBytesPerSecond());
+        this.slow = new FullRepair(
+                context,
+                new Pacer(
+                        ports, limits, background, WorkPriority.ROUTINE, () -> 0, limits::routineRepairBytesPerSecond));
+        this.urgent = new FullRepair(
+                context,
+                new Pacer(ports, limits, background, WorkPriority.REPAIR, () -> 0, limits::urgentRepairBytesPerSecond));
         this.requested = new RequestedRepairRunner(context, urgent);
         this.sharing = new PeriodicTask(ports, limits::lately, this::share);
         this.probing = new PeriodicTask(ports, limits::lately, this::probe);

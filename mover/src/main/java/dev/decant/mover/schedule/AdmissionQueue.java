@@ -20,18 +20,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * One mover's queue of the moves ordered in its site. Behind the {@link MoveStartLimiter}, each destination ring has a
+ * One mover's queue of the moves ordered in its site. Each destination ring has a
  * lane for large tables and one for the rest, each with so many under way, so that hours of copying never stand before
  * a move of seconds.
  */
 final class AdmissionQueue {
-    private record Ticket(String table, String placement, int priority, String moveId, long bytes) {}
+    private record Ticket(
+            String table, String placement, int priority, long orderedMicros, String moveId, long bytes) {}
 
     private record QueueKey(String ring, boolean large) {}
 
     private static final class Lane {
-        final NavigableSet<Ticket> queued = new TreeSet<>(
-                Comparator.comparingInt(Ticket::priority).reversed().thenComparing(Ticket::moveId));
+        final NavigableSet<Ticket> queued = new TreeSet<>(Comparator.comparingInt(Ticket::priority)
+                .reversed()
+                .thenComparingLong(Ticket::orderedMicros)
+                .thenComparing(Ticket::moveId));
         final Set<Ticket> underWay = new HashSet<>();
         final int width;
 
@@ -45,13 +48,11 @@ final class AdmissionQueue {
     private final Limits limits;
 
     private final StorageSizer sizer;
-    private final MoveStartLimiter startLimiter;
     private final Consumer<String> wake;
     private final Map<String, Place> places = new HashMap<>();
     private final Map<QueueKey, Lane> lanes = new HashMap<>();
 
-    AdmissionQueue(Settings settings, StorageSizer sizer, MoveStartLimiter startLimiter, Consumer<String> wake) {
-        this.startLimiter = startLimiter;
+    AdmissionQueue(Settings settings, StorageSizer sizer, Consumer<String> wake) {
         this.limits = settings.limits();
 
         this.sizer = sizer;
@@ -63,9 +64,6 @@ final class AdmissionQueue {
      * table would overfill its destination.
      */
     CompletableFuture<Boolean> ask(String table, Order order) {
-        if (!isPlaced(table, order) && !startLimiter.tryStart(table, order)) {
-            return CompletableFuture.completedFuture(false);
-        }
         return place(table, order).thenCompose(place -> {
             Lane lane = place.lane();
             if (!lane.underWay.contains(place.ticket()) && lane.underWay.size() >= lane.width) {
@@ -83,12 +81,6 @@ final class AdmissionQueue {
     }
 
     void leave(String table) {
-        startLimiter.leave(table);
-        vacate(table);
-    }
-
-    /** It keeps its leave to start: a move that is refused again and again must not take every opening. */
-    private void vacate(String table) {
         Place place = places.remove(table);
         if (place == null) {
             return;
@@ -115,7 +107,7 @@ final class AdmissionQueue {
                 .filter(other -> !other.equals(ticket))
                 .forEach(other -> space.promise(other.placement(), other.bytes()));
         space.objection(ticket.placement(), ticket.bytes()).ifPresent(why -> {
-            vacate(ticket.table());
+            leave(ticket.table());
             throw new Unavailable("disk space, as " + why);
         });
         return true;
@@ -132,12 +124,20 @@ final class AdmissionQueue {
     }
 
     private Place newPlace(String table, Order order, long bytes) {
-        vacate(table);
+        leave(table);
         String placement = order.target().orElseThrow().placement();
         QueueKey queueKey = new QueueKey(PlacementName.parse(placement).ring(), bytes >= limits.largeTableBytes());
         Lane lane = lanes.computeIfAbsent(
                 queueKey, first -> new Lane(queueKey.large() ? limits.largeMovesAtOnce() : limits.movesAtOnce()));
-        Place place = new Place(new Ticket(table, placement, order.terms().priority(), order.moveId(), bytes), lane);
+        Place place = new Place(
+                new Ticket(
+                        table,
+                        placement,
+                        order.terms().priority(),
+                        order.origin().micros(),
+                        order.moveId(),
+                        bytes),
+                lane);
         places.put(table, place);
         return place;
     }

@@ -4,6 +4,7 @@ import dev.decant.mover.catalog.BatchingDelay;
 import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
+import dev.decant.mover.pacing.BackgroundControl;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.OrderState;
@@ -41,6 +42,7 @@ public final class MoveReconciler {
     private final ViewChangeAnnouncer announcer;
     private final StepExecutor steps;
     private final StepWatchdog watchdog;
+    private final BackgroundControl background;
 
     public MoveReconciler(
             ProtocolLoop loop,
@@ -49,7 +51,8 @@ public final class MoveReconciler {
             CatalogAccess catalogAccess,
             ViewChangeAnnouncer announcer,
             StepExecutor steps,
-            StepWatchdog watchdog) {
+            StepWatchdog watchdog,
+            BackgroundControl background) {
         this.loop = loop;
         this.batchingDelay = batchingDelay;
         this.sites = settings.sites();
@@ -59,6 +62,7 @@ public final class MoveReconciler {
         this.announcer = announcer;
         this.steps = steps;
         this.watchdog = watchdog;
+        this.background = background;
     }
 
     CompletableFuture<Optional<Duration>> take(TableJob job, AdmissionQueue admission, BooleanSupplier owned) {
@@ -104,6 +108,11 @@ public final class MoveReconciler {
     }
 
     private CompletableFuture<Void> perform(MoveTask task) {
+        if (isHeldBack(task)) {
+            // Only the wait: the facts may be others afterwards.
+            task.mayWaitFor(() -> Optional.of("an operator's hold to end"));
+            return background.waitWhile(() -> task.isWanted() && isHeldBack(task));
+        }
         if (task.action() instanceof NextAction.Reach reach) {
             return steps.reach(task, reach.step());
         }
@@ -113,6 +122,13 @@ public final class MoveReconciler {
         return task.action() instanceof NextAction.ExpireSpared
                 ? steps.expireSpared(task)
                 : steps.confirm(task, task.step());
+    }
+
+    private boolean isHeldBack(MoveTask task) {
+        return task.order().kind() == Order.Kind.MOVE
+                && task.step() == Step.MIRRORING
+                && !task.incarnation().top().reached(Step.MIRRORING)
+                && background.isAnySiteHeld();
     }
 
     /** While a move has no room, the name's deleted incarnations go on: their purge may be what makes room. */

@@ -5,7 +5,6 @@ import dev.decant.mover.catalog.BatchingDelay;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.membership.MoverMembership;
-import dev.decant.mover.pacing.Governor;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.protocol.support.PeriodicTask;
@@ -43,18 +42,15 @@ public final class MoveScheduler {
             Settings settings,
             MoverMembership membership,
             BatchingDelay batchingDelay,
-            Governor governor,
             MoveReconciler reconciler) {
         this.batchingDelay = batchingDelay;
         this.ports = ports;
         this.limits = settings.limits();
         this.membership = membership;
         this.reconciler = reconciler;
-        this.admission = new AdmissionQueue(
-                settings,
-                new StorageSizer(ports, limits, settings.placements()),
-                new MoveStartLimiter(governor::opening, this::wake),
-                this::wake);
+        this.admission =
+                new AdmissionQueue(settings, new StorageSizer(ports, limits, settings.placements()), this::wake);
+
         this.gate = new ConcurrencyLimiter(limits::turnsAtOnce);
     }
 

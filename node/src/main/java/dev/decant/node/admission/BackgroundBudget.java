@@ -89,12 +89,12 @@ public final class BackgroundBudget {
     }
 
     /** Several processes repeat the policy, so a hold counts only the first time that it is heard of. */
-    public synchronized NodeLoad follow(BackgroundPolicy told) {
+    public synchronized NodeLoad follow(BackgroundPolicy told, String node) {
         if (told.holdStamp() > policy.holdStamp()) {
             queue.holdFor(Duration.ofMillis(told.holdMillis()));
         }
         policy = policy.updatedBy(told);
-        return new NodeLoad("", percent(requests), percent(share()), percent(network), queue.waiting());
+        return new NodeLoad(node, percent(requests), percent(share()), percent(network), queue.waiting());
     }
 
     /** For a node that is stopping, and waits for its compactions and hints to notice. */

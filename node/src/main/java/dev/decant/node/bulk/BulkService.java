@@ -181,7 +181,7 @@ public final class BulkService implements BulkNode {
 
     @Override
     public NodeLoad follow(BackgroundPolicy policy) {
-        return BackgroundBudget.NODE.follow(policy);
+        return BackgroundBudget.NODE.follow(policy, status.ownName());
     }
 
     @Override

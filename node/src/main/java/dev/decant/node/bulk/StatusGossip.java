@@ -97,6 +97,15 @@ public final class StatusGossip {
                 .sum();
     }
 
+    String ownName() {
+        return members.stream()
+                .filter(member -> member.address()
+                        .equals(FBUtilities.getBroadcastAddressAndPort().getHostAddress(false)))
+                .map(RingMember::name)
+                .findFirst()
+                .orElseGet(FBUtilities.getBroadcastAddressAndPort()::toString);
+    }
+
     List<NodeStatus> ring() {
         return members.stream().map(StatusGossip::statusOf).toList();
     }

@@ -7,11 +7,13 @@ import dev.decant.mover.config.Settings;
 import dev.decant.operations.batch.MoveBatch.DesiredState;
 import dev.decant.operations.batch.MoveBatch.Header;
 import dev.decant.operations.batch.MoveBatch.Progress;
+import dev.decant.operations.plan.DurationEstimate;
 import dev.decant.operations.plan.MovePlan;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.port.Ports;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -64,6 +66,26 @@ public final class BatchCommands {
                         all.stream().collect(toMap(it -> it.header().name(), it -> it, MoveBatch::plus, TreeMap::new)))
                 .thenApply(byName ->
                         byName.values().stream().sorted(byAge.reversed()).toList());
+    }
+
+    /** The least rate at which the batches that are running end in time. Refused if there is none, or it is over the cap. */
+    public CompletableFuture<Long> rateToFinishWithin(Duration time, Optional<Long> cap) {
+        return list().thenApply(all -> {
+            long left = all.stream()
+                    .filter(it -> !it.hasEnded())
+                    .mapToLong(it -> it.header().bytes() - it.progress().bytes())
+                    .sum();
+            long rate = DurationEstimate.rateToMove(left, time);
+            if (left <= 0 || rate > cap.orElse(rate)) {
+                throw new RequestRefused(
+                        RequestRefused.Kind.CONFLICT,
+                        "cannot-finish",
+                        left <= 0
+                                ? "no batch is running"
+                                : "that takes " + rate + " bytes a second, which is over the greatest rate");
+            }
+            return rate;
+        });
     }
 
     public CompletableFuture<MoveBatch> pause(String name) {

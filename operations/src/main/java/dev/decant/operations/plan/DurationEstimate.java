@@ -1,5 +1,6 @@
 package dev.decant.operations.plan;
 
+import java.time.Duration;
 import java.util.Optional;
 
 /** How long moves should take, before any has been timed. The rates are those of a dozen busy nodes, rounded down. */
@@ -12,6 +13,11 @@ public final class DurationEstimate {
     private static final int PASSES = 2;
 
     private DurationEstimate() {}
+
+    /** The rate, as operators set it, that moves so many bytes in the time, with a fifth of it to spare. */
+    public static long rateToMove(long bytes, Duration time) {
+        return Math.max(1, (long) (1.25 * PASSES * bytes / time.toSeconds()));
+    }
 
     public static double seconds(int moves, long bytes, Optional<Long> cap) {
         double rate =

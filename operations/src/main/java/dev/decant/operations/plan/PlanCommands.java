@@ -2,7 +2,7 @@ package dev.decant.operations.plan;
 
 import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.PlacementRegistry;
-import dev.decant.mover.pacing.OperatorRateCap;
+import dev.decant.mover.pacing.BackgroundControl;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.ProtocolLoop;
 import java.time.Duration;
@@ -16,7 +16,7 @@ import java.util.function.Function;
 
 /** What operators ask that takes a survey to answer. */
 public record PlanCommands(
-        ProtocolLoop loop, TableSurveyor surveyor, PlacementRegistry placements, OperatorRateCap cap) {
+        ProtocolLoop loop, TableSurveyor surveyor, PlacementRegistry placements, BackgroundControl background) {
     private static final DateTimeFormatter STAMP =
             DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").withZone(ZoneOffset.UTC);
 
@@ -36,7 +36,9 @@ public record PlanCommands(
 
     /** How long so many moves should take, under the operator's cap. */
     public CompletableFuture<Long> seconds(int moves, long bytes) {
-        return cap.read().thenApply(most -> Math.round(DurationEstimate.seconds(moves, bytes, most)));
+        return background
+                .read()
+                .thenApply(limits -> Math.round(DurationEstimate.seconds(moves, bytes, limits.maxBytesPerSecond())));
     }
 
     /** Closes a placement that holds nothing any more. */

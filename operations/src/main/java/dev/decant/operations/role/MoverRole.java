@@ -7,9 +7,8 @@ import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.copy.PassRunner;
 import dev.decant.mover.membership.MoverMembership;
-import dev.decant.mover.pacing.Governor;
-import dev.decant.mover.pacing.OperatorRateCap;
-import dev.decant.mover.pacing.Pace;
+import dev.decant.mover.pacing.BackgroundControl;
+import dev.decant.mover.pacing.Pacer;
 import dev.decant.mover.purge.TwoPassPurger;
 import dev.decant.mover.repair.RepairCounts;
 import dev.decant.mover.repair.RepairScheduler;
@@ -20,15 +19,18 @@ import dev.decant.mover.schedule.WaitReasons;
 import dev.decant.mover.schedule.WorkDiscovery;
 import dev.decant.operations.batch.BatchScheduler;
 import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.lease.HeartbeatTable;
 import dev.decant.protocol.lease.InvalidationHandshake;
 import dev.decant.protocol.move.StepExecutor;
 import dev.decant.protocol.move.ViewChangeAnnouncer;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.PeriodicTask;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -50,12 +52,26 @@ public final class MoverRole {
 
         InvalidationHandshake handshake = new InvalidationHandshake(ports, limits, run, batchingDelay::gather);
         ViewChangeAnnouncer announcer = new ViewChangeAnnouncer(handshake, ports.events());
-        OperatorRateCap cap = new OperatorRateCap(ports, limits);
-        Governor governor = new Governor(ports, limits, membership, run, () -> shareOf(cap));
-        passes = new PassRunner(ports, settings, membership, governor.pace());
-        TwoPassPurger purge = new TwoPassPurger(batched, settings, membership, governor);
+        BackgroundControl background = new BackgroundControl(ports, settings);
+        Pacer moves = new Pacer(
+                ports,
+                limits,
+                background,
+                WorkPriority.MOVE,
+                () -> ownShare(background.limits().minBytesPerSecond()).orElse(0L),
+                () -> ownShare(background.limits().maxBytesPerSecond()).orElse(Pacer.UNLIMITED));
+        passes = new PassRunner(ports, settings, membership, moves);
+        PassRunner handovers = new PassRunner(
+                ports, settings, membership, new Pacer(ports, limits, background, WorkPriority.HANDOVER));
+        TwoPassPurger purge = new TwoPassPurger(batched, settings, membership);
         StepExecutor steps = new StepExecutor(
-                ports, settings, catalogAccess.catalog(), catalogAccess.factWriter(), announcer, passes, purge);
+                ports,
+                settings,
+                catalogAccess.catalog(),
+                catalogAccess.factWriter(),
+                announcer,
+                step -> step == Step.CREATED ? passes : handovers,
+                purge);
         StepWatchdog watchdog = new StepWatchdog(
                 ports, batchingDelay, catalogAccess.catalog(), announcer, new WaitReasons(batched, settings));
         mover = new MoveScheduler(
@@ -63,17 +79,16 @@ public final class MoverRole {
                 settings,
                 membership,
                 batchingDelay,
-                governor,
-                new MoveReconciler(ports.loop(), settings, batchingDelay, catalogAccess, announcer, steps, watchdog));
+                new MoveReconciler(
+                        ports.loop(), settings, batchingDelay, catalogAccess, announcer, steps, watchdog, background));
 
-        repairs = new RepairScheduler(ports, settings, new Catalog(ports, limits), membership, governor.repairPace());
+        repairs = new RepairScheduler(ports, settings, new Catalog(ports, limits), membership, background);
 
         routines.add(membership.routine());
         routines.addAll(settings.placements().routines());
-        routines.addAll(cap.routines());
+        routines.addAll(background.routines());
         routines.addAll(handshake.routines());
         routines.addAll(new WorkDiscovery(ports, limits, mover, catalogAccess.notifications(), membership).routines());
-        routines.addAll(governor.routines());
         routines.add(passes.helping());
         routines.add(purge.routine());
         routines.add(new BatchScheduler(
@@ -111,7 +126,7 @@ public final class MoverRole {
         repairs.keepSettled(partitions);
     }
 
-    private long shareOf(OperatorRateCap cap) {
-        return cap.lastRead().map(site -> Math.max(1, site / membership.size())).orElse(Pace.UNLIMITED);
+    private Optional<Long> ownShare(Optional<Long> ofSite) {
+        return ofSite.map(rate -> Math.max(1, rate / membership.size()));
     }
 }

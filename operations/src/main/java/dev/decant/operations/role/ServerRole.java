@@ -7,8 +7,7 @@ import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
-import dev.decant.mover.pacing.OperatorRateCap;
-import dev.decant.mover.pacing.RequestTimer;
+import dev.decant.mover.pacing.BackgroundControl;
 import dev.decant.mover.repair.RepairRequests;
 import dev.decant.operations.batch.BatchCommands;
 import dev.decant.operations.plan.PlanCommands;
@@ -50,14 +49,8 @@ public final class ServerRole {
         // The fact might be a promotion, so the view from before it must not be served.
         catalogAccess.catalog().onUnreadable(cache::markStale);
         usage = new TableUsage(ports, limits, settings.site() + "/" + settings.name());
-        RequestTimer timer = new RequestTimer(ports.loop(), usage::count);
-        lease = new ServerLease(
-                ports,
-                settings,
-                run,
-                cache,
-                () -> timer.latest(limits.heartbeat()).toBytes());
-        documents = new Documents(ports, limits, catalogAccess.catalog(), lease, cache, timer);
+        lease = new ServerLease(ports, settings, run, cache, () -> new byte[0]);
+        documents = new Documents(ports, limits, catalogAccess.catalog(), lease, cache, usage::count);
         TableCommandQueue commandQueue =
                 new TableCommandQueue(ports.loop(), settings, catalogAccess, batchingDelay, cache::noticed);
         tables = new TableCommands(ports, settings, commandQueue);
@@ -70,7 +63,7 @@ public final class ServerRole {
                 ports.loop(),
                 new TableSurveyor(ports, settings, sizer, usage),
                 placements,
-                new OperatorRateCap(ports, limits));
+                new BackgroundControl(ports, settings));
         batches = new BatchCommands(ports, settings, catalogAccess.catalog(), sizer);
     }
 
@@ -116,6 +109,10 @@ public final class ServerRole {
 
     public PlanCommands plans() {
         return plans;
+    }
+
+    public BackgroundControl background() {
+        return plans.background();
     }
 
     public BatchCommands batches() {

@@ -40,7 +40,6 @@ public final class Documents {
     private final ProtocolLimits limits;
     private final Catalog catalog;
     private final LeaseGuard guard;
-    private final RequestListener listener;
 
     public Documents(
             Ports ports,
@@ -53,14 +52,12 @@ public final class Documents {
         this.limits = limits;
         this.catalog = catalog;
         this.guard = new LeaseGuard(lease, cache, listener, limits, ports.events());
-        this.listener = listener;
     }
 
     /** Empty if there is no such document, or it has been deleted. */
     public CompletableFuture<Optional<Row>> get(TableRef table, Key key) {
         CompletableFuture<Optional<Row>> read =
                 guard.run(table, view -> live(view).read(key));
-        listener.readBegan(read);
         return read.thenApply(found -> found.filter(row -> !row.isDeletion()));
     }
 
@@ -109,7 +106,6 @@ public final class Documents {
                         view -> nextVersion(view, key)
                                 .thenApply(version -> new Write(view.incarnation(), row.apply(version))))
                 .thenCompose(write -> store(TableRef.of(table.name(), write.incarnation()), write.row()));
-        listener.writeBegan(written);
         return written;
     }
 

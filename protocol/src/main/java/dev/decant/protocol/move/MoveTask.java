@@ -65,7 +65,7 @@ public final class MoveTask {
     }
 
     /** From now on, this says what the task waits for, should it take long enough for anybody to ask. */
-    void mayWaitFor(Supplier<Optional<String>> what) {
+    public void mayWaitFor(Supplier<Optional<String>> what) {
         obstacle = what;
     }
 

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * How one site confirms a step, using only its own quorum: write the step, shake hands, look again, do the step's work,
@@ -32,7 +33,7 @@ public final class StepExecutor {
     private final Catalog catalog;
     private final FactRecorder recorder;
     private final ViewChangeAnnouncer announcer;
-    private final Copier copier;
+    private final Function<Step, Copier> copiers;
     private final StoragePurger purger;
     private final DestinationProbe destinations;
 
@@ -42,14 +43,14 @@ public final class StepExecutor {
             Catalog catalog,
             FactRecorder recorder,
             ViewChangeAnnouncer announcer,
-            Copier copier,
+            Function<Step, Copier> copiers,
             StoragePurger purger) {
         this.ports = ports;
         this.settings = settings;
         this.catalog = catalog;
         this.recorder = recorder;
         this.announcer = announcer;
-        this.copier = copier;
+        this.copiers = copiers;
         this.purger = purger;
         this.destinations = new DestinationProbe(ports, settings.limits());
     }
@@ -128,7 +129,7 @@ public final class StepExecutor {
         if (incarnation.top().step() != step && incarnation.top().reached(step)) {
             return Async.done();
         }
-        task.mayWaitFor(copier::obstacle);
+        task.mayWaitFor(copiers.apply(step)::obstacle);
         return work(task, step, incarnation).thenCompose(tally -> {
             Fact.Confirmed confirmed = new Fact.Confirmed(
                     order.rank(), step, settings.site(), ports.loop().wallMicros(), idOf(incarnation.primary()), tally);
@@ -196,7 +197,7 @@ public final class StepExecutor {
     }
 
     private MirrorSynchronizer mirror(MoveTask task) {
-        return new MirrorSynchronizer(ports, settings, copier, task);
+        return new MirrorSynchronizer(ports, settings, copiers.apply(task.step()), task);
     }
 
     private CompletableFuture<Void> purge(MoveTask task, TableIncarnation incarnation) {

@@ -56,13 +56,21 @@ public interface BulkTransfer {
      * Copies rows from some replica of the source to this site's replicas of the target. It promises only that it
      * invents nothing: it may miss rows and replicas, and the sweep makes up for that.
      */
-    CompletableFuture<Chunk> load(Storage from, Storage to, HashRange range, long bytes);
+    CompletableFuture<Chunk> load(Storage from, Storage to, HashRange range, long bytes, WorkPriority priority);
+
+    default CompletableFuture<Chunk> load(Storage from, Storage to, HashRange range, long bytes) {
+        return load(from, to, range, bytes, WorkPriority.MOVE);
+    }
 
     /**
      * Outside the doubts that it returns, a quorum of each storage's replicas has on disk, intact, every row that a
      * quorum of the other's had when it was called, or a later version of it. Safety rests on this.
      */
-    CompletableFuture<Chunk> compare(Storage from, Storage to, HashRange range, long bytes);
+    CompletableFuture<Chunk> compare(Storage from, Storage to, HashRange range, long bytes, WorkPriority priority);
+
+    default CompletableFuture<Chunk> compare(Storage from, Storage to, HashRange range, long bytes) {
+        return compare(from, to, range, bytes, WorkPriority.MOVE);
+    }
 
     /** From the files' indexes, so it costs the same for a storage of any size. */
     CompletableFuture<Footprint> footprint(Storage storage);
@@ -72,6 +80,12 @@ public interface BulkTransfer {
      * to have no room for them, and never because a node is away.
      */
     CompletableFuture<Void> requireRoom(Storage storage, HashRange range, long bytes);
+
+    /** Done when a replica of the hash has room in its budget for so much work through {@link RowStore}. */
+    CompletableFuture<Void> admit(WorkPriority priority, Storage storage, long hash, long rows, long bytes);
+
+    /** Tells every storage node of this site that can be reached. */
+    CompletableFuture<List<NodeLoad>> follow(BackgroundPolicy policy);
 
     CompletableFuture<Disk> disk(String placement);
 }

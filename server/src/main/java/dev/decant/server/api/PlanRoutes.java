@@ -14,27 +14,16 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
-/** Showing what plans go by, proposing them, and capping the rate at which they are carried out. */
+/** Showing what plans go by, and proposing them. */
 public record PlanRoutes(PlanCommands plans) implements RouteGroup {
 
     record Goal(String kind, String placement, String to, Duration idle) {}
-
-    record Pace(@Nullable Long maxBytesPerSecond) {
-        Pace {
-            if (maxBytesPerSecond != null && maxBytesPerSecond < 1) {
-                throw new IllegalArgumentException("maxBytesPerSecond must be at least 1, or null for no cap");
-            }
-        }
-    }
 
     @Override
     public void addTo(Routes routes) {
         routes.get("/v1/tables/{table}/usage", Role.READER, this::usage).in(Route.Lane.LISTING);
         routes.post("/v1/plans", Role.OPERATOR, this::propose);
-        routes.get("/v1/pace", Role.READER, this::pace);
-        routes.put("/v1/pace", Role.OPERATOR, this::setPace);
     }
 
     private CompletableFuture<Reply> usage(ApiCall call) {
@@ -65,14 +54,5 @@ public record PlanRoutes(PlanCommands plans) implements RouteGroup {
                 "invalid-body",
                 "\"kind\" must be rebalance or split-hot alone, archive with \"idle\", or drain with \"placement\";"
                         + " the last two also take \"to\"");
-    }
-
-    private CompletableFuture<Reply> pace(ApiCall call) {
-        return plans.cap().read().thenApply(cap -> Reply.json(200, new Pace(cap.orElse(null))));
-    }
-
-    private CompletableFuture<Reply> setPace(ApiCall call) {
-        Pace pace = call.body(Pace.class);
-        return plans.cap().set(Optional.ofNullable(pace.maxBytesPerSecond())).thenApply(set -> Reply.json(200, pace));
     }
 }

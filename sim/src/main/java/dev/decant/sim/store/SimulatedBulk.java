@@ -1,11 +1,15 @@
 package dev.decant.sim.store;
 
+import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.BulkTransfer;
+import dev.decant.protocol.port.NodeLoad;
+import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.CorruptRow;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
 import dev.decant.sim.store.Call.Verb;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +30,7 @@ record SimulatedBulk(StoreConnection session) implements BulkTransfer {
     }
 
     @Override
-    public CompletableFuture<Chunk> load(Storage from, Storage to, HashRange range, long bytes) {
+    public CompletableFuture<Chunk> load(Storage from, Storage to, HashRange range, long bytes, WorkPriority priority) {
         int source = Replicas.one(session.site, session.store.random.nextInt(Replicas.PER_SITE));
         return cover(Verb.LOAD, from, to, source, range, bytes, (row, doubts) -> {
             boolean isMissed =
@@ -38,7 +42,8 @@ record SimulatedBulk(StoreConnection session) implements BulkTransfer {
 
     /** It looks no further than it must: a row that only one replica has raises no doubt. */
     @Override
-    public CompletableFuture<Chunk> compare(Storage from, Storage to, HashRange range, long bytes) {
+    public CompletableFuture<Chunk> compare(
+            Storage from, Storage to, HashRange range, long bytes, WorkPriority priority) {
         Partition<Key, Row> source = session.partition(from);
         Partition<Key, Row> target = session.partition(to);
         return cover(Verb.COMPARE, from, to, Replicas.ofSite(session.site), range, bytes, (row, doubts) -> {
@@ -134,6 +139,17 @@ record SimulatedBulk(StoreConnection session) implements BulkTransfer {
     public CompletableFuture<Void> requireRoom(Storage storage, HashRange range, long bytes) {
         Ring ring = session.store.ring(storage.placement());
         return session.send(new Call(session.machine, Verb.ROOM, storage), ring, exchange -> exchange.answer(null));
+    }
+
+    /** These nodes always have room. */
+    @Override
+    public CompletableFuture<Void> admit(WorkPriority priority, Storage storage, long hash, long rows, long bytes) {
+        return Async.done();
+    }
+
+    @Override
+    public CompletableFuture<List<NodeLoad>> follow(BackgroundPolicy policy) {
+        return CompletableFuture.completedFuture(List.of());
     }
 
     @Override

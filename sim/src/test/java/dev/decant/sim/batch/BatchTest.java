@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.mover.config.Limits;
+import dev.decant.mover.pacing.BackgroundLimits;
 import dev.decant.operations.batch.InvalidPlan;
 import dev.decant.operations.batch.MoveBatch;
 import dev.decant.operations.batch.MoveBatch.Counts;
@@ -178,11 +179,12 @@ class BatchTest {
                 .clocks()
                 .stepWall(Duration.ofHours(1).toNanos());
         world.store().ring(Store.CATALOG).setLag(EAST, Duration.ofSeconds(20).toNanos());
-        ask(WEST, server -> server.plans().cap().set(Optional.of(1L)));
-        ask(EAST, server -> server.plans().cap().set(Optional.of(2L)));
+        ask(WEST, server -> server.background().set(cappedAt(Optional.of(1L))));
+        ask(EAST, server -> server.background().set(cappedAt(Optional.of(2L))));
         world.runFor(Duration.ofMinutes(2));
 
-        assertThat(this.<Optional<Long>>ask(WEST, server -> server.plans().cap().read()))
+        assertThat(this.<Optional<Long>>ask(
+                        WEST, server -> server.background().read().thenApply(BackgroundLimits::maxBytesPerSecond)))
                 .contains(2L);
     }
 
@@ -276,7 +278,7 @@ class BatchTest {
         start(1);
         List<String> large = names().subList(0, 4);
         large.forEach(name -> fill(name, 400));
-        ask(WEST, server -> server.plans().cap().set(Optional.of(20_000L)));
+        ask(WEST, server -> server.background().set(cappedAt(Optional.of(20_000L))));
         world.runFor(Duration.ofSeconds(5));
         apply(EAST, allToCold());
         await(() -> status(EAST).progress().moves().promoted() >= TABLES - large.size());
@@ -286,7 +288,7 @@ class BatchTest {
         assertThat(status(EAST).progress().waitingFor().orElseThrow()).contains("throttled");
         assertThat(status(EAST).progress().etaSeconds()).isPresent();
 
-        ask(EAST, server -> server.plans().cap().set(Optional.empty()));
+        ask(EAST, server -> server.background().set(cappedAt(Optional.empty())));
         awaitPurged(TABLES);
     }
 
@@ -370,5 +372,9 @@ class BatchTest {
 
     private <T> T ask(int site, Function<ServerRole, CompletableFuture<T>> call) {
         return world.await(deployment.serversOf(site).get(0).ask(call));
+    }
+
+    private static BackgroundLimits cappedAt(Optional<Long> rate) {
+        return new BackgroundLimits(Optional.empty(), rate, Optional.empty());
     }
 }

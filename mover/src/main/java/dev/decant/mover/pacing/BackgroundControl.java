@@ -1,0 +1,181 @@
+package dev.decant.mover.pacing;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.Settings;
+import dev.decant.protocol.port.BackgroundPolicy;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.NodeLoad;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.protocol.support.RecordCodec;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Keeps operators' limits and holds in the catalog, and passes them on to this site's storage nodes. No promise rests on it. */
+public final class BackgroundControl {
+    private static final MetadataPartition PARTITION = MetadataPartition.everywhere("background");
+    private static final String LIMITS_KEY = "limits";
+    private static final String HOLD_KEY = "hold/";
+
+    /** @param endsAt by this process's monotonic clock */
+    private record Hold(long stamp, long endsAt) {}
+
+    private record StoredHold(long untilMicros, long lengthMicros) {
+        byte[] toBytes() {
+            return RecordCodec.out().number(untilMicros).number(lengthMicros).seal();
+        }
+    }
+
+    private final Ports ports;
+    private final Limits limits;
+    private final String ownHoldKey;
+    private final PeriodicTask telling;
+    private final Map<String, Hold> holds = new HashMap<>();
+    private BackgroundLimits current = BackgroundLimits.NONE;
+    private long limitsStamp;
+    private Optional<Long> lastReadAt = Optional.empty();
+    private List<NodeLoad> nodes = List.of();
+
+    public BackgroundControl(Ports ports, Settings settings) {
+        this.ports = ports;
+        this.limits = settings.limits();
+        this.ownHoldKey = HOLD_KEY + settings.site();
+        this.telling = new PeriodicTask(ports, limits::nodePoll, this::tellNodes);
+    }
+
+    /** For a mover. It tells the nodes again and again, as one that restarts has forgotten. */
+    public List<PeriodicTask> routines() {
+        return List.of(
+                new PeriodicTask(ports, limits::holdPoll, this::read),
+                new PeriodicTask(ports, limits::slowPoll, this::settle),
+                telling);
+    }
+
+    /** As last read. */
+    public BackgroundLimits limits() {
+        return current;
+    }
+
+    public CompletableFuture<BackgroundLimits> read() {
+        long began = ports.loop().nanos();
+        return MetadataReads.all(ports, PARTITION, limits.partitionPageLines()).thenApply(rows -> {
+            rows.forEach(this::learn);
+            lastReadAt = Optional.of(began);
+            return current;
+        });
+    }
+
+    /**
+     * They outrank all that any site has acknowledged, whatever the clocks show. In a site that is cut off it works too,
+     * as that may be when an operator needs it most, and then the later clock wins.
+     */
+    public CompletableFuture<?> set(BackgroundLimits wanted) {
+        return Async.bestEffort(settle())
+                .thenCompose(settled -> read())
+                .thenCompose(before -> write(LIMITS_KEY, limitsStamp, wanted.toBytes()));
+    }
+
+    /** Holds this site's background work, in place of any earlier hold. */
+    public CompletableFuture<?> hold(Duration length) {
+        long micros = length.toMillis() * 1000;
+        StoredHold hold = new StoredHold(ports.loop().wallMicros() + micros, micros);
+        return read().thenCompose(before -> write(ownHoldKey, ownHold().stamp(), hold.toBytes()));
+    }
+
+    /** What is left of this site's hold. */
+    public Duration heldFor() {
+        return Duration.ofNanos(Math.max(0, ownHold().endsAt() - ports.loop().nanos()));
+    }
+
+    public boolean isHeld() {
+        return !heldFor().isZero();
+    }
+
+    /** A move that entered {@code mirroring} would make work for every site. */
+    public boolean isAnySiteHeld() {
+        return holds.values().stream().anyMatch(it -> it.endsAt() - ports.loop().nanos() > 0);
+    }
+
+    /** Done once the condition, such as {@link #isHeld}, is false. */
+    public CompletableFuture<Void> waitWhile(BooleanSupplier condition) {
+        return Async.repeatWhile(condition, () -> Async.sleep(ports.loop(), limits.holdPoll()));
+    }
+
+    /** The node where most work waits for the budget, in words for an operator. */
+    Optional<String> busiestNode() {
+        return nodes.stream()
+                .filter(it -> it.waiting() > 0)
+                .max(Comparator.comparingInt(NodeLoad::waiting))
+                .map(it ->
+                        "the %s of storage node %s: requests take %d%% of its cores, and background work may take %d%%"
+                                .formatted(
+                                        2 * it.network() > it.budget() ? "network" : "CPU",
+                                        it.node(),
+                                        it.requests(),
+                                        it.budget()));
+    }
+
+    /** The server that takes the call tells the nodes itself, so that it works without a mover. */
+    private CompletableFuture<?> write(String key, long lastStamp, byte[] value) {
+        MetadataRow row =
+                new MetadataRow(key, Math.max(lastStamp + 1, ports.loop().wallMicros()), value);
+        return ports.metadata().write(PARTITION, List.of(row)).thenRun(() -> {
+            learn(row);
+            Async.bestEffort(tellNodes());
+        });
+    }
+
+    private void learn(MetadataRow row) {
+        if (row.key().equals(LIMITS_KEY) && row.stamp() > limitsStamp) {
+            limitsStamp = row.stamp();
+            current = BackgroundLimits.fromBytes(row.value());
+            telling.hurry();
+        } else if (row.key().startsWith(HOLD_KEY)
+                && row.stamp() > holdOf(row.key()).stamp()) {
+            holds.put(row.key(), new Hold(row.stamp(), ports.loop().nanos() + 1000 * microsLeft(row)));
+            telling.hurry();
+        }
+    }
+
+    /** Clocks may differ, but a hold of this site that the last read did not show has begun since. */
+    private long microsLeft(MetadataRow row) {
+        StoredHold hold = RecordCodec.read(row.value(), in -> new StoredHold(in.number(), in.number()));
+        long atLeast = lastReadAt
+                .filter(at -> row.key().equals(ownHoldKey))
+                .map(at -> hold.lengthMicros() - (ports.loop().nanos() - at) / 1000)
+                .orElse(0L);
+        return Math.min(
+                hold.lengthMicros(),
+                Math.max(atLeast, hold.untilMicros() - ports.loop().wallMicros()));
+    }
+
+    private Hold ownHold() {
+        return holdOf(ownHoldKey);
+    }
+
+    private Hold holdOf(String key) {
+        return holds.getOrDefault(key, new Hold(0, ports.loop().nanos()));
+    }
+
+    private CompletableFuture<?> tellNodes() {
+        int share = current.nodeSharePercent().orElse(0L).intValue();
+        return ports.bulk()
+                .follow(new BackgroundPolicy(
+                        limitsStamp, share, ownHold().stamp(), heldFor().toMillis()))
+                .thenAccept(loads -> nodes = loads);
+    }
+
+    /** Fetches a change that was lost on its way from another site. */
+    private CompletableFuture<?> settle() {
+        return ports.metadata().settle(PARTITION, LIMITS_KEY, 1);
+    }
+}

@@ -1,0 +1,70 @@
+package dev.decant.mover.pacing;
+
+import dev.decant.protocol.port.ProtocolLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/** Each caller goes on once those before it have been paid for, at a rate that may change. A quiet spell earns no burst. */
+final class ByteRateLimiter {
+    /** The rate may rise meanwhile. */
+    private static final Duration LONGEST_WAIT = Duration.ofMillis(100);
+
+    private record Waiter(long bytes, CompletableFuture<Void> turn) {}
+
+    private final ProtocolLoop loop;
+    private final LongSupplier bytesPerSecond;
+    private final Deque<Waiter> waiting = new ArrayDeque<>();
+    private double owed;
+    private long owedAt;
+    private boolean isTimerSet;
+
+    ByteRateLimiter(ProtocolLoop loop, LongSupplier bytesPerSecond) {
+        this.loop = loop;
+        this.bytesPerSecond = bytesPerSecond;
+        this.owedAt = loop.nanos();
+    }
+
+    CompletableFuture<Void> acquire(long bytes) {
+        Waiter waiter = new Waiter(bytes, new CompletableFuture<>());
+        waiting.add(waiter);
+        serve();
+        return waiter.turn();
+    }
+
+    /** For work that turned out larger, or smaller, than it was thought. */
+    void charge(long bytes) {
+        owe(bytes);
+        serve();
+    }
+
+    boolean hasWaiters() {
+        return !waiting.isEmpty();
+    }
+
+    private void serve() {
+        owe(0);
+        if (hasWaiters() && owed == 0) {
+            Waiter next = waiting.remove();
+            owe(next.bytes());
+            loop.execute(this::serve);
+            next.turn().complete(null);
+        } else if (hasWaiters() && !isTimerSet) {
+            isTimerSet = true;
+            double nanos = Math.min((double) LONGEST_WAIT.toNanos(), 1e9 * owed / bytesPerSecond.getAsLong());
+            loop.after(Duration.ofNanos(1 + (long) nanos), () -> {
+                isTimerSet = false;
+                serve();
+            });
+        }
+    }
+
+    private void owe(long bytes) {
+        long rate = bytesPerSecond.getAsLong();
+        double paid = rate == Long.MAX_VALUE ? owed : (loop.nanos() - owedAt) / 1e9 * rate;
+        owed = Math.max(0, Math.max(0, owed - paid) + bytes);
+        owedAt = loop.nanos();
+    }
+}

@@ -1,0 +1,135 @@
+package dev.decant.mover.pacing;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.protocol.port.BulkTransfer.Chunk;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Offers one kind of a mover's work to the storage nodes, which take it as fast as their budgets allow. So this only
+ * bounds what is in flight, and heeds an operator's hold and rates.
+ */
+public final class Pacer {
+    public static final long UNLIMITED = Long.MAX_VALUE;
+
+    /** A small chunk spends most of its time on round trips, so it takes more of them to keep the nodes busy. */
+    private static final int SMALL_LANES_PER_LANE = 4;
+
+    /** How far the work may be ahead of the least rate, or behind it, before the rest is forgotten. */
+    private static final int SECONDS_REMEMBERED = 60;
+
+    private final Ports ports;
+    private final BackgroundControl control;
+    private final WorkPriority priority;
+    private final LongSupplier least;
+    private final LongSupplier most;
+    private final ByteRateLimiter cap;
+    private final ByteRateLimiter withoutBudget;
+    private final ConcurrencyLimiter large;
+    private final ConcurrencyLimiter small;
+    private final ConcurrencyLimiter asking;
+    private int running;
+    private double bytesBehind;
+    private long reckonedAt;
+
+    public Pacer(Ports ports, Limits limits, BackgroundControl control, WorkPriority priority) {
+        this(ports, limits, control, priority, () -> 0, () -> UNLIMITED);
+    }
+
+    /** The rates are in bytes a second. */
+    public Pacer(
+            Ports ports,
+            Limits limits,
+            BackgroundControl control,
+            WorkPriority priority,
+            LongSupplier least,
+            LongSupplier most) {
+        this.ports = ports;
+        this.control = control;
+        this.priority = priority;
+        this.least = least;
+        this.most = most;
+        this.cap = new ByteRateLimiter(ports.loop(), most);
+        this.withoutBudget =
+                new ByteRateLimiter(ports.loop(), () -> Math.max(least.getAsLong(), limits.plainRingBytesPerSecond()));
+        this.large = new ConcurrencyLimiter(limits::lanes);
+        this.small = new ConcurrencyLimiter(() -> SMALL_LANES_PER_LANE * limits.lanes());
+        this.asking = new ConcurrencyLimiter(limits::lanes);
+    }
+
+    /** Under a cap, a larger chunk would be a burst followed by a long wait. */
+    public long mostBytesAtOnce() {
+        return most.getAsLong();
+    }
+
+    /** Small chunks have lanes of their own, so a huge table holds up no small one. */
+    public CompletableFuture<Chunk> run(
+            boolean isSmall, long expectedBytes, Function<WorkPriority, CompletableFuture<Chunk>> chunk) {
+        return (isSmall ? small : large)
+                .pass(() -> awaitTurn(expectedBytes).thenCompose(turn -> {
+                    reckon(1, expectedBytes);
+                    WorkPriority now =
+                            bytesBehind + expectedBytes > 0 && least.getAsLong() > 0 ? WorkPriority.OVERDUE : priority;
+                    return Async.call(() -> chunk.apply(now)).whenComplete((done, failure) -> {
+                        long unexpected = (done == null ? 0 : done.bytes()) - expectedBytes;
+                        cap.charge(unexpected);
+                        reckon(-1, unexpected);
+                    });
+                }));
+    }
+
+    /** Done when work through CQL may begin on so many rows, the first of which has this hash. */
+    public CompletableFuture<Void> admit(Storage storage, long hash, long rows, long bytes) {
+        return awaitTurn(bytes).thenCompose(turn -> awaitRoom(priority, storage, hash, rows, bytes));
+    }
+
+    /** A node cannot tell statements from clients', so one replica is asked beforehand to pay for them. */
+    public CompletableFuture<Void> awaitRoom(WorkPriority as, Storage storage, long hash, long rows, long bytes) {
+        Supplier<CompletableFuture<Void>> atFixedRate = () -> withoutBudget.acquire(bytes);
+        return ports.bulk().serves(storage.placement())
+                ? asking.pass(() -> ports.bulk().admit(as, storage, hash, rows, bytes))
+                        .exceptionallyCompose(unanswered -> atFixedRate.get())
+                : atFixedRate.get();
+    }
+
+    /** What holds the work back, in words for an operator. */
+    public Optional<String> obstacle() {
+        if (isHeld()) {
+            return Optional.of("an operator's hold to end");
+        }
+        if (cap.hasWaiters()) {
+            return Optional.of("its turn: the copy is throttled to an operator's greatest rate");
+        }
+        return withoutBudget.hasWaiters()
+                ? Optional.of("its turn: the copy is throttled, as the ring's nodes keep no budget")
+                : control.busiestNode();
+    }
+
+    private boolean isHeld() {
+        return priority != WorkPriority.HANDOVER && control.isHeld();
+    }
+
+    /** Done when neither a hold nor the greatest rate stands in the way. */
+    public CompletableFuture<Void> awaitTurn(long bytes) {
+        return control.waitWhile(this::isHeld)
+                .thenCompose(released -> cap.acquire(bytes))
+                .thenCompose(paid -> control.waitWhile(this::isHeld));
+    }
+
+    /** The work falls behind the least rate only while there is some. */
+    private void reckon(int started, long bytes) {
+        double due = running > 0 ? (ports.loop().nanos() - reckonedAt) / 1e9 * least.getAsLong() : 0;
+        double bound = (double) SECONDS_REMEMBERED * least.getAsLong();
+        bytesBehind = Math.max(-bound, Math.min(bound, bytesBehind + due - bytes));
+        reckonedAt = ports.loop().nanos();
+        running += started;
+    }
+}
