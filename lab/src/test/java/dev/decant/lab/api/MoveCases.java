@@ -21,6 +21,27 @@ abstract class MoveCases {
     }
 
     @Test
+    void aHoldOfBackgroundWorkStopsAMoveBeforeMirroringAndNoRequest() {
+        String table = sites.create("waiting", 4);
+        api.post("/v1/background/hold", "{'for':'11m'}").expect(400, "invalid-body");
+        api.post("/v1/background/hold", "{'for':'10m'}").expect(200);
+        Map<String, String> versions = sites.fill(table, 100);
+        JsonNode move = api.post("/v1/tables/waiting/moves", "{'placement':'cold','retain':'0s'}")
+                .expect(202);
+
+        JsonNode stopped = await(
+                () -> api.get(Sites.pathOf(move)).expect(200),
+                it -> it.get("waitingFor").asText().contains("hold"));
+        assertThat(stopped.get("state").asText()).isIn("queued", "created");
+        assertThat(api.get("/v1/background").expect(200).get("heldForMillis").asLong())
+                .isPositive();
+
+        api.post("/v1/background/hold", "{'for':'0s'}").expect(200);
+        sites.awaitState(move, "purged");
+        assertThat(Sites.scan(api, table)).isEqualTo(versions);
+    }
+
+    @Test
     void aHeldMovePassesEveryStateAndACursorOutlivesIt() {
         String table = sites.create("held", 4);
         Map<String, String> versions = sites.fill(table, 300);

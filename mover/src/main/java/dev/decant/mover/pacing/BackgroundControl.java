@@ -1,7 +1,6 @@
 package dev.decant.mover.pacing;
 
 import dev.decant.mover.config.Limits;
-import dev.decant.mover.config.Settings;
 import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
@@ -45,10 +44,10 @@ public final class BackgroundControl {
     private Optional<Long> lastReadAt = Optional.empty();
     private List<NodeLoad> nodes = List.of();
 
-    public BackgroundControl(Ports ports, Settings settings) {
+    public BackgroundControl(Ports ports, Limits limits, String site) {
         this.ports = ports;
-        this.limits = settings.limits();
-        this.ownHoldKey = HOLD_KEY + settings.site();
+        this.limits = limits;
+        this.ownHoldKey = HOLD_KEY + site;
         this.telling = new PeriodicTask(ports, limits::nodePoll, this::tellNodes);
     }
 

@@ -52,7 +52,7 @@ public final class MoverRole {
 
         InvalidationHandshake handshake = new InvalidationHandshake(ports, limits, run, batchingDelay::gather);
         ViewChangeAnnouncer announcer = new ViewChangeAnnouncer(handshake, ports.events());
-        BackgroundControl background = new BackgroundControl(ports, settings);
+        BackgroundControl background = new BackgroundControl(ports, settings.limits(), settings.site());
         Pacer moves = new Pacer(
                 ports,
                 limits,

@@ -63,7 +63,7 @@ public final class ServerRole {
                 ports.loop(),
                 new TableSurveyor(ports, settings, sizer, usage),
                 placements,
-                new BackgroundControl(ports, settings));
+                new BackgroundControl(ports, settings.limits(), settings.site()));
         batches = new BatchCommands(ports, settings, catalogAccess.catalog(), sizer);
     }
 

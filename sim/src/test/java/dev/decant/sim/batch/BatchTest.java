@@ -75,6 +75,7 @@ class BatchTest {
     };
 
     private final List<String> movesOrdered = new ArrayList<>();
+    private final List<String> steps = new ArrayList<>();
     private final List<String> bugs = new ArrayList<>();
     private World world;
     private Deployment deployment;
@@ -85,6 +86,8 @@ class BatchTest {
         deployment.listen((machine, event, subject, detail) -> {
             if (event == Event.ORDERED && detail.startsWith("MOVE")) {
                 movesOrdered.add(subject.split(" ")[0]);
+            } else if (event == Event.STEP_REACHED) {
+                steps.add(detail);
             } else if (event == Event.INVARIANT_BROKEN) {
                 bugs.add(detail);
             }
@@ -290,6 +293,22 @@ class BatchTest {
 
         ask(EAST, server -> server.background().set(cappedAt(Optional.empty())));
         awaitPurged(TABLES);
+    }
+
+    @Test
+    void whileOneSiteIsHeldNoMoveEntersMirroringAndALaterHoldReplacesIt() {
+        start(1);
+        ask(WEST, server -> server.background().hold(Duration.ofMinutes(10)));
+        world.runFor(Duration.ofSeconds(1));
+        apply(EAST, allToCold());
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(steps).doesNotContain("mirroring");
+        assertThat(status(EAST).progress().moves().promoted()).isZero();
+
+        ask(WEST, server -> server.background().hold(Duration.ZERO));
+        awaitPurged(TABLES);
+        assertThat(steps).contains("mirroring");
     }
 
     @Test

@@ -1,0 +1,87 @@
+package dev.decant.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.pacing.BackgroundControl;
+import dev.decant.mover.pacing.Pacer;
+import dev.decant.protocol.port.BulkTransfer.Chunk;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.support.Async;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class PacerTest {
+    private static final long MB = 1_000_000;
+
+    private final World world = new World(1, List.of("a"), Map.of("hot", true));
+    private final Ports ports = world.ports(world.boot("mover", "a"), (event, subject, detail) -> {});
+    private final BackgroundControl control = new BackgroundControl(ports, Limits.STANDARD, "a");
+    private final List<WorkPriority> priorities = new ArrayList<>();
+
+    @Test
+    void chunksKeepToTheGreatestRate() {
+        assertThat(secondsFor(chunks(pacer(0, 10 * MB), 21, false, 5 * MB, 5 * MB)))
+                .isBetween(10.0, 11.0);
+    }
+
+    @Test
+    void chunksPayForWhatTheyHeldAndNotForWhatTheyMightHave() {
+        assertThat(secondsFor(chunks(pacer(0, 10 * MB), 100, true, 10 * MB, MB)))
+                .isBetween(9.0, 13.0);
+    }
+
+    @Test
+    void aSmallChunkPassesAQueueOfLargeOnes() {
+        Pacer pacer = pacer(0, Pacer.UNLIMITED);
+        chunks(pacer, 1_000, false, MB, MB);
+
+        assertThat(secondsFor(chunks(pacer, 1, true, MB, MB))).isLessThan(0.2);
+    }
+
+    @Test
+    void onlyWorkThatIsBehindTheLeastRateGoesOutOfTurn() {
+        // The nodes take 80 MB/s.
+        world.await(chunks(pacer(10 * MB, Pacer.UNLIMITED), 1_000, false, MB, MB));
+        assertThat(priorities.subList(10, 1_000)).containsOnly(WorkPriority.MOVE);
+
+        priorities.clear();
+        world.await(chunks(pacer(200 * MB, Pacer.UNLIMITED), 1_000, false, MB, MB));
+        assertThat(priorities.subList(100, 1_000)).containsOnly(WorkPriority.OVERDUE);
+    }
+
+    @Test
+    void aHoldStopsEvenOverdueWorkButNoHandover() {
+        world.await(control.hold(Duration.ofSeconds(8)));
+        CompletableFuture<?> overdue = chunks(pacer(200 * MB, Pacer.UNLIMITED), 1, false, MB, MB);
+        Pacer handovers = new Pacer(ports, Limits.STANDARD, control, WorkPriority.HANDOVER);
+
+        assertThat(secondsFor(chunks(handovers, 1, false, MB, MB))).isLessThan(0.2);
+        assertThat(secondsFor(overdue)).isBetween(7.5, 8.5);
+    }
+
+    private Pacer pacer(long least, long most) {
+        return new Pacer(ports, Limits.STANDARD, control, WorkPriority.MOVE, () -> least, () -> most);
+    }
+
+    private CompletableFuture<?> chunks(Pacer pacer, int count, boolean small, long expectedBytes, long bytes) {
+        return Async.map(
+                Collections.nCopies(count, new Chunk(1, 1, bytes)),
+                chunk -> pacer.run(small, expectedBytes, priority -> {
+                    priorities.add(priority);
+                    return Async.sleep(ports.loop(), Duration.ofMillis(100)).thenApply(slept -> chunk);
+                }));
+    }
+
+    private double secondsFor(CompletableFuture<?> work) {
+        long began = ports.loop().nanos();
+        world.await(work);
+        return (ports.loop().nanos() - began) / 1e9;
+    }
+}
