@@ -3,10 +3,10 @@ package dev.decant.bulk;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import dev.decant.bulk.BulkNode.Load;
+import dev.decant.bulk.BulkNode.SmallLoad;
 import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.bulk.wire.BadChecksum;
 import dev.decant.bulk.wire.CallPriority;
-import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.bulk.wire.RpcClient;
 import dev.decant.bulk.wire.RpcCredentials;
 import dev.decant.bulk.wire.RpcThreads;
@@ -82,21 +82,27 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
         return call(priority, () -> {
             ChunkPlan chunk = ChunkPlan.ofLoad(locate(from, range), locate(to, range), range, bytes);
             LoadPlan plan = new LoadPlan(chunk);
-            List<CompletableFuture<Tally>> loads = plan.loads().stream()
-                    .map(load -> supplyAsync(() -> build(plan, load), fanOut))
-                    .toList();
-            Tally loaded = loads.stream().map(RpcThreads::await).reduce(Tally.NONE, Tally::plus);
+            Tally loaded = plan.isSmall() ? loadSmall(chunk) : loadFiles(plan);
             return new Chunk(chunk.range().to(), loaded.rows(), loaded.bytes());
         });
     }
 
+    private static Tally loadSmall(ChunkPlan chunk) {
+        ReplicaReader source = chunk.source();
+        ReplicaReader target = chunk.target();
+        SmallLoad load = new SmallLoad(source.ref(), source.layout(), target.ref(), chunk.range(), chunk.bytes());
+        return target.nodes().askAny(target.holders(chunk.range()).replicas(), node -> node.loadSmall(load));
+    }
+
+    private Tally loadFiles(LoadPlan plan) {
+        List<CompletableFuture<Tally>> loads = plan.loads().stream()
+                .map(load -> supplyAsync(() -> build(plan, load), fanOut))
+                .toList();
+        return loads.stream().map(RpcThreads::await).reduce(Tally.NONE, Tally::plus);
+    }
+
     private static Tally build(LoadPlan plan, Load load) {
         NodeConnections nodes = plan.chunk().target().nodes();
-        if (load.isSmall()) {
-            // Small loads all go to one replica, where they can share a file.
-            List<RpcAddress> replicas = load.targets().replicas();
-            return nodes.askCheapest(replicas, replicas::indexOf, node -> node.load(load));
-        }
         return nodes.askCheapest(plan.builders(load), node -> plan.cost(load, node), node -> node.load(load));
     }
 

@@ -57,14 +57,10 @@ public interface BulkNode {
             StorageRef to,
             List<HashRange> ranges,
             ShardOwners targets,
-            long expectedBytes) {
-        public static final long SMALL_BYTES = 3 << 20;
+            long expectedBytes) {}
 
-        /** Small loads that reach one node at about the same time share a file. */
-        public boolean isSmall() {
-            return expectedBytes <= SMALL_BYTES;
-        }
-    }
+    /** Says to copy a range to all its replicas in this site, without making a file. */
+    record SmallLoad(StorageRef from, RangeOwnership sources, StorageRef to, HashRange range, long expectedBytes) {}
 
     /** One of a table's compression options, as its schema has them. */
     record Option(String name, String value) {}
@@ -110,6 +106,12 @@ public interface BulkNode {
      * node may be a replica of either storage.
      */
     Tally load(Load load);
+
+    /** Reads the rows from their source, and has each replica {@link #write} its own. Any node of the target's ring can. */
+    Tally loadSmall(SmallLoad load);
+
+    /** Puts mutations of a small load, with this CRC-32C, into this node's commit log and memtable, and no other's. */
+    void write(byte[] mutations, long checksum);
 
     /** Fetches the shipment and makes it part of this node's table. */
     void adopt(OfferedSSTable shipment);

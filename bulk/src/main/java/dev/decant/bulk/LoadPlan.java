@@ -27,6 +27,14 @@ record LoadPlan(ChunkPlan chunk) {
     /** Rows are about this many times as large as their file. */
     private static final double COMPRESSION = 2;
 
+    /** A file costs about as much as putting so many bytes through the commit log, the memtable and a flush. */
+    private static final long SMALL_BYTES = 512 << 10;
+
+    /** Whether its files would be so small that the rows should go through the memtables instead. */
+    boolean isSmall() {
+        return chunk.bytes() < SMALL_BYTES * loads().size();
+    }
+
     List<Load> loads() {
         ReplicaReader target = chunk.target();
         List<Load> loads = new ArrayList<>();

@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Numbers, strings, and lists and records of those, as bytes. The declared type decides, never the bytes. */
+/** Numbers, strings, arrays of bytes, and lists and records of those, as bytes. The declared type decides, never the bytes. */
 final class RpcCodec {
     private record Shape(Constructor<?> constructor, List<Method> fields, Type[] types) {}
 
@@ -43,7 +43,8 @@ final class RpcCodec {
         } else if (value instanceof Integer number) {
             out.room(Integer.BYTES).putInt(number);
         } else if (value instanceof String text) {
-            byte[] bytes = text.getBytes(UTF_8);
+            write(text.getBytes(UTF_8), out);
+        } else if (value instanceof byte[] bytes) {
             out.room(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes);
         } else if (value instanceof List<?> list) {
             write(list.size(), out);
@@ -67,10 +68,10 @@ final class RpcCodec {
             return in.getLong();
         } else if (type == int.class) {
             return in.getInt();
-        } else if (type == String.class) {
+        } else if (type == String.class || type == byte[].class) {
             byte[] bytes = new byte[in.getInt()];
             in.get(bytes);
-            return new String(bytes, UTF_8);
+            return type == String.class ? new String(bytes, UTF_8) : bytes;
         } else if (type instanceof ParameterizedType list) {
             Type element = list.getActualTypeArguments()[0];
             List<Object> elements = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.decant.lab.store;
 
+import dev.decant.bulk.LoggedChange;
 import static dev.decant.lab.store.Samples.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +26,7 @@ import dev.decant.mover.config.Limits;
 import dev.decant.protocol.port.BulkTransfer;
 import dev.decant.protocol.port.BulkTransfer.Chunk;
 import dev.decant.protocol.port.ChangeLog.Mark;
+import dev.decant.protocol.port.ChangeLog.Source;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.CorruptRow;
 import dev.decant.protocol.row.HashRange;
@@ -59,6 +61,8 @@ import org.junit.jupiter.api.TestInstance.Lifecycle;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the bulk port does to each replica, on a ring of four, where no node holds every shard. */
 @Timeout(300)
@@ -116,8 +120,32 @@ class BulkOnNodesIT {
     }
 
     @Test
-    void aPausedNodeStallsNothingAndGetsItsRowsOnceItWakes() {
+    void aSmallTableLeavesNoFileAndIsLoggedShardByShard() {
         List<Row> rows = Samples.rows(300, 1);
+        Storage from = filled("hot", 4, rows);
+        Storage to = storage("cold", 8);
+        RpcAddress replica = layout(ref(to)).at(0).holders().replicas().get(0);
+        ring.bulkAddresses().forEach(node -> node(node).quiesce("decant_cold"));
+        long before = usedBytes();
+        Mark mark = node(replica).mark("decant_cold");
+
+        load(from, to);
+
+        assertThat(copiesOfRows(to)).isEqualTo(3L * rows.size());
+        assertThat(usedBytes()).isLessThanOrEqualTo(before);
+        assertThat(node(replica)
+                        .changes("decant_cold", to.id(), mark, 5_000)
+                        .get(0)
+                        .changes())
+                .hasSizeBetween(1, to.shards())
+                .allMatch(change -> change.equals(LoggedChange.of(to.id(), change.shard(), change.range(), Source.FILE)));
+    }
+
+    /** One table goes through the memtables, and one in files. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 2_000})
+    void aPausedNodeStallsNothingAndGetsItsRowsOnceItWakes(int count) {
+        List<Row> rows = count == 300 ? Samples.rows(count, 1) : incompressible(count);
         Storage from = filled("hot", 16, rows);
         Storage to = storage("hot", 8);
         ClusterProcess paused = store.nodes(0).get(1);

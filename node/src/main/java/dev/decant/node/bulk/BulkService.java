@@ -45,6 +45,7 @@ public final class BulkService implements BulkNode {
     private final RpcClient dialer;
     private final SSTableReplicator replicator;
     private final SSTableLoader loader;
+    private final MemtableLoader smallLoader;
 
     private BulkService(int port, RpcCredentials access, ChangeRecorder changes, StatusGossip status) {
         this.status = status;
@@ -54,6 +55,7 @@ public final class BulkService implements BulkNode {
         NodeConnections nodes = new NodeConnections(address -> dialer.dial(BulkNode.class, address));
         replicator = new SSTableReplicator(site, nodes);
         WriteHook.onPurge((storageId, micros) -> replicator.forget(storageId));
+        smallLoader = new MemtableLoader(site, nodes);
         loader = new SSTableLoader(site, nodes, replicator);
     }
 
@@ -120,15 +122,30 @@ public final class BulkService implements BulkNode {
     public List<Option> prepare(StorageRef ref, List<HashRange> ranges, long bytes) {
         RowTable table = RowTable.of(ref.keyspace());
         site.requireReplica(table, ref.storage(), ranges);
+        requireRoom(ref, ranges, bytes);
+        return table.compression();
+    }
+
+    private void requireRoom(StorageRef ref, List<HashRange> ranges, long bytes) {
         lackOfRoom(ref, ranges, bytes).ifPresent(why -> {
             throw new Unavailable(why);
         });
-        return table.compression();
     }
 
     @Override
     public Tally load(Load load) {
         return loader.load(load);
+    }
+
+    @Override
+    public Tally loadSmall(SmallLoad load) {
+        requireRoom(load.to(), List.of(load.range()), load.expectedBytes());
+        return smallLoader.load(RowTable.of(load.to().keyspace()), load);
+    }
+
+    @Override
+    public void write(byte[] mutations, long checksum) {
+        DataDisks.unchecked(() -> MemtableLoader.take(mutations, checksum));
     }
 
     @Override

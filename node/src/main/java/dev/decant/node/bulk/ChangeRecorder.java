@@ -6,6 +6,7 @@ import dev.decant.node.changes.NodeChangeLog;
 import dev.decant.node.internals.Overrides;
 import dev.decant.protocol.port.ChangeLog.Mark;
 import dev.decant.protocol.port.ChangeLog.Source;
+import dev.decant.protocol.row.HashRange;
 import java.util.List;
 import java.util.Optional;
 import org.apache.cassandra.db.ColumnFamilyStore;
@@ -50,7 +51,12 @@ public final class ChangeRecorder {
     void written(PartitionUpdate update, Source source) {
         try {
             String keyspace = update.metadata().keyspace;
-            log.append(keyspace, RowTable.changes(update.partitionKey().getKey(), RowTable.hashesOf(update), source));
+            List<HashRange> hashes = RowTable.hashesOf(update);
+            if (source == Source.FILE) {
+                hashes = List.of(
+                        hashes.get(0).endingAt(hashes.get(hashes.size() - 1).to()));
+            }
+            log.append(keyspace, RowTable.changes(update.partitionKey().getKey(), hashes, source));
             sstables.watch(Keyspace.openAndGetStore(update.metadata()));
         } catch (RuntimeException e) {
             log.discard(e);

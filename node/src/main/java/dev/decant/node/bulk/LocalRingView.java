@@ -20,6 +20,7 @@ import org.apache.cassandra.dht.Token;
 import org.apache.cassandra.gms.Gossiper;
 import org.apache.cassandra.locator.AbstractReplicationStrategy;
 import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.locator.ReplicaLayout;
 import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.utils.FBUtilities;
 
@@ -85,6 +86,13 @@ record LocalRingView(int port) {
         return replicas;
     }
 
+    /** This site's replicas, and the nodes that are joining to become ones. */
+    List<InetAddressAndPort> takers(RowTable table, Token token) {
+        return inThisSite(ReplicaLayout.forTokenWriteLiveAndDown(table.store().keyspace, token)
+                .all()
+                .endpoints());
+    }
+
     private ShardOwners holders(RowTable table, Token token) {
         Keyspace keyspace = table.store().keyspace;
         // Read first: a node that joins between the two reads then shows in both, never in neither.
@@ -101,17 +109,20 @@ record LocalRingView(int port) {
     }
 
     private List<RpcAddress> addresses(Collection<InetAddressAndPort> nodes) {
+        return inThisSite(nodes).stream().map(this::address).toList();
+    }
+
+    private static List<InetAddressAndPort> inThisSite(Collection<InetAddressAndPort> nodes) {
         String site = DatabaseDescriptor.getLocalDataCenter();
         return nodes.stream()
                 .filter(node ->
                         site.equals(DatabaseDescriptor.getEndpointSnitch().getDatacenter(node)))
                 .sorted()
-                .map(this::address)
                 .toList();
     }
 
     /** The address that the node gives CQL clients. */
-    private RpcAddress address(InetAddressAndPort node) {
+    RpcAddress address(InetAddressAndPort node) {
         boolean heardFrom = Gossiper.instance.getEndpointStateForEndpoint(node) != null;
         return new RpcAddress(
                 heardFrom ? StorageService.instance.getNativeaddress(node, false) : node.getHostAddress(false), port);

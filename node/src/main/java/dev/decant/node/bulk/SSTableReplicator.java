@@ -3,7 +3,6 @@ package dev.decant.node.bulk;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
-import com.google.common.collect.Sets;
 import dev.decant.bulk.BulkNode.OfferedSSTable;
 import dev.decant.bulk.NodeConnections;
 import dev.decant.bulk.ShardOwners;
@@ -39,11 +38,7 @@ final class SSTableReplicator {
     private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(3);
 
     private record Delivery(
-            StagedSSTable staged,
-            OfferedSSTable shipment,
-            Set<RpcAddress> lacking,
-            Set<String> storageIds,
-            long since) {}
+            StagedSSTable staged, OfferedSSTable shipment, Set<RpcAddress> lacking, String storageId, long since) {}
 
     private final LocalRingView site;
     private final NodeConnections nodes;
@@ -60,18 +55,13 @@ final class SSTableReplicator {
     }
 
     /** Takes the staged file over, and returns once a quorum has it. */
-    void deliver(StagedSSTable staged, String keyspace, Set<String> storageIds, ShardOwners holders)
-            throws IOException {
+    void deliver(StagedSSTable staged, String keyspace, String storageId, ShardOwners holders) throws IOException {
         Set<RpcAddress> lacking = ConcurrentHashMap.newKeySet();
         lacking.addAll(holders.replicas());
         lacking.addAll(holders.joining());
         boolean isReplica = lacking.remove(site.self());
-        Delivery delivery = new Delivery(
-                staged,
-                staged.seal(site.self(), keyspace),
-                lacking,
-                Sets.newConcurrentHashSet(storageIds),
-                System.nanoTime());
+        Delivery delivery =
+                new Delivery(staged, staged.seal(site.self(), keyspace), lacking, storageId, System.nanoTime());
         onOffer.put(delivery.shipment().id(), staged);
         boolean isKept = false;
         try {
@@ -97,10 +87,10 @@ final class SSTableReplicator {
         }
     }
 
-    /** A staged file that is kept takes space, so it goes once all of its storages are purged. */
+    /** A staged file that is kept takes space, so it goes once its storage is purged. */
     void forget(String storageId) {
         for (Delivery delivery : kept) {
-            if (delivery.storageIds().remove(storageId) && delivery.storageIds().isEmpty()) {
+            if (delivery.storageId().equals(storageId)) {
                 delivery.lacking().clear();
             }
         }

@@ -1,14 +1,16 @@
 package dev.decant.node.bulk;
 
 import com.google.common.collect.AbstractIterator;
-import dev.decant.bulk.BulkNode.Load;
 import dev.decant.bulk.BulkNode.ReadPosition;
+import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.bulk.NodeConnections;
+import dev.decant.bulk.RangeOwnership;
 import dev.decant.bulk.ShardOwners;
 import dev.decant.bulk.wire.ReusableBuffer;
 import dev.decant.node.admission.BackgroundBudget;
 import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -24,7 +26,9 @@ final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
 
     private static final int MAX_RANGES_A_PAGE = 256;
 
-    private final Load load;
+    private final StorageRef from;
+    private final RangeOwnership sources;
+    private final Storage to;
     private final RowTable target;
     private final LocalRingView site;
     private final NodeConnections nodes;
@@ -35,18 +39,22 @@ final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
 
     /** A row's cell stays in the buffer that it came in. So if that is used again, a row is good only until the next. */
     SourceRowStream(
-            Load load,
+            StorageRef from,
+            RangeOwnership sources,
+            Storage to,
             List<HashRange> ranges,
             RowTable target,
             LocalRingView site,
             NodeConnections nodes,
             Supplier<ReusableBuffer> parcels) {
-        this.load = load;
+        this.from = from;
+        this.sources = sources;
+        this.to = to;
         this.target = target;
         this.site = site;
         this.nodes = nodes;
         this.parcels = parcels;
-        this.unread = new ArrayDeque<>(load.sources().cut(ranges));
+        this.unread = new ArrayDeque<>(sources.cut(ranges));
     }
 
     Tally tally() {
@@ -77,9 +85,9 @@ final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
         // A copy, since an SSTable's writer keeps some keys for its index.
         ByteBuffer key = ByteBufferUtil.clone(nextField());
         ByteBuffer cell = nextField();
-        LocalScanner.requireIntact(load.from().storage(), hash, key, micros, cell);
+        LocalScanner.requireIntact(from.storage(), hash, key, micros, cell);
         counter.row(hash, key, micros, cell);
-        return new Entry(load.to().storage().shardOf(hash), target.row(hash, key, micros, cell));
+        return new Entry(to.shardOf(hash), target.row(hash, key, micros, cell));
     }
 
     private ByteBuffer nextField() {
@@ -95,8 +103,8 @@ final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
         ReusableBuffer buffer = parcels.get();
         boolean isLocal = holders.replicas().contains(site.self());
         ReadPosition bookmark = isLocal
-                ? LocalScanner.ask(site, load.from(), ranges, rows -> rows.read(ranges, buffer.clear()))
-                : nodes.askAny(holders.replicas(), node -> node.read(load.from(), ranges, buffer));
+                ? LocalScanner.ask(site, from, ranges, rows -> rows.read(ranges, buffer.clear()))
+                : nodes.askAny(holders.replicas(), node -> node.read(from, ranges, buffer));
         for (int i = 0; i < bookmark.ranges(); i++) {
             unread.removeFirst();
         }
@@ -108,6 +116,6 @@ final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
     }
 
     private ShardOwners holders(HashRange range) {
-        return load.sources().at(range.from()).holders();
+        return sources.at(range.from()).holders();
     }
 }

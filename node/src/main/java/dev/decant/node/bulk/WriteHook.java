@@ -56,15 +56,15 @@ public final class WriteHook implements StorageHook {
             // A write that a neighbour forwards is answered to its coordinator.
             boolean isRemote = WRITES.contains(message.verb()) && otherSites.contains(message.respondTo());
             if (isRemote) {
-                asRemote(() -> MessageHooks.handle(message));
+                logAs(Source.REMOTE_WRITE, () -> MessageHooks.handle(message));
             }
             return !isRemote;
         });
     }
 
-    /** What this thread applies meanwhile is logged as another site's. */
-    public static void asRemote(Runnable writes) {
-        SOURCE.set(Source.REMOTE_WRITE);
+    /** What this thread applies meanwhile is logged as coming from there. */
+    public static void logAs(Source source, Runnable writes) {
+        SOURCE.set(source);
         try {
             writes.run();
         } finally {

@@ -5,6 +5,7 @@ import dev.decant.node.bulk.WriteHook;
 import dev.decant.node.internals.Envelope;
 import dev.decant.node.internals.GroupCommit;
 import dev.decant.node.internals.MessageHooks;
+import dev.decant.protocol.port.ChangeLog.Source;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -89,7 +90,7 @@ public final class CrossSiteWrites {
         Envelope.sendTogether(writes.stream()
                 .flatMap(write -> Envelope.forwardsOf(write).stream())
                 .toList());
-        WriteHook.asRemote(() -> GroupCommit.apply(
+        WriteHook.logAs(Source.REMOTE_WRITE, () -> GroupCommit.apply(
                 writes.stream().map(write -> (Mutation) write.payload).toList()));
         writes.forEach(write -> new Envelope(write.emptyResponse(), write.respondTo()).send());
     }
