@@ -1,6 +1,5 @@
 package dev.decant.lab.store;
 
-import dev.decant.bulk.LoggedChange;
 import static dev.decant.lab.store.Samples.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import dev.decant.bulk.BulkNode.ChangePage;
 import dev.decant.bulk.BulkNode.Load;
 import dev.decant.bulk.BulkNode.Stamp;
 import dev.decant.bulk.BulkNode.StorageRef;
+import dev.decant.bulk.LoggedChange;
 import dev.decant.bulk.RangeOwnership;
 import dev.decant.bulk.ShardOwners;
 import dev.decant.bulk.wire.RpcAddress;
@@ -138,7 +138,8 @@ class BulkOnNodesIT {
                         .get(0)
                         .changes())
                 .hasSizeBetween(1, to.shards())
-                .allMatch(change -> change.equals(LoggedChange.of(to.id(), change.shard(), change.range(), Source.FILE)));
+                .allMatch(
+                        change -> change.equals(LoggedChange.of(to.id(), change.shard(), change.range(), Source.FILE)));
     }
 
     /** One table goes through the memtables, and one in files. */

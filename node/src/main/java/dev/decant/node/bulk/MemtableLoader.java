@@ -1,6 +1,5 @@
 package dev.decant.node.bulk;
 
-import dev.decant.node.internals.GroupCommit;
 import static java.util.concurrent.CompletableFuture.runAsync;
 
 import dev.decant.bulk.BulkNode.SmallLoad;
@@ -11,6 +10,7 @@ import dev.decant.bulk.wire.ReusableBuffer;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.bulk.wire.RpcThreads;
 import dev.decant.node.admission.BackgroundBudget;
+import dev.decant.node.internals.GroupCommit;
 import dev.decant.protocol.port.ChangeLog.Source;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;

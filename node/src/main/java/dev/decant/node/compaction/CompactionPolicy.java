@@ -4,8 +4,11 @@ import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.Lists;
 import dev.decant.node.bulk.RowTable;
+import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -27,18 +30,41 @@ final class CompactionPolicy {
     private static final int MOST_INPUTS = 256;
     private static final long SECOND_LEVEL_BYTES = 32 << 20;
 
+    /** Files are deleted a few at a time, since that is work too, and cannot pause. */
+    private static final int MOST_DELETED = 16;
+
+    /** A purge writes one tombstone for each shard, and a rewrite should find them all. */
+    private static final Duration ARRIVING = Duration.ofSeconds(2);
+
+    /** While purges keep coming, a shared file waits this long for its other storages to go too. */
+    private static final Duration GATHERING = Duration.ofSeconds(60);
+
+    /** After so long without a purge, no more are waited for. */
+    private static final Duration QUIET = Duration.ofSeconds(5);
+
     /** A shared file is rewritten once this share of it is purged, or belongs in files of its own. */
     private static final double MOST_MISPLACED = 0.25;
+
+    /** Less than that is freed last of all work, and less than this only by the file's next merge. */
+    private static final double LEAST_TRIMMED = 1.0 / 32;
 
     /** Each kind has threads of its own, so that no long merge holds up the return of space. */
     enum Kind {
         DELETE,
         SPLIT,
+        TRIM,
         MERGE
     }
 
     /** @param depth how many of the inputs one read looks into */
-    record Pick(Kind kind, List<SSTableSummary> inputs, int depth) {}
+    record Pick(Kind kind, List<SSTableSummary> inputs, int depth) {
+        WorkPriority priority() {
+            if (kind == Kind.TRIM) {
+                return WorkPriority.ROUTINE;
+            }
+            return depth >= FAN_OUT * FAN_OUT ? WorkPriority.OVERDUE : WorkPriority.COMPACTION;
+        }
+    }
 
     /**
      * Where a file lies, as a part of 1: among its owner's hashes, or among the tokens if it is shared. As in Cassandra's
@@ -96,24 +122,30 @@ final class CompactionPolicy {
         return bytes >= leastOwnBytes && !purged.contains(storageId);
     }
 
+    /** Whether some file is to be deleted or rewritten for its purged rows, now or soon. */
+    boolean owesSpace() {
+        return files.stream().anyMatch(file -> purged.hiddenBytes(file, Duration.ZERO) >= LEAST_TRIMMED * file.bytes());
+    }
+
     /** No file is in two of them. */
     List<Pick> picks(List<SSTableSummary> idle) {
+        boolean isQuiet = System.nanoTime() - purged.lastSeenAt() >= QUIET.toNanos();
         List<Pick> picks = new ArrayList<>();
         List<SSTableSummary> hidden = new ArrayList<>();
         List<SSTableSummary> rest = new ArrayList<>();
         for (SSTableSummary file : idle) {
-            long hiddenBytes = purged.hiddenBytes(file);
-            if (hiddenBytes == file.bytes()) {
+            long dueBytes = purged.hiddenBytes(file, isQuiet || !file.isShared() ? ARRIVING : GATHERING);
+            if (dueBytes == file.bytes()) {
                 hidden.add(file);
-            } else if (file.isShared() && hiddenBytes + bytesOfLargeStorages(file) >= MOST_MISPLACED * file.bytes()) {
+            } else if (file.isShared() && dueBytes + bytesOfLargeStorages(file) >= MOST_MISPLACED * file.bytes()) {
                 picks.add(new Pick(Kind.SPLIT, List.of(file), 1));
+            } else if (isQuiet && dueBytes >= LEAST_TRIMMED * file.bytes()) {
+                picks.add(new Pick(Kind.TRIM, List.of(file), 1));
             } else {
                 rest.add(file);
             }
         }
-        if (!hidden.isEmpty()) {
-            picks.add(new Pick(Kind.DELETE, hidden.stream().limit(MOST_INPUTS).toList(), 1));
-        }
+        Lists.partition(hidden, MOST_DELETED).forEach(some -> picks.add(new Pick(Kind.DELETE, some, 1)));
         if (files.size() - hidden.size() > MOST_FILES) {
             pickSmallest(rest, picks);
         } else {

@@ -4,11 +4,13 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.decant.bulk.wire.RpcThreads;
+import dev.decant.node.admission.BackgroundBudget;
 import dev.decant.node.bulk.RowTable;
 import dev.decant.node.bulk.WriteHook;
 import dev.decant.node.compaction.CompactionPolicy.Kind;
 import dev.decant.node.compaction.CompactionPolicy.Pick;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.WorkPriority;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -32,6 +34,7 @@ import org.apache.cassandra.db.lifecycle.IndexedIntervalTree;
 import org.apache.cassandra.db.lifecycle.LifecycleTransaction;
 import org.apache.cassandra.db.lifecycle.SSTableSet;
 import org.apache.cassandra.db.lifecycle.View;
+import org.apache.cassandra.io.sstable.format.SSTableFormat.Components;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.schema.CompactionParams;
 import org.apache.cassandra.schema.Schema;
@@ -53,6 +56,10 @@ public final class Compactor {
     private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(10);
     private static final int THREADS_A_KIND = 2;
 
+    // Cassandra deletes a compaction's inputs on a thread of its own, which asks no budget.
+    private static final long NANOS_TO_DELETE_A_FILE = 1_000_000;
+    private static final double NANOS_TO_DELETE_A_BYTE = 0.2;
+
     private final PurgedStorages purged = new PurgedStorages();
     private final Map<SSTableReader, SSTableSummary> summaries = new ConcurrentHashMap<>();
     private final Map<Kind, Semaphore> freeThreads = new EnumMap<>(Kind.class);
@@ -63,9 +70,10 @@ public final class Compactor {
             .<SSTableReader, Boolean>build()
             .asMap());
 
-    // As of the last round.
-    private volatile int due;
-    private volatile Set<SSTableReader> known = Set.of();
+    /** What a round saw as it began, and how much work it found. */
+    private record Round(long lastPurgeAt, Set<SSTableReader> files, int due) {}
+
+    private volatile Round last = new Round(purged.lastSeenAt(), Set.of(), 0);
 
     public Compactor() {
         Stream.of(Kind.values()).forEach(kind -> freeThreads.put(kind, new Semaphore(THREADS_A_KIND)));
@@ -101,7 +109,7 @@ public final class Compactor {
 
     /** Only once every read of an index is checked, since reads come to rely on the summaries. */
     public void start() {
-        WriteHook.onPurge(purged::add);
+        WriteHook.onPurge((storageId, micros) -> purged.add(storageId));
         threads.execute(() -> {
             while (!StorageService.instance.isShutdown()) {
                 attempt(this::round, List.of());
@@ -114,58 +122,68 @@ public final class Compactor {
 
     /** How many compactions are under way or due. It is 0 only once the space of all purges is back, as far as it will be. */
     public int pending() {
-        boolean hasNews = purged.isArriving()
-                || tables("rows").stream().anyMatch(store -> !known.containsAll(store.getLiveSSTables()));
-        return Math.max(hasNews ? 1 : 0, due) + CompactionManager.instance.getPendingTasks();
+        return due() + CompactionManager.instance.getPendingTasks();
+    }
+
+    /** What the last round has not seen may be work. */
+    private int due() {
+        Round seen = last;
+        boolean hasNews = purged.lastSeenAt() != seen.lastPurgeAt()
+                || tables("rows").stream().anyMatch(store -> !seen.files().containsAll(store.getLiveSSTables()));
+        return Math.max(hasNews ? 1 : 0, seen.due());
     }
 
     private void round() {
         takeOverTables();
-        int count = purged.isArriving() ? 1 : 0;
-        Set<SSTableReader> all = new HashSet<>();
+        if (due() == 0) {
+            return;
+        }
+        long lastPurgeAt = purged.lastSeenAt();
+        int due = 0;
+        Set<SSTableReader> live = new HashSet<>();
         for (ColumnFamilyStore store : tables("rows")) {
             RowTable table = RowTable.of(store.getKeyspaceName());
             View view = store.getTracker().getView();
-            all.addAll(view.liveSSTables());
-            count += startDue(
+            live.addAll(view.liveSSTables());
+            due += startDue(
                     table,
                     summarize(table, view.liveSSTables()),
                     Sets.newHashSet(view.select(SSTableSet.NONCOMPACTING)));
         }
-        summaries.keySet().retainAll(all);
-        due = count;
-        known = all;
+        // A replaced file takes its space until its last reader has let go.
+        summaries
+                .keySet()
+                .removeIf(file -> !live.contains(file)
+                        && !file.descriptor.fileFor(Components.DATA).exists());
+        boolean isSettled = summaries.keySet().equals(live);
+        last = new Round(lastPurgeAt, live, Math.max(due, isSettled ? 0 : 1));
+        BackgroundBudget.NODE.admit(WorkPriority.COMPACTION, 0);
     }
 
     private List<SSTableSummary> summarize(RowTable table, Set<SSTableReader> files) {
         List<SSTableReader> fresh = files.stream()
                 .filter(file -> !summaries.containsKey(file) && !failedLately.contains(file))
                 .toList();
-        fresh.forEach(file -> attempt(() -> summarize(table, file), List.of(file)));
+        fresh.forEach(file -> attempt(() -> summarize(file), List.of(file)));
         if (!fresh.isEmpty()) {
             IndexedIntervalTree.install(table.store().getTracker(), live -> new SSTablesByStorage(live, summaries));
         }
         return files.stream().map(summaries::get).filter(Objects::nonNull).toList();
     }
 
-    private void summarize(RowTable table, SSTableReader file) {
+    private void summarize(SSTableReader file) {
         Ref<SSTableReader> held = file.tryRef();
         if (held != null) {
             try {
-                summaries.put(
-                        file,
-                        SSTableSummary.read(
-                                file,
-                                key -> purged.add(
-                                        RowTable.storageId(key.getKey()),
-                                        table.tombstoneOf(key).markedForDeleteAt())));
+                // The tombstones in a compaction's output were seen in its inputs.
+                summaries.put(file, SSTableSummary.read(file, purged.isCompacted(file) ? id -> {} : purged::add));
             } finally {
                 held.release();
             }
         }
     }
 
-    /** Says how many compactions are due, and one more if earlier ones are under way. */
+    /** Says how many compactions are due, and one more if others are under way or soon due. */
     private int startDue(RowTable table, List<SSTableSummary> files, Set<SSTableReader> idle) {
         CompactionPolicy policy = new CompactionPolicy(files, purged);
         List<Pick> picks = policy.picks(
@@ -188,11 +206,19 @@ public final class Compactor {
                             }
                         },
                         inputs);
+                BackgroundBudget.NODE.admit(pick.priority(), 0, nanosToDelete(inputs));
                 free.release();
                 wakeUp.release();
             });
         }
-        return picks.size() + (files.stream().allMatch(file -> idle.contains(file.file())) ? 0 : 1);
+        boolean hasMore = files.stream().anyMatch(file -> !idle.contains(file.file())) || policy.owesSpace();
+        return picks.size() + (hasMore ? 1 : 0);
+    }
+
+    private static long nanosToDelete(List<SSTableReader> files) {
+        return files.stream()
+                .mapToLong(file -> NANOS_TO_DELETE_A_FILE + (long) (NANOS_TO_DELETE_A_BYTE * file.onDiskLength()))
+                .sum();
     }
 
     private void attempt(Runnable work, List<SSTableReader> files) {

@@ -1,6 +1,7 @@
 package dev.decant.node.compaction;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.MapMaker;
 import com.google.common.collect.Sets;
 import dev.decant.node.bulk.RowTable;
 import java.time.Duration;
@@ -8,70 +9,65 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.cassandra.db.DecoratedKey;
 import org.apache.cassandra.db.DeletionTime;
+import org.apache.cassandra.io.sstable.Descriptor;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
 
 /**
  * The storages that this node has seen a tombstone of. That only says where to look: a partition is dropped for its own
- * tombstone alone, so a wrong entry wastes work and loses nothing.
+ * tombstone alone, so a wrong entry wastes one rewrite and loses nothing. All times are {@link System#nanoTime}.
  */
 final class PurgedStorages {
     private static final int MOST_KEPT = 200_000;
 
-    /** A purge writes one tombstone for each shard, and a rewrite should find them all. */
-    private static final Duration ARRIVING = Duration.ofSeconds(2);
-
-    private record Purge(long micros, long seenAt) {}
-
-    private final Map<String, Purge> purges = CacheBuilder.newBuilder()
+    private final Map<String, Long> seenAt = CacheBuilder.newBuilder()
             .maximumSize(MOST_KEPT)
-            .<String, Purge>build()
+            .<String, Long>build()
             .asMap();
+
+    /** When the compaction began that wrote a file. What is left there of an earlier purge is not hidden by it. */
+    private final Map<Descriptor, Long> compactedAt = new MapMaker().weakKeys().makeMap();
 
     private volatile long lastSeenAt = System.nanoTime();
 
-    void add(String storageId, long micros) {
-        lastSeenAt = System.nanoTime();
-        purges.merge(
-                storageId,
-                new Purge(micros, lastSeenAt),
-                (old, seen) -> new Purge(Math.max(old.micros(), micros), seen.seenAt()));
+    /** Only once reads see the tombstone. */
+    void add(String storageId) {
+        long now = System.nanoTime();
+        seenAt.put(storageId, now);
+        lastSeenAt = now;
     }
 
     boolean contains(String storageId) {
-        return purges.containsKey(storageId);
+        return seenAt.containsKey(storageId);
     }
 
-    boolean isArriving() {
-        return isRecent(lastSeenAt);
+    long lastSeenAt() {
+        return lastSeenAt;
     }
 
-    private static boolean isRecent(long seenAt) {
-        return System.nanoTime() - seenAt < ARRIVING.toNanos();
+    void markCompacted(Descriptor output, long beganAt) {
+        compactedAt.put(output, beganAt);
     }
 
-    /** How much of the file belongs to storages that were purged after all of it was written. */
-    long hiddenBytes(SSTableSummary summary) {
+    boolean isCompacted(SSTableReader file) {
+        return compactedAt.containsKey(file.descriptor);
+    }
+
+    /** How much of the file belongs to storages whose last tombstone came at least so long ago. */
+    long hiddenBytes(SSTableSummary summary, Duration age) {
         Set<String> held = summary.storageBytes().keySet();
+        Long compacted = compactedAt.get(summary.file().descriptor);
+        long latest = System.nanoTime() - age.toNanos();
         long bytes = 0;
-        for (String id : held.size() < purges.size() ? held : Sets.intersection(purges.keySet(), held)) {
-            Purge purge = purges.get(id);
-            if (purge != null && purge.micros() > summary.file().getMaxTimestamp() && !isRecent(purge.seenAt())) {
+        for (String id : held.size() < seenAt.size() ? held : Sets.intersection(seenAt.keySet(), held)) {
+            Long seen = seenAt.get(id);
+            if (seen != null && seen - latest <= 0 && (compacted == null || seen - compacted >= 0)) {
                 bytes += summary.storageBytes().getOrDefault(id, 0L);
             }
         }
         return bytes;
     }
 
-    /** If it is older than the storage's entry, that is corrected, or the same file would be rewritten for ever. */
     DeletionTime tombstoneOf(RowTable table, DecoratedKey partition) {
-        String id = RowTable.storageId(partition.getKey());
-        Purge believed = purges.get(id);
-        if (believed == null) {
-            return DeletionTime.LIVE;
-        }
-        DeletionTime tombstone = table.tombstoneOf(partition);
-        if (tombstone.markedForDeleteAt() < believed.micros()) {
-            purges.replace(id, believed, new Purge(tombstone.markedForDeleteAt(), believed.seenAt()));
-        }
-        return tombstone;
+        return contains(RowTable.storageId(partition.getKey())) ? table.tombstoneOf(partition) : DeletionTime.LIVE;
     }
 }

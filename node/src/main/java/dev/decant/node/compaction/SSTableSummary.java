@@ -22,7 +22,7 @@ import org.apache.cassandra.io.sstable.format.SSTableReader;
  * @param owner the storage of all its partitions, or {@link #SHARED}
  * @param shards those of the owner that it holds
  * @param storageBytes the size of each storage's rows, before compression
- * @param largeStorageBytes the few of those that are at least {@link #LARGE_BYTES}
+ * @param largeStorageBytes the few of those that are at least {@link #LARGE_BYTES}, and have no tombstone here
  */
 record SSTableSummary(
         SSTableReader file,
@@ -42,8 +42,8 @@ record SSTableSummary(
         void partition(DecoratedKey key, long start, long end);
     }
 
-    /** @param onTombstone is given one partition of each storage that has a tombstone here in the place of rows */
-    static SSTableSummary read(SSTableReader file, Consumer<DecoratedKey> onTombstone) {
+    /** @param onTombstone is given each storage that has a tombstone here in the place of rows */
+    static SSTableSummary read(SSTableReader file, Consumer<String> onTombstone) {
         Map<String, Long> bytes = new HashMap<>();
         Set<String> purged = new HashSet<>();
         BitSet shards = new BitSet();
@@ -53,7 +53,7 @@ record SSTableSummary(
             if (end - start > RowTable.EMPTY_PARTITION_BYTES) {
                 bytes.merge(storage, end - start, Long::sum);
             } else if (purged.add(storage)) {
-                onTombstone.accept(key);
+                onTombstone.accept(storage);
             }
         });
         boolean isOwned = bytes.size() == 1 && purged.isEmpty();
@@ -62,7 +62,8 @@ record SSTableSummary(
                 isOwned ? bytes.keySet().iterator().next() : SHARED,
                 shards,
                 bytes,
-                Map.copyOf(Maps.filterValues(bytes, size -> size >= LARGE_BYTES)));
+                Map.copyOf(Maps.filterEntries(
+                        bytes, it -> it.getValue() >= LARGE_BYTES && !purged.contains(it.getKey()))));
     }
 
     static void forEachPartition(SSTableReader file, PartitionVisitor visitor) {

@@ -7,7 +7,7 @@ import dev.decant.node.bulk.RowTable;
 import dev.decant.node.compaction.CompactionPolicy.Extent;
 import dev.decant.node.compaction.CompactionPolicy.Kind;
 import dev.decant.node.compaction.CompactionPolicy.Pick;
-import dev.decant.protocol.port.WorkPriority;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -67,6 +67,7 @@ final class SplittingCompaction {
     private final PurgedStorages purged;
     private final LifecycleTransaction transaction;
     private final Map<Place, Sources> outputs = new HashMap<>();
+    private final long beganAt = System.nanoTime();
     private long expectedDiskBytes;
     private long spentDiskBytes;
 
@@ -179,6 +180,7 @@ final class SplittingCompaction {
     private SSTableWriter writer(Sources sources) {
         Set<SSTableReader> inputs = sources.runs.keySet();
         Descriptor name = store.newSSTableDescriptor(inputs.iterator().next().descriptor.directory);
+        purged.markCompacted(name, beganAt);
         return name.getFormat()
                 .getWriterFactory()
                 .builder(name)
@@ -209,13 +211,12 @@ final class SplittingCompaction {
         // It holds on to all files that might keep a tombstone alive, and so to the space of those since deleted.
         controller.maybeRefreshOverlaps();
         SSTableSummary first = pick.inputs().get(0);
-        if (pick.kind() == Kind.MERGE && !first.isShared() && purged.hiddenBytes(first) > 0) {
+        if (pick.kind() == Kind.MERGE && !first.isShared() && purged.hiddenBytes(first, Duration.ZERO) > 0) {
             throw new CompactionInterruptedException("its storage has been purged");
         }
     }
 
     private void admit() {
-        boolean isFarBehind = pick.depth() >= CompactionPolicy.FAN_OUT * CompactionPolicy.FAN_OUT;
-        BackgroundBudget.NODE.admit(isFarBehind ? WorkPriority.OVERDUE : WorkPriority.COMPACTION, 0);
+        BackgroundBudget.NODE.admit(pick.priority(), 0);
     }
 }

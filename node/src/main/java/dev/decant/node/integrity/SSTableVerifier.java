@@ -3,6 +3,8 @@ package dev.decant.node.integrity;
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.decant.bulk.wire.RpcThreads;
+import dev.decant.node.admission.BackgroundBudget;
+import dev.decant.protocol.port.WorkPriority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -158,6 +160,8 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
 
     private void rest(int bytes) {
         pace.acquire(Math.max(bytes, ComponentChecksums.PAGE_BYTES));
+        // Not last of all, since the open file may be one whose space should come back.
+        BackgroundBudget.NODE.admit(WorkPriority.REPAIR, 0);
     }
 
     /** An SSTable is marked before any of its files is deleted. */

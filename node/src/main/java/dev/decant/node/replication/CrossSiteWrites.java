@@ -90,8 +90,10 @@ public final class CrossSiteWrites {
         Envelope.sendTogether(writes.stream()
                 .flatMap(write -> Envelope.forwardsOf(write).stream())
                 .toList());
-        WriteHook.logAs(Source.REMOTE_WRITE, () -> GroupCommit.apply(
-                writes.stream().map(write -> (Mutation) write.payload).toList()));
+        WriteHook.logAs(
+                Source.REMOTE_WRITE,
+                () -> GroupCommit.apply(
+                        writes.stream().map(write -> (Mutation) write.payload).toList()));
         writes.forEach(write -> new Envelope(write.emptyResponse(), write.respondTo()).send());
     }
 

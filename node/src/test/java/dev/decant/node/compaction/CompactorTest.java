@@ -2,6 +2,7 @@ package dev.decant.node.compaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import dev.decant.node.StorageEngine;
 import dev.decant.node.bulk.ChangeRecorder;
 import dev.decant.node.bulk.RowTable;
@@ -34,6 +35,7 @@ import org.apache.cassandra.db.rows.UnfilteredRowIterator;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.utils.ByteBufferUtil;
 import org.apache.cassandra.utils.FBUtilities;
+import org.apache.cassandra.utils.concurrent.Ref;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -116,36 +118,53 @@ class CompactorTest {
     }
 
     @Test
-    void aSharedFileIsRewrittenOnceAQuarterOfItIsPurged() {
+    void aSharedFileIsRewrittenForASmallPurgeButNotForASliver() {
+        Storage sliver = write(storage(4), SMALL / 8, 1);
         List<Storage> small = IntStream.range(0, 10)
                 .mapToObj(n -> write(storage(4), SMALL, 1))
                 .toList();
         settle();
 
+        purge(sliver, 2, shard -> true);
+        awaitIdle();
+        assertThat(bytesOf(sliver)).isPositive();
+
         purge(small.get(0), 2, shard -> true);
         awaitIdle();
-        assertThat(bytesOf(small.get(0))).isPositive();
-
-        purge(small.get(1), 2, shard -> true);
-        purge(small.get(2), 2, shard -> true);
-        awaitIdle();
-        assertThat(small.subList(0, 3)).allMatch(storage -> bytesOf(storage) == 0);
+        assertThat(bytesOf(small.get(0)) + bytesOf(sliver)).isZero();
     }
 
     @Test
-    void aMergeDropsPurgedRowsThatLieBesideOneFromTheFuture() {
+    void purgedRowsThatLieBesideOneFromTheFutureAreDropped() {
         Storage purged = write(storage(4), SMALL, 1);
         write(storage(4), 1, Long.MAX_VALUE / 2);
         settle();
-        purge(purged, 2, shard -> true);
 
-        for (int flush = 1; flush < CompactionPolicy.FAN_OUT; flush++) {
-            write(storage(4), 1, 1);
-            write(storage(4), 1, 1);
-            settle();
-        }
+        purge(purged, 2, shard -> true);
+        awaitIdle();
 
         assertThat(bytesOf(purged)).isZero();
+    }
+
+    @Test
+    void workIsPendingUntilAPurgedFileHasLeftTheDisk() {
+        Storage purged = write(storage(16), LARGE, 1);
+        settle();
+        Ref<SSTableReader> reader =
+                Iterables.getOnlyElement(store.getLiveSSTables()).ref();
+
+        purge(purged, 2, shard -> true);
+        while (!store.getLiveSSTables().isEmpty()) {
+            assertThat(COMPACTOR.pending()).isPositive();
+            LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+        }
+        LockSupport.parkNanos(Duration.ofMillis(1500).toNanos());
+        assertThat(COMPACTOR.pending()).isPositive();
+        reader.release();
+        awaitIdle();
+
+        assertThat(store.getDirectories().getDirectoryForNewSSTables().tryListNames())
+                .noneMatch(name -> name.endsWith("Data.db"));
     }
 
     @Test
@@ -154,9 +173,7 @@ class CompactorTest {
         purge(purged, 2, shard -> true);
         settle();
         PurgedStorages afterARestart = new PurgedStorages();
-        store.getLiveSSTables()
-                .forEach(file ->
-                        SSTableSummary.read(file, key -> afterARestart.add(RowTable.storageId(key.getKey()), 2)));
+        store.getLiveSSTables().forEach(file -> SSTableSummary.read(file, afterARestart::add));
         assertThat(afterARestart.contains(purged.id())).isTrue();
 
         RowTable elsewhere = StorageEngine.createRowTable();
