@@ -21,6 +21,7 @@ tags:
   - {name: Moves, description: "A cancel and a rollback are moves too. From `expired` on, a move's state speaks of the old copy."}
   - {name: Batches, description: "Plans, the batches of moves that they make, and the placements that tables move between."}
   - {name: Repairs, description: "Sites converge unasked. A repair says when they have."}
+  - {name: Sites, description: "Moves need every site, until one that is lost is retired."}
   - {name: Access, description: "Tokens, and the record of what operators did."}
   - {name: Watching, description: "Health, traffic and storage nodes."}
 
@@ -763,6 +764,38 @@ paths:
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
+  /v1/sites:
+    get:
+      tags: [Sites]
+      operationId: listSites
+      summary: List the sites, retired ones too
+      x-role: reader
+      responses:
+        "200":
+          description: As this server knows them.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sites"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/retirements:
+    post:
+      tags: [Sites]
+      operationId: retireSites
+      summary: Give sites up for good
+      description: It cannot be undone, and what those sites acknowledged after their `replicatedUpTo` may be lost. It needs all the other sites, and is refused with `site-silent` if one has sent no news for 30 s. It may be repeated.
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [sites], properties: {sites: {type: array, minItems: 1, items: {type: string}}}}
+      responses:
+        "202":
+          description: It has begun, and is done when the sites are listed as `retired`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sites"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
   /v1/status:
     get:
       tags: [Watching]
@@ -913,6 +946,21 @@ components:
       description: Calls on single documents. Over several processes, a p99 is that of the worst.
       required: [requestsPerSecond, readP99Millis, writeP99Millis, moveMbPerSecond]
       properties: {requestsPerSecond: {type: number}, readP99Millis: {type: number}, writeP99Millis: {type: number}, moveMbPerSecond: {type: number}}
+    Sites:
+      type: object
+      required: [site, sites, waitingFor]
+      properties:
+        site: {type: string, description: The one that answered.}
+        sites:
+          type: array
+          items:
+            type: object
+            required: [name, state, replicatedUpTo]
+            properties:
+              name: {type: string}
+              state: {enum: [active, retiring, retired]}
+              replicatedUpTo: {type: [string, "null"], format: date-time, description: What it acknowledged before then is in every other site.}
+        waitingFor: {type: array, items: {type: string}, description: The sites that a retirement under way still needs.}
     Node:
       type: object
       required: [name, site, ring, state, stale, usedBytes, freeBytes, requestsPerSecond, hintBytes, pendingCompactions, filesSetAside]
@@ -1070,6 +1118,7 @@ components:
         - {const: no-destination, title: "409", description: No placement can take the tables.}
         - {const: placement-exists, title: "409", description: The name stands for another ring or profile.}
         - {const: placement-not-empty, title: "409", description: It still holds tables or retained copies.}
+        - {const: site-silent, title: "409", description: A retirement needs a site that has sent no recent news.}
         - {const: token-exists, title: "409", description: A valid token has that name.}
         - {const: too-many-tokens, title: "409", description: "There are 4,096 already."}
         - {const: document-too-large, title: "413", description: It is over 1 MiB.}

@@ -7,6 +7,7 @@ import dev.decant.bulk.wire.RpcCredentials;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.RowStore;
+import dev.decant.protocol.port.SiteFence;
 import dev.decant.protocol.row.PlacementName;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,6 +25,7 @@ public final class CassandraStore {
     private final Map<String, RpcCredentials> bulkAccess = new HashMap<>();
     private final MetadataStore metadata;
     private final RowStore rows;
+    private final SiteFence fence;
     private final StoreConfig config;
 
     private CassandraStore(StoreConfig config, ProtocolLoop loop, DriverNetwork wiring) {
@@ -45,6 +47,7 @@ public final class CassandraStore {
                 new KeyspaceClient(Schema.CATALOG, catalog, loop, format::check),
                 new KeyspaceClient(Schema.catalogOf(config.site()), catalog, loop, format::check));
         rows = new CqlRowStore(loop, rings);
+        fence = new CqlSiteFence(config, loop, catalog);
     }
 
     /** Does not wait for any ring: calls to one fail until it answers. Any thread may open a store. */
@@ -54,6 +57,10 @@ public final class CassandraStore {
 
     public MetadataStore metadata() {
         return metadata;
+    }
+
+    public SiteFence fence() {
+        return fence;
     }
 
     public RowStore rows() {

@@ -1,6 +1,7 @@
 package dev.decant.cassandra;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
@@ -12,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** {@link MetadataStore} over two {@code lines} tables: one replicated to every site, and one to this site alone. */
 final class CqlMetadataStore implements MetadataStore {
-    private static final String WRITE =
+    static final String WRITE =
             "UPDATE %s.lines USING TIMESTAMP ? AND TTL ? SET value = ? WHERE shelf = ? AND sheet = ? AND key = ?";
     /** A row's tombstone is half the size of a range's, and overwrites the row in the memtable. */
     private static final String ERASE_ONE =
@@ -55,17 +56,14 @@ final class CqlMetadataStore implements MetadataStore {
     }
 
     private static WriteCoalescer.Write update(PreparedStatement write, MetadataPartition partition, MetadataRow row) {
-        int seconds = Math.toIntExact(partition.keep().plusNanos(999_999_999).toSeconds());
         return new WriteCoalescer.Write(
-                partition.group(),
-                write.bind(
-                        row.stamp(),
-                        seconds,
-                        ByteBuffer.wrap(row.value()),
-                        partition.group(),
-                        partition.name(),
-                        row.key()),
-                row.key().length() + row.value().length);
+                partition.group(), bind(write, partition, row), row.key().length() + row.value().length);
+    }
+
+    static BoundStatement bind(PreparedStatement write, MetadataPartition partition, MetadataRow row) {
+        int seconds = Math.toIntExact(partition.keep().plusNanos(999_999_999).toSeconds());
+        return write.bind(
+                row.stamp(), seconds, ByteBuffer.wrap(row.value()), partition.group(), partition.name(), row.key());
     }
 
     @Override

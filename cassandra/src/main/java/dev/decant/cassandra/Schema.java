@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
+import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import dev.decant.protocol.row.PlacementName;
@@ -11,14 +12,19 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The keyspaces and tables. A site is a datacenter of the same name. */
 public final class Schema {
@@ -61,15 +67,11 @@ public final class Schema {
     /** One keyspace with its one table. */
     record Part(String keyspace, Map<String, Integer> replicas, String table, String columns, String options) {
         List<String> statements() {
-            String sites = replicas.entrySet().stream()
-                    .map(site -> "'" + site.getKey() + "': " + site.getValue())
-                    .collect(joining(", "));
             String name = keyspace + "." + table;
             // With a fixed id, two operators who make the schema at once make the same table.
             UUID id = UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
             return List.of(
-                    "CREATE KEYSPACE IF NOT EXISTS %s WITH replication = {'class': 'NetworkTopologyStrategy', %s}"
-                            .formatted(keyspace, sites),
+                    createKeyspace(keyspace, replicas),
                     "CREATE TABLE IF NOT EXISTS %s %s WITH ID = '%s' AND %s AND %s"
                             .formatted(name, columns, id, QUORUM_OPTIONS, options));
         }
@@ -79,7 +81,26 @@ public final class Schema {
 
     /** The keyspace that only this site has. */
     public static String catalogOf(String site) {
-        return CATALOG + "_" + site.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
+        return CATALOG + "_" + plain(site);
+    }
+
+    /** An empty keyspace, by which the storage nodes know that the site is retired. */
+    private static String markerOf(String site) {
+        return "decant_retired_" + plain(site);
+    }
+
+    private static String plain(String site) {
+        return site.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
+    }
+
+    private static String createKeyspace(String name, Map<String, ?> replicas) {
+        return "CREATE KEYSPACE IF NOT EXISTS " + name + replication(replicas);
+    }
+
+    private static String replication(Map<String, ?> replicas) {
+        return replicas.entrySet().stream()
+                .map(site -> "'" + site.getKey() + "': " + site.getValue())
+                .collect(joining(", ", " WITH replication = {'class': 'NetworkTopologyStrategy', ", "}"));
     }
 
     /** The keyspace of a placement, given by either of its names. */
@@ -104,11 +125,13 @@ public final class Schema {
 
     /** Makes what is missing, for all sites, on every ring. Blocks until all nodes agree. Safe to repeat. */
     public static void create(StoreConfig config) {
-        List<CompletableFuture<Void>> rings = config.rings().keySet().stream()
-                .map(ring -> CompletableFuture.runAsync(
-                        () -> create(config, ring, List.of()), task -> new Thread(task).start()))
-                .toList();
-        rings.forEach(CompletableFuture::join);
+        onEveryRing(config, ring -> create(config, ring, List.of())).join();
+    }
+
+    static CompletableFuture<Void> onEveryRing(StoreConfig config, Consumer<String> work) {
+        return CompletableFuture.allOf(config.rings().keySet().stream()
+                .map(ring -> CompletableFuture.runAsync(() -> work.accept(ring), task -> new Thread(task).start()))
+                .toArray(CompletableFuture[]::new));
     }
 
     /** Makes what is missing on one ring, which must have nodes in each of these sites. */
@@ -122,29 +145,68 @@ public final class Schema {
             }
             // Through one node, each statement can follow the last at once, and agreement is awaited only at the end.
             session.setSchemaMetadataEnabled(false);
-            Node node = session.execute("SELECT key FROM system.local")
-                    .getExecutionInfo()
-                    .getCoordinator();
+            Node node = coordinator(session);
             parts(config, ring, session).forEach(part -> part.statements().forEach(cql -> run(session, node, cql)));
-            awaitAgreement(ring, session, node);
+            Set<String> keyspaces = keyspaces(session, node).keySet();
+            awaitAgreement(ring, session, node, site -> !keyspaces.contains(markerOf(site)));
         }
     }
 
-    private static ResultSet run(CqlSession session, Node node, String cql) {
+    /**
+     * Takes the sites out of every keyspace that this one shares. Their markers come first: a node that has them passes no
+     * schema to those sites. Blocks until the nodes that remain agree. Safe to repeat.
+     */
+    static void retire(StoreConfig config, String ring, Collection<String> sites) {
+        try (CqlSession session = DriverSettings.connect(config, ring)) {
+            session.setSchemaMetadataEnabled(false);
+            Node node = coordinator(session);
+            sites.forEach(site -> run(session, node, createKeyspace(markerOf(site), Map.of(site, 1))));
+            awaitAgreement(ring, session, node, site -> !sites.contains(site));
+            keyspaces(session, node).forEach((name, replicas) -> {
+                if (name.startsWith("decant_")
+                        && replicas.containsKey(config.site())
+                        && replicas.keySet().removeAll(sites)) {
+                    run(session, node, "ALTER KEYSPACE " + name + replication(replicas));
+                }
+            });
+            awaitAgreement(ring, session, node, site -> !sites.contains(site));
+        }
+    }
+
+    /** Each with its replicas by site. */
+    private static Map<String, Map<String, String>> keyspaces(CqlSession session, @Nullable Node node) {
+        Map<String, Map<String, String>> keyspaces = new TreeMap<>();
+        for (Row row : run(session, node, "SELECT keyspace_name, replication FROM system_schema.keyspaces")) {
+            Map<String, String> replicas = new TreeMap<>(row.getMap(1, String.class, String.class));
+            replicas.remove("class");
+            keyspaces.put(row.getString(0), replicas);
+        }
+        return keyspaces;
+    }
+
+    private static Node coordinator(CqlSession session) {
+        return session.execute("SELECT key FROM system.local")
+                .getExecutionInfo()
+                .getCoordinator();
+    }
+
+    private static ResultSet run(CqlSession session, @Nullable Node node, String cql) {
         return session.execute(SimpleStatement.newInstance(cql).setNode(node).setTimeout(PATIENCE));
     }
 
     /** The driver's own check passes over the nodes of other sites, since it has no connection to them. */
-    private static void awaitAgreement(String ring, CqlSession session, Node node) {
+    private static void awaitAgreement(String ring, CqlSession session, Node node, Predicate<String> sites) {
         Instant deadline = Instant.now().plus(PATIENCE);
         while (true) {
             UUID version = run(session, node, "SELECT schema_version FROM system.local")
                     .one()
                     .getUuid(0);
-            List<String> behind = run(session, node, "SELECT peer, schema_version FROM system.peers_v2").all().stream()
-                    .filter(peer -> !version.equals(peer.getUuid(1)))
-                    .map(peer -> peer.getInetAddress(0).getHostAddress())
-                    .toList();
+            List<String> behind =
+                    run(session, node, "SELECT peer, schema_version, data_center FROM system.peers_v2").all().stream()
+                            .filter(peer ->
+                                    !version.equals(peer.getUuid(1)) && sites.test(String.valueOf(peer.getString(2))))
+                            .map(peer -> peer.getInetAddress(0).getHostAddress())
+                            .toList();
             if (behind.isEmpty()) {
                 return;
             }
@@ -156,12 +218,14 @@ public final class Schema {
         }
     }
 
-    /** What the ring should hold, given the sites and nodes that it has now. */
+    /** What the ring should hold, given the nodes that it has now in sites that are not retired. */
     static List<Part> parts(StoreConfig config, String ring, CqlSession session) {
         SortedMap<String, Integer> replicas = new TreeMap<>();
         for (Node node : session.getMetadata().getNodes().values()) {
             replicas.merge(node.getDatacenter(), 1, (count, one) -> Math.min(REPLICAS, count + one));
         }
+        Set<String> keyspaces = keyspaces(session, null).keySet();
+        replicas.keySet().removeIf(site -> keyspaces.contains(markerOf(site)));
         List<Part> parts = new ArrayList<>();
         if (ring.equals(config.catalogRing())) {
             CatalogFormat.requireOursOrNone(session);

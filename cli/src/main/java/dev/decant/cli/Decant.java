@@ -19,6 +19,7 @@ import dev.decant.cli.verb.PlacementVerbs;
 import dev.decant.cli.verb.PlanVerbs;
 import dev.decant.cli.verb.RepairVerbs;
 import dev.decant.cli.verb.RestoreVerb;
+import dev.decant.cli.verb.SiteVerbs;
 import dev.decant.cli.verb.StatusVerb;
 import dev.decant.cli.verb.TableVerbs;
 import dev.decant.cli.verb.TokenVerbs;
@@ -59,6 +60,7 @@ public final class Decant {
             PlacementVerbs.class,
             BackgroundVerbs.class,
             NodeVerbs.class,
+            SiteVerbs.class,
             RepairVerbs.class,
             BackupVerb.class,
             RestoreVerb.class,

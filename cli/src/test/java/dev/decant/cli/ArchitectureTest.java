@@ -58,7 +58,7 @@ class ArchitectureTest {
 
     @ParameterizedTest(name = "in {0}: {1}")
     @CsvSource(delimiter = '|', textBlock = """
-            protocol   | row port support catchup catalog changes lease documents move
+            protocol   | row port support catchup catalog sites changes lease documents move
             mover      | config capacity catalog membership pacing copy purge repair schedule
             operations | plan tables batch role
             server     | json port access monitoring http api

@@ -89,6 +89,16 @@ public final class DecantClient {
         return transport.call(Request.get("nodes"), All.class).map(All::nodes);
     }
 
+    public Call<Sites> sites() {
+        return transport.call(Request.get("sites"), Sites.class);
+    }
+
+    /** Gives these sites up for good. It is done when {@link #sites} shows them as retired. */
+    public Call<Sites> retireSites(List<String> sites) {
+        record Retirement(List<String> sites) {}
+        return transport.call(Request.post("retirements").body(new Retirement(sites)), Sites.class);
+    }
+
     /** Needs at least {@link #servers} and {@link #token}. */
     public static final class Builder {
         private final HttpClient.Builder http =

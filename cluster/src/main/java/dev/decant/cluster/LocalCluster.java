@@ -185,10 +185,13 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Talks to the servers of one site. */
     public DecantClient client(String site) {
-        List<URI> servers = processes(Role.SERVER, site).stream()
-                .map(server -> URI.create(server.url()))
-                .toList();
-        DecantClient.Builder client = DecantClient.builder().servers(servers).token(token());
+        return client(processes(Role.SERVER, site));
+    }
+
+    public DecantClient client(List<ClusterProcess> servers) {
+        List<URI> urls =
+                servers.stream().map(server -> URI.create(server.url())).toList();
+        DecantClient.Builder client = DecantClient.builder().servers(urls).token(token());
         file().tls().ifPresent(client::tls);
         return client.build();
     }

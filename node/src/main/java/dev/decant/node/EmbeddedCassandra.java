@@ -86,6 +86,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
         gate.shut();
         startRememberingPeersDisks();
         RunStatus.publish(gate);
+        RetiredSiteFilter.install();
         HintPacing.install();
         Overrides.handleDiskErrorsWith(errors);
         super.runStartupChecks();

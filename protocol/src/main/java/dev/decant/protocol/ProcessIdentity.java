@@ -7,7 +7,7 @@ import java.util.List;
 public interface ProcessIdentity {
     String site();
 
-    /** Every site, in the same order in every process. */
+    /** The sites that are not retired, in the same order in every process. Ask each time: the list may shrink. */
     List<String> sites();
 
     /** Unique in its site, and the same after a restart. */

@@ -84,7 +84,11 @@ public enum Safeguard {
     /** A storage is purged once more, for writes that were on their way. {@code TwoPassPurger} */
     PURGE_AGAIN,
     /** A storage's own record says on which ring it lies. {@code Storage} */
-    STORAGE_NAMES_RING;
+    STORAGE_NAMES_RING,
+    /** A site counts until the store exchanges nothing with it. {@code SiteFacts} */
+    FENCE_BEFORE_RETIRING,
+    /** In any of the sites that remain. {@code SiteFacts} */
+    EVERY_SITE_FENCES;
 
     public boolean holds() {
         return true;

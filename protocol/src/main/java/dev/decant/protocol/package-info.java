@@ -14,6 +14,7 @@
  *       InvalidationHandshake}.
  *   <li>{@code move}: {@code MoveStateMachine} says what comes next, {@code StepExecutor} does it, and {@code
  *       MirrorSynchronizer} makes the new storage whole, with the help of {@code changes}.
+ *   <li>{@code sites}: how the others go on without a site that is lost. {@code SiteFacts}.
  *   <li>{@code catchup}: how a storage node gets back what it has forgotten.
  * </ol>
  *

@@ -15,6 +15,7 @@ import dev.decant.server.api.PlacementRoutes;
 import dev.decant.server.api.PlanRoutes;
 import dev.decant.server.api.RepairRoutes;
 import dev.decant.server.api.ScanRoutes;
+import dev.decant.server.api.SiteRoutes;
 import dev.decant.server.api.StatusRoutes;
 import dev.decant.server.api.TableRoutes;
 import dev.decant.server.api.TokenRoutes;
@@ -58,7 +59,8 @@ final class ApiServer implements ProcessRole {
                 new TokenRoutes(components.authorizer().tokens()),
                 new AuditRoutes(components.authorizer().audit()),
                 new StatusRoutes(loop, components.settings(), components.reports(), components.nodes(), role.repairs()),
-                new NodeRoutes(components.settings().site(), components.nodes()),
+                new SiteRoutes(loop, components.settings(), components.reports(), role.repairs()),
+                new NodeRoutes(components.settings(), components.nodes()),
                 new PageRoutes());
     }
 

@@ -30,7 +30,7 @@ final class MoverProcess implements ProcessRole {
     MoverProcess(SharedComponents components) {
         Ports ports = components.ports();
         Limits limits = components.settings().limits();
-        role = new MoverRole(ports, components.settings());
+        role = new MoverRole(ports, components.settings(), components.store().fence());
         RepairMeters.register(role.repairCounts(), components.meters());
         role.keepSettled(
                 () -> Stream.concat(Stream.of(Tokens.PARTITION), AuditLog.latestPartitions(ports.loop()).stream())

@@ -8,6 +8,7 @@ import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
 import dev.decant.os.StopSignal;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.access.AuditLog;
 import dev.decant.server.access.Tokens;
@@ -131,8 +132,7 @@ public final class ServerProcess {
                 loop, store.metadata(), store.rows(), bulk, bulk.changeLog(), wakeup, new LoggingEventListener(meters));
         PlacementKeyspaces keyspaces = new PlacementKeyspaces(loop, store, config.sites());
         Settings settings = new Settings(
-                config.site(),
-                config.sites(),
+                new SiteRegistry(ports, Limits.STANDARD, config.site(), config.sites()),
                 config.name(),
                 config.lease(),
                 new PlacementRegistry(ports, Limits.STANDARD, keyspaces.configured()),

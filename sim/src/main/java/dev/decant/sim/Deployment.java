@@ -9,6 +9,7 @@ import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.sim.machine.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,6 +75,23 @@ public final class Deployment {
         return servers.subList(site * shape.servers(), (site + 1) * shape.servers());
     }
 
+    /** The sites that go on. If two sides have retired each other, those of the first. */
+    public List<String> remainingSites() {
+        return servers.stream()
+                .map(server -> server.role().sites())
+                .filter(sites -> !sites.isRetiredHere())
+                .findFirst()
+                .orElseThrow()
+                .remaining();
+    }
+
+    public List<SimulatedProcess<ServerRole>> remainingServers() {
+        List<String> remaining = remainingSites();
+        return servers.stream()
+                .filter(server -> remaining.contains(world.sites().get(server.site())))
+                .toList();
+    }
+
     public List<SimulatedProcess<MoverRole>> movers() {
         return movers;
     }
@@ -100,7 +118,7 @@ public final class Deployment {
 
     private MoverRole startMover(Machine machine) {
         Ports ports = ports(machine);
-        MoverRole role = new MoverRole(ports, settings(machine, ports));
+        MoverRole role = new MoverRole(ports, settings(machine, ports), world.fence(machine));
         machine.execute(role::start);
         return role;
     }
@@ -114,7 +132,12 @@ public final class Deployment {
             world.store().lookUpRings(machine, placements);
         }
         String site = world.sites().get(machine.site());
-        return new Settings(site, world.sites(), machine.toString(), shape.lease(), placements, shape.limits());
+        return new Settings(
+                new SiteRegistry(ports, shape.limits(), site, world.sites()),
+                machine.toString(),
+                shape.lease(),
+                placements,
+                shape.limits());
     }
 
     private Ports ports(Machine machine) {

@@ -2,11 +2,13 @@ package dev.decant.sim;
 
 import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.SiteFence;
 import dev.decant.sim.machine.EventQueue;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.SeededRandom;
 import dev.decant.sim.machine.SimulatedWakeups;
 import dev.decant.sim.machine.Trace;
+import dev.decant.sim.store.SimulatedSiteFence;
 import dev.decant.sim.store.Store;
 import dev.decant.sim.store.StoreConnection;
 import java.time.Duration;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Sites, their store and their processes, on the calling thread. Time passes only inside the methods that run it. */
@@ -65,6 +68,18 @@ public final class World {
 
     public Machine boot(String name, String site) {
         return new Machine(name, sites.indexOf(site), timeline, random, trace);
+    }
+
+    public SiteFence fence(Machine machine) {
+        return new SimulatedSiteFence(new StoreConnection(store, machine), sites);
+    }
+
+    /** The sites that no other has fenced. Only they are owed one another's writes, and only their word counts. */
+    public List<Integer> unfencedSites() {
+        return IntStream.range(0, sites.size())
+                .filter(site -> !store.isFenced(site))
+                .boxed()
+                .toList();
     }
 
     public Ports ports(Machine machine, EventListener events) {

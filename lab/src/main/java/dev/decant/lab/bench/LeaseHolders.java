@@ -9,6 +9,7 @@ import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.server.port.UdpWakeupChannel;
 import java.net.InetAddress;
 import java.time.Duration;
@@ -58,7 +59,13 @@ final class LeaseHolders implements AutoCloseable {
         PlacementRegistry placements = new PlacementRegistry(ports, Limits.STANDARD, List.of());
         Duration lease = Durations.parse(cluster.file().lease());
         return new ServerRole(
-                ports, new Settings(site.site(), cluster.sites(), name, lease, placements, Limits.STANDARD));
+                ports,
+                new Settings(
+                        new SiteRegistry(ports, Limits.STANDARD, site.site(), cluster.sites()),
+                        name,
+                        lease,
+                        placements,
+                        Limits.STANDARD));
     }
 
     @Override

@@ -17,6 +17,7 @@ public final class FaultCluster implements AutoCloseable {
     private final ClusterShape shape;
     private final LocalCluster cluster;
     private final Set<String> mayBeDead = ConcurrentHashMap.newKeySet();
+    private final Set<String> switchedOff = new HashSet<>();
     private final Set<Path> mounts = new HashSet<>();
     private final Thread closeOnExit = new Thread(this::dismantle);
 
@@ -51,6 +52,18 @@ public final class FaultCluster implements AutoCloseable {
     public void kill(ClusterProcess member) {
         mayBeDead.add(member.name());
         cluster.kill(member.name());
+    }
+
+    /** For good: {@link #restore} leaves the site as it is. */
+    public void switchOff(String site) {
+        members().stream().filter(member -> member.site().equals(site)).forEach(this::kill);
+        switchedOff.add(site);
+    }
+
+    private List<ClusterProcess> members() {
+        return cluster.processes().stream()
+                .filter(member -> !switchedOff.contains(member.site()))
+                .toList();
     }
 
     /** Since it was last ready. */
@@ -97,12 +110,12 @@ public final class FaultCluster implements AutoCloseable {
             }
         }
         revive(dead());
-        cluster.processes().forEach(member -> cluster.awaitReady(member.name()));
+        members().forEach(member -> cluster.awaitReady(member.name()));
         mayBeDead.clear();
     }
 
     private List<ClusterProcess> dead() {
-        return cluster.processes().stream()
+        return members().stream()
                 .filter(member -> !cluster.isRunning(member.name()))
                 .toList();
     }

@@ -62,7 +62,7 @@ final class FinalChecks {
         Set<String> retired = new HashSet<>();
         tables().forEach(moves -> retired.addAll(moves.storages()));
         primaries.forEach(retired::remove);
-        UnpurgedRows found = UnpurgedRows.find(run.faultCluster(), retired);
+        UnpurgedRows found = UnpurgedRows.find(run.faultCluster(), run.sites(), retired);
         run.expect(found.storages().containsAll(primaries), "a primary has no rows in storage");
         List<String> left = found.retiredWithRows();
         List<UnpurgedRows.Shard> some = found.shards().stream().limit(4).toList();

@@ -12,6 +12,7 @@ import dev.decant.lab.faults.scenario.Overload;
 import dev.decant.lab.faults.scenario.PausedProcesses;
 import dev.decant.lab.faults.scenario.PlantedDifferences;
 import dev.decant.lab.faults.scenario.SilentNode;
+import dev.decant.lab.faults.scenario.SiteRetirement;
 import dev.decant.lab.faults.scenario.Soak;
 import dev.decant.lab.faults.scenario.StrandedWrites;
 import java.util.List;
@@ -43,6 +44,7 @@ public enum Scenario {
     DEAD_DESTINATION(ScenarioClusterShape.RINGS, DestinationScenarios::dead),
     FULL_DESTINATION(ScenarioClusterShape.RINGS, DestinationScenarios::full),
     CUT(ScenarioClusterShape.REPLICAS, NetworkScenarios::cut),
+    RETIRE(ScenarioClusterShape.SPARE_SITE, SiteRetirement::run),
     BACKLOG(ScenarioClusterShape.REPLICAS, BacklogScenarios::backlog),
     RUSH(ScenarioClusterShape.REPLICAS, BacklogScenarios::rush),
     FLAPPING(ScenarioClusterShape.RINGS, NetworkScenarios::flapping),

@@ -14,7 +14,9 @@ public enum ScenarioClusterShape {
     /** One ring of six nodes in each of two sites, so that no node holds every row. */
     WIDE,
     /** Like {@link #REPLICAS}, with TLS and passwords on every connection. */
-    SECURE;
+    SECURE,
+    /** One ring, and a last site that the usual clients and checks leave out, so that it can be retired. */
+    SPARE_SITE;
 
     ClusterShape shape(ScenarioLength form) {
         ClusterShape shape = new ClusterShape()
@@ -29,6 +31,11 @@ public enum ScenarioClusterShape {
         return switch (this) {
             case REPLICAS, SECURE -> shape.nodes(3).sharedRing(true).secure(this == SECURE);
             case RINGS, RINGS_WITHOUT_HINTS -> shape.nodes(1).catalogRing(true).hints(this == RINGS);
+            case SPARE_SITE ->
+                shape.sites(form.of(3, 4))
+                        .nodes(form.of(1, 3))
+                        .movers(form.of(1, 2))
+                        .sharedRing(true);
             case WIDE -> shape.sites(2).nodes(6).sharedRing(true);
         };
     }

@@ -195,7 +195,8 @@ public final class ScenarioRun {
     }
 
     public List<String> sites() {
-        return cluster().sites();
+        List<String> all = cluster().sites();
+        return scenario.layout == ScenarioClusterShape.SPARE_SITE ? all.subList(0, all.size() - 1) : all;
     }
 
     /** The site that faults befall. Subjects are moved from the first. */
@@ -209,8 +210,13 @@ public final class ScenarioRun {
 
     /** Clients of further tables, with a record of their own. Operators leave those tables alone. */
     public Load besides(String record, List<Table> tables) {
-        return new Load(
-                TargetServers.read(cluster().dir().resolve("cluster.json")), tables, folder.resolve(record + ".bin"));
+        return besides(record, tables, sites());
+    }
+
+    public Load besides(String record, List<Table> tables, List<String> sites) {
+        TargetServers servers = TargetServers.read(cluster().dir().resolve("cluster.json"));
+        servers.servers().keySet().retainAll(sites);
+        return new Load(servers, tables, folder.resolve(record + ".bin"));
     }
 
     /** Holds such a record to every promise, and gives the verdict's first line. */

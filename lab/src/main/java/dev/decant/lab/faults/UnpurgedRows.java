@@ -19,9 +19,9 @@ record UnpurgedRows(Set<String> storages, List<Shard> shards) {
 
     record Shard(String site, String storage, int shard, long rows, Instant newest) {}
 
-    static UnpurgedRows find(FaultCluster faultCluster, Set<String> retired) {
+    static UnpurgedRows find(FaultCluster faultCluster, List<String> sites, Set<String> retired) {
         UnpurgedRows found = new UnpurgedRows(new HashSet<>(), new ArrayList<>());
-        for (String site : faultCluster.cluster().sites()) {
+        for (String site : sites) {
             for (String placement : ClusterShape.PLACEMENTS) {
                 try (DirectCql cql = new DirectCql(faultCluster, faultCluster.nodeOf(site, placement))) {
                     found.lookIn(cql, site, "decant_" + placement + ".rows", retired);

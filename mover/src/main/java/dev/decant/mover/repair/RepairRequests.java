@@ -128,7 +128,13 @@ public final class RepairRequests {
 
     /** By placement. */
     public CompletableFuture<Map<String, RepairWatermark>> agreement() {
-        return RepairWatermark.load(ports, settings);
+        return RepairWatermark.load(ports, settings, settings.sites());
+    }
+
+    /** For one site's writes, in all placements. */
+    public CompletableFuture<RepairWatermark> agreementOf(String site) {
+        return RepairWatermark.load(ports, settings, List.of(site))
+                .thenApply(all -> RepairWatermark.ofAll(all.values().stream()));
     }
 
     static MetadataRow lineOf(Open repair, State state) {

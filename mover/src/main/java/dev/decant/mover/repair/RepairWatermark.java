@@ -40,8 +40,8 @@ public record RepairWatermark(long micros, Optional<String> waitingFor) {
                 sorted.stream().flatMap(it -> it.waitingFor.stream()).findFirst());
     }
 
-    /** By placement, as far as this site has heard from the others. */
-    static CompletableFuture<Map<String, RepairWatermark>> load(Ports ports, Settings settings) {
+    /** By placement, for the writes of these sites, as far as this site has heard from the others. */
+    static CompletableFuture<Map<String, RepairWatermark>> load(Ports ports, Settings settings, List<String> sites) {
         return MetadataReads.all(ports, PARTITION, settings.limits().partitionPageLines())
                 .thenApply(rows -> {
                     Map<String, RepairWatermark> parts = new HashMap<>();
@@ -50,8 +50,7 @@ public record RepairWatermark(long micros, Optional<String> waitingFor) {
                     for (String placement : settings.placements().names()) {
                         all.put(
                                 placement,
-                                ofAll(settings.sites().stream()
-                                        .map(site -> parts.getOrDefault(keyOf(placement, site), UNKNOWN))));
+                                ofAll(sites.stream().map(site -> parts.getOrDefault(keyOf(placement, site), UNKNOWN))));
                     }
                     return all;
                 });

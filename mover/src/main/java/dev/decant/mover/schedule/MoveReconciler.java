@@ -34,10 +34,9 @@ public final class MoveReconciler {
     static final Optional<Duration> AT_ONCE = Optional.of(Duration.ZERO);
 
     private final ProtocolLoop loop;
-    private final List<String> sites;
+    private final Settings settings;
     private final Limits limits;
     private final BatchingDelay batchingDelay;
-    private final MoveStateMachine stateMachine;
     private final CatalogAccess catalogAccess;
     private final ViewChangeAnnouncer announcer;
     private final StepExecutor steps;
@@ -55,9 +54,8 @@ public final class MoveReconciler {
             BackgroundControl background) {
         this.loop = loop;
         this.batchingDelay = batchingDelay;
-        this.sites = settings.sites();
+        this.settings = settings;
         this.limits = settings.limits();
-        this.stateMachine = new MoveStateMachine(settings.site(), settings.sites());
         this.catalogAccess = catalogAccess;
         this.announcer = announcer;
         this.steps = steps;
@@ -170,7 +168,7 @@ public final class MoveReconciler {
 
     /** A wall clock that was set back must not keep an old copy for longer than this mover has itself seen it kept. */
     private NextAction next(TableJob job, TableIncarnation incarnation) {
-        NextAction action = stateMachine.next(incarnation, loop.wallMicros());
+        NextAction action = MoveStateMachine.of(settings).next(incarnation, loop.wallMicros());
         return action instanceof NextAction.AwaitRetention retention && leftOf(job, incarnation, retention) <= 0
                 ? new NextAction.EndRetention(seenOut(job, incarnation, retention))
                 : action;
@@ -179,7 +177,7 @@ public final class MoveReconciler {
     /** That retention, and the spared copies' that this mover has seen out too, so that one expiry takes them all. */
     private List<OrderRank> seenOut(TableJob job, TableIncarnation incarnation, NextAction.AwaitRetention retention) {
         Duration seen = job.retainedFor(incarnation.top().rank());
-        Stream<OrderRank> spared = incarnation.stillRetained(sites).stream()
+        Stream<OrderRank> spared = incarnation.stillRetained(settings.sites()).stream()
                 .flatMap(it -> incarnation.find(it.by()).stream())
                 .filter(it -> it.order().terms().retain().compareTo(seen) <= 0)
                 .map(OrderState::rank);
@@ -208,7 +206,8 @@ public final class MoveReconciler {
     private void countRoom(TableFacts facts, AdmissionQueue admission) {
         Optional<OrderState> move = facts.current()
                 .map(TableIncarnation::top)
-                .filter(top -> top.order().kind() == Order.Kind.MOVE && stateMachine.isHome(top))
+                .filter(top -> top.order().kind() == Order.Kind.MOVE
+                        && MoveStateMachine.of(settings).isHome(top))
                 .filter(top -> !top.reached(Step.CONSISTENT) && !top.isPaused());
         if (move.isEmpty()) {
             admission.leave(facts.table());
@@ -239,7 +238,7 @@ public final class MoveReconciler {
         return catalogAccess
                 .catalog()
                 .settle(task.table())
-                .thenCompose(facts -> catalogAccess.factWriter().prune(facts, task.order(), sites))
+                .thenCompose(facts -> catalogAccess.factWriter().prune(facts, task.order(), settings.sites()))
                 .thenCompose(pruned -> catalogAccess.indexes().leave(task.table(), task.incarnation()));
     }
 

@@ -34,7 +34,7 @@ public final class BatchCommands {
         this.settings = settings;
         this.catalog = catalog;
         this.sizer = sizer;
-        this.batchStore = new BatchStore(ports, settings.limits());
+        this.batchStore = new BatchStore(ports, settings);
     }
 
     /** What applying the plan would start; empty if it has been applied. Fails as {@link #apply} would. */

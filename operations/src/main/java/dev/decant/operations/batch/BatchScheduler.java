@@ -35,7 +35,7 @@ public final class BatchScheduler {
         this.ports = ports;
         this.settings = settings;
         this.owns = owns;
-        this.batchStore = new BatchStore(ports, settings.limits());
+        this.batchStore = new BatchStore(ports, settings);
         this.catalogAccess = catalogAccess;
         this.moves = new MoveCommands(
                 ports,

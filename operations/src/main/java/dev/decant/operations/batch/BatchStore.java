@@ -1,6 +1,6 @@
 package dev.decant.operations.batch;
 
-import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.Settings;
 import dev.decant.operations.batch.MoveBatch.DesiredState;
 import dev.decant.operations.batch.MoveBatch.Header;
 import dev.decant.operations.batch.MoveBatch.Progress;
@@ -34,13 +34,15 @@ final class BatchStore {
     private static final byte[] NOTHING = {};
 
     private final Ports ports;
+    private final Settings settings;
     private final MetadataStore metadata;
     private final int pageLines;
 
-    BatchStore(Ports ports, Limits limits) {
+    BatchStore(Ports ports, Settings settings) {
+        this.settings = settings;
         this.ports = ports;
         this.metadata = ports.metadata();
-        this.pageLines = limits.partitionPageLines();
+        this.pageLines = settings.limits().partitionPageLines();
     }
 
     /** The header comes last: until it is there, there is no batch, and applying the plan again starts over. */
@@ -68,7 +70,7 @@ final class BatchStore {
     }
 
     CompletableFuture<List<MoveBatch>> all() {
-        return MetadataReads.all(ports, BATCHES, pageLines).thenApply(BatchStore::batches);
+        return MetadataReads.all(ports, BATCHES, pageLines).thenApply(this::batches);
     }
 
     CompletableFuture<Void> setDesired(String name, DesiredState desired) {
@@ -116,7 +118,7 @@ final class BatchStore {
         return metadata.write(BATCHES, List.of(new MetadataRow(key, stamp, value)));
     }
 
-    private static CompletableFuture<List<MoveBatch>> named(String name, MetadataReads.Pages pages) {
+    private CompletableFuture<List<MoveBatch>> named(String name, MetadataReads.Pages pages) {
         List<MetadataRow> lines = new ArrayList<>();
         return MetadataReads.walk(pages, name + " ", LINES_PER_READ, page -> {
                     List<MetadataRow> own = page.stream()
@@ -128,7 +130,7 @@ final class BatchStore {
                 .thenApply(ended -> batches(lines));
     }
 
-    private static List<MoveBatch> batches(List<MetadataRow> lines) {
+    private List<MoveBatch> batches(List<MetadataRow> lines) {
         Map<String, MetadataRow> byKey = new HashMap<>();
         lines.forEach(line -> byKey.put(line.key(), line));
         return lines.stream()
@@ -143,6 +145,7 @@ final class BatchStore {
                         Optional.ofNullable(byKey.get(header.id() + PROGRESS))
                                 .map(line -> RecordCodec.read(line.value(), Progress::read))
                                 .orElse(Progress.before(header))))
+                .map(batch -> batch.among(settings.sites()))
                 .toList();
     }
 

@@ -156,6 +156,32 @@ public record MoveBatch(Header header, DesiredState desired, Progress progress) 
         return new MoveBatch(both, desired, progress.plus(rival.progress));
     }
 
+    /** Nobody drives it once its home is retired. The moves that it had started go on by themselves. */
+    MoveBatch among(List<String> sites) {
+        if (hasEnded() || sites.contains(header.origin().site())) {
+            return this;
+        }
+        Counts was = progress.moves();
+        Counts left = new Counts(
+                was.total(),
+                0,
+                0,
+                was.promoted(),
+                was.purged(),
+                was.cancelled() + was.waiting() + was.moving(),
+                was.refused());
+        return new MoveBatch(
+                header,
+                DesiredState.CANCEL,
+                new Progress(
+                        DesiredState.CANCEL,
+                        left,
+                        progress.bytes(),
+                        Optional.empty(),
+                        Optional.empty(),
+                        progress.problems()));
+    }
+
     public boolean hasEnded() {
         return progress.moves().waiting() + progress.moves().moving() == 0;
     }

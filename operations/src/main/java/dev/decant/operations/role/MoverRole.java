@@ -26,7 +26,9 @@ import dev.decant.protocol.move.StepExecutor;
 import dev.decant.protocol.move.ViewChangeAnnouncer;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.SiteFence;
 import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.sites.SiteRetirer;
 import dev.decant.protocol.support.PeriodicTask;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,9 +42,10 @@ public final class MoverRole {
     private final PassRunner passes;
     private final MoveScheduler mover;
     private final RepairScheduler repairs;
+    private final PeriodicTask retirementNotices;
     private final List<PeriodicTask> routines = new ArrayList<>();
 
-    public MoverRole(Ports ports, Settings settings) {
+    public MoverRole(Ports ports, Settings settings, SiteFence fence) {
         Limits limits = settings.limits();
         String run = HeartbeatTable.newRun(ports, settings.name());
         BatchingDelay batchingDelay = new BatchingDelay(limits::moversBatchDelay);
@@ -84,7 +87,12 @@ public final class MoverRole {
 
         repairs = new RepairScheduler(ports, settings, new Catalog(ports, limits), membership, background);
 
+        SiteRetirer retirer = new SiteRetirer(settings.siteRegistry(), fence, ports.events(), this::stopWork);
+        retirementNotices = new PeriodicTask(ports, limits::lately, retirer::tellRetired);
+
         routines.add(membership.routine());
+        routines.add(settings.siteRegistry().routine());
+        routines.add(new PeriodicTask(ports, limits::lately, retirer::advance));
         routines.addAll(settings.placements().routines());
         routines.addAll(background.routines());
         routines.addAll(handshake.routines());
@@ -103,10 +111,16 @@ public final class MoverRole {
 
     public void start() {
         routines.forEach(PeriodicTask::start);
+        retirementNotices.start();
     }
 
     /** Leaves the site's movers, so that the other movers take over at once. */
     public CompletableFuture<Void> stop() {
+        retirementNotices.stop();
+        return stopWork();
+    }
+
+    private CompletableFuture<Void> stopWork() {
         routines.forEach(PeriodicTask::stop);
         mover.stop();
         repairs.stop();

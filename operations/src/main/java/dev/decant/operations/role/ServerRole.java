@@ -23,6 +23,7 @@ import dev.decant.protocol.lease.HeartbeatTable;
 import dev.decant.protocol.lease.ServerLease;
 import dev.decant.protocol.lease.ViewCache;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.sites.SiteRegistry;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -35,12 +36,14 @@ public final class ServerRole {
     private final MoveCommands moves;
     private final RepairRequests repairs;
     private final TableUsage usage;
+    private final SiteRegistry sites;
     private final PlacementRegistry placements;
     private final PlanCommands plans;
     private final BatchCommands batches;
 
     public ServerRole(Ports ports, Settings settings) {
         Limits limits = settings.limits();
+        sites = settings.siteRegistry();
         String run = HeartbeatTable.newRun(ports, settings.name());
         BatchingDelay batchingDelay = new BatchingDelay(limits::serversBatchDelay);
         CatalogAccess catalogAccess = CatalogAccess.open(BatchingMetadataStore.over(ports, batchingDelay), limits, run);
@@ -50,7 +53,7 @@ public final class ServerRole {
         catalogAccess.catalog().onUnreadable(cache::markStale);
         usage = new TableUsage(ports, limits, settings.site() + "/" + settings.name());
         lease = new ServerLease(ports, settings, run, cache, () -> new byte[0]);
-        documents = new Documents(ports, limits, catalogAccess.catalog(), lease, cache, usage::count);
+        documents = new Documents(ports, limits, catalogAccess.catalog(), lease, cache, sites, usage::count);
         TableCommandQueue commandQueue =
                 new TableCommandQueue(ports.loop(), settings, catalogAccess, batchingDelay, cache::noticed);
         tables = new TableCommands(ports, settings, commandQueue);
@@ -68,6 +71,7 @@ public final class ServerRole {
     }
 
     public void start() {
+        sites.routine().start();
         placements.routine().start();
         usage.routine().start();
         cache.routine().start();
@@ -75,11 +79,12 @@ public final class ServerRole {
     }
 
     public boolean isReady() {
-        return lease.holds() && placements.isLoaded();
+        return lease.holds() && placements.isLoaded() && sites.isLoaded() && !sites.isRetiredHere();
     }
 
     /** Gives up the lease, so that no handshake waits for this server. Requests still under way will fail. */
     public CompletableFuture<Void> stop() {
+        sites.routine().stop();
         placements.routine().stop();
         usage.routine().stop();
         cache.routine().stop();
@@ -105,6 +110,10 @@ public final class ServerRole {
 
     public MoveCommands moves() {
         return moves;
+    }
+
+    public SiteRegistry sites() {
+        return sites;
     }
 
     public PlanCommands plans() {

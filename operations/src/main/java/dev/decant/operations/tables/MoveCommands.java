@@ -35,14 +35,14 @@ public final class MoveCommands {
     private final CatalogAccess catalogAccess;
     private final TableCommandQueue commandQueue;
     private final StatusReporter statuses;
-    private final List<String> sites;
+    private final Settings settings;
 
     public MoveCommands(Ports ports, Settings settings, CatalogAccess catalogAccess, TableCommandQueue commandQueue) {
         this.ports = ports;
         this.catalogAccess = catalogAccess;
         this.commandQueue = commandQueue;
         this.statuses = new StatusReporter(ports, settings);
-        this.sites = settings.sites();
+        this.settings = settings;
     }
 
     public CompletableFuture<MoveStatus> start(TableRef table, MoveRequest request, String by) {
@@ -82,7 +82,7 @@ public final class MoveCommands {
                     Storage back = StatusReporter.from(facts, move).orElseThrow();
                     TableIncarnation incarnation = facts.current().orElseThrow(() -> RequestRefused.noTable(table));
                     if (incarnation.top().order().targets(back)) {
-                        return statuses.ofMove(facts, incarnation.latestMove(sites));
+                        return statuses.ofMove(facts, incarnation.latestMove(settings.sites()));
                     }
                     if (!StatusReporter.isUndoable(facts, move, back)) {
                         throw conflict("old-copy-expired", "the old copy has expired; start a new move instead");
@@ -100,7 +100,7 @@ public final class MoveCommands {
                             Order.Terms.retaining(
                                     rollback ? move.order().terms().retain() : Duration.ZERO),
                             commandQueue.origin(by, ""),
-                            incarnation.stillRetained(sites));
+                            incarnation.stillRetained(settings.sites()));
                     return place(facts, order, Step.CREATED);
                 }));
     }
@@ -189,7 +189,7 @@ public final class MoveCommands {
                 target,
                 request.terms(),
                 origin,
-                incarnation.stillRetained(sites));
+                incarnation.stillRetained(settings.sites()));
     }
 
     /** A site may hear of a table's move before it hears that the table's creation was promoted. */
@@ -230,7 +230,7 @@ public final class MoveCommands {
     /** A move that a later one has followed can still be told to give up its old copy. */
     private boolean isRetaining(TableFacts facts, OrderState move) {
         return facts.current().stream()
-                .flatMap(incarnation -> incarnation.stillRetained(sites).stream())
+                .flatMap(incarnation -> incarnation.stillRetained(settings.sites()).stream())
                 .anyMatch(spared -> spared.by().equals(move.rank()));
     }
 

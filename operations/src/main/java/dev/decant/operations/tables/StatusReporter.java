@@ -26,35 +26,33 @@ import java.util.concurrent.CompletableFuture;
 /** Tells operators what the facts mean, by the same state machine that the movers follow. */
 final class StatusReporter {
     private final Ports ports;
-    private final List<String> sites;
-    private final MoveStateMachine stateMachine;
+    private final Settings settings;
     private final WaitReasons notes;
     private final Checkpoints checkpoints;
 
     StatusReporter(Ports ports, Settings settings) {
         this.ports = ports;
-        this.sites = settings.sites();
-        this.stateMachine = new MoveStateMachine(settings.site(), sites);
+        this.settings = settings;
         this.notes = new WaitReasons(ports, settings);
         this.checkpoints = new Checkpoints(ports, settings);
     }
 
     CompletableFuture<TableStatus> ofTable(TableFacts facts) {
         TableIncarnation incarnation = facts.current().orElseThrow(() -> RequestRefused.noTable(facts.table()));
-        OrderState shown = incarnation.latestMove(sites);
+        OrderState shown = incarnation.latestMove(settings.sites());
         CompletableFuture<Optional<MoveStatus>> move = from(facts, shown).isPresent()
                 ? ofMove(facts, shown).thenApply(Optional::of)
                 : CompletableFuture.completedFuture(Optional.empty());
         return move.thenApply(latest -> new TableStatus(
                 TableRef.of(facts.table(), incarnation.number()),
                 incarnation.primary(),
-                incarnation.storages(sites),
+                incarnation.storages(settings.sites()),
                 latest));
     }
 
     /** The movers' notes and checkpoints only add detail, so a status does without them if it must. */
     CompletableFuture<MoveStatus> ofMove(TableFacts facts, OrderState move) {
-        boolean active = facts.isDriven(move.rank()) && !move.isPurgedIn(sites);
+        boolean active = facts.isDriven(move.rank()) && !move.isPurgedIn(settings.sites());
         CompletableFuture<List<String>> noted = active
                 ? notes.about(move).exceptionally(failure -> List.of())
                 : CompletableFuture.completedFuture(List.of());
@@ -72,7 +70,7 @@ final class StatusReporter {
     }
 
     private MoveStatus ofMove(TableFacts facts, OrderState move, List<String> obstacles, List<Checkpoint> slices) {
-        boolean purged = move.isPurgedIn(sites);
+        boolean purged = move.isPurgedIn(settings.sites());
         boolean driven = facts.isDriven(move.rank());
         Storage from = from(facts, move).orElseThrow();
         return new MoveStatus(
@@ -107,7 +105,8 @@ final class StatusReporter {
 
     private Optional<String> waitingFor(TableIncarnation incarnation, List<String> obstacles) {
         OrderState top = incarnation.top();
-        NextAction action = stateMachine.next(incarnation, ports.loop().wallMicros());
+        NextAction action =
+                MoveStateMachine.of(settings).next(incarnation, ports.loop().wallMicros());
         if (action instanceof NextAction.AwaitResume) {
             return Optional.of("an operator to resume it");
         }
@@ -126,7 +125,7 @@ final class StatusReporter {
                     + top.order().target().orElseThrow().placement());
         }
         // A site that is cut off can leave no note, and is the one that most needs naming.
-        List<String> silent = top.awaited(sites).stream()
+        List<String> silent = top.awaited(settings.sites()).stream()
                 .filter(site -> top.step() != Step.CONSISTENT && top.step() != Step.QUEUED)
                 .filter(site -> obstacles.stream().noneMatch(note -> WaitReasons.isFrom(site, note)))
                 .toList();
@@ -163,7 +162,7 @@ final class StatusReporter {
             share = Math.max(share, slice.share());
         }
         // Where each site copies the whole table, the sum counts every row once a site.
-        long copies = Math.max(1, Math.round(share * sites.size()));
+        long copies = Math.max(1, Math.round(share * settings.sites().size()));
         double fraction = move.reached(Step.MIRRORING) ? 1 : Math.min(1, sum.covered() / copies);
         return new MoveStatus.Progress(sum.rows() / copies, sum.bytes() / copies, fraction);
     }

@@ -12,6 +12,7 @@ import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
@@ -70,6 +71,7 @@ public final class TableCommandQueue {
         if (loop.nanos() - asked > settings.limits().orderWait().toNanos()) {
             throw new Unavailable("earlier requests about table " + table + " took too long");
         }
+        settings.siteRegistry().requireNotRetired();
         return look(table);
     }
 
@@ -148,6 +150,12 @@ public final class TableCommandQueue {
 
     private TableFacts noticed(TableFacts facts) {
         onLook.accept(facts);
+        // A retired site's creation may have come without its index entries, and no mover would ever find it.
+        facts.current()
+                .filter(it -> it.primary().isEmpty())
+                .map(TableIncarnation::top)
+                .filter(top -> !settings.sites().contains(top.order().origin().site()))
+                .ifPresent(top -> Async.bestEffort(catalogAccess.factWriter().sendAgain(facts.table(), top)));
         return facts;
     }
 }

@@ -16,6 +16,7 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Version;
+import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.AdaptivePageSize;
 import dev.decant.protocol.support.Async;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ public final class Documents {
     private final Ports ports;
     private final ProtocolLimits limits;
     private final Catalog catalog;
+    private final SiteRegistry sites;
     private final LeaseGuard guard;
 
     public Documents(
@@ -47,17 +49,19 @@ public final class Documents {
             Catalog catalog,
             ServerLease lease,
             ViewCache cache,
+            SiteRegistry sites,
             RequestListener listener) {
         this.ports = ports;
         this.limits = limits;
         this.catalog = catalog;
+        this.sites = sites;
         this.guard = new LeaseGuard(lease, cache, listener, limits, ports.events());
     }
 
     /** Empty if there is no such document, or it has been deleted. */
     public CompletableFuture<Optional<Row>> get(TableRef table, Key key) {
         CompletableFuture<Optional<Row>> read =
-                guard.run(table, view -> live(view).read(key));
+                guard.run(table, view -> serving(view).read(key));
         return read.thenApply(found -> found.filter(row -> !row.isDeletion()));
     }
 
@@ -111,7 +115,7 @@ public final class Documents {
 
     /** Above what is there, so that a slow clock cannot hide this write behind an earlier one. */
     private CompletableFuture<Version> nextVersion(TableView view, Key key) {
-        return live(view).newest(key).thenApply(newest -> {
+        return serving(view).newest(key).thenApply(newest -> {
             long above = newest.filter(row -> Safeguard.VERSION_READ.holds())
                     .map(row -> row.micros() + 1)
                     .orElse(1L);
@@ -176,6 +180,12 @@ public final class Documents {
                                 RequestRefused.Kind.NOT_FOUND,
                                 "table-not-found",
                                 "no deleted table " + table + " is retained")));
+    }
+
+    /** A retired site answers only scans, by which it is exported. */
+    private LiveSet serving(TableView view) {
+        sites.requireNotRetired();
+        return live(view);
     }
 
     private LiveSet live(TableView view) {

@@ -1,5 +1,6 @@
 package dev.decant.protocol.move;
 
+import dev.decant.protocol.ProcessIdentity;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
@@ -18,6 +19,10 @@ import java.util.List;
 public record MoveStateMachine(String site, List<String> sites) {
     /** The other sites leave the closing to the order's home, unless that has not come to it in this time. */
     private static final long HOME_CLOSES_MICROS = Duration.ofMinutes(1).toNanos() / 1000;
+
+    public static MoveStateMachine of(ProcessIdentity process) {
+        return new MoveStateMachine(process.site(), process.sites());
+    }
 
     public NextAction next(TableIncarnation incarnation, long wallMicros) {
         OrderState top = incarnation.top();

@@ -201,7 +201,7 @@ public final class StepExecutor {
     }
 
     private CompletableFuture<Void> purge(MoveTask task, TableIncarnation incarnation) {
-        boolean first = new MoveStateMachine(settings.site(), settings.sites()).isHome(incarnation.top());
+        boolean first = MoveStateMachine.of(settings).isHome(incarnation.top());
         List<Storage> retired = incarnation.storages(settings.sites()).stream()
                 .filter(task.order()::retires)
                 .toList();

@@ -36,6 +36,8 @@ public enum Event {
     TABLE_REPAIRED,
     LOG_GAP_FOUND,
     FULL_REPAIR_DONE,
+    SITE_FENCED,
+    SITE_STOPPED,
     STEP_FAILED,
     /** A bug: something failed that was not a port. It halts one move or one request, never the process. */
     INVARIANT_BROKEN

@@ -2,6 +2,7 @@ package dev.decant.server.api;
 
 import dev.decant.bulk.NodeStatus;
 import dev.decant.bulk.NodeStatus.Figures;
+import dev.decant.mover.config.Settings;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Reply;
@@ -13,8 +14,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The storage nodes of every site, as this site hears of them. */
-public record NodeRoutes(String site, NodeMonitor monitor) implements RouteGroup {
+/** The storage nodes of every site that is not retired, as this site hears of them. */
+public record NodeRoutes(Settings settings, NodeMonitor monitor) implements RouteGroup {
     record ShownNode(
             String name,
             String site,
@@ -38,7 +39,12 @@ public record NodeRoutes(String site, NodeMonitor monitor) implements RouteGroup
     private CompletableFuture<Reply> list(ApiCall call) {
         return monitor.look()
                 .thenApply(rings -> rings.stream()
-                        .flatMap(ring -> ring.nodes().stream().map(node -> show(ring, node)))
+                        .flatMap(ring -> ring.nodes().stream()
+                                .filter(node -> !settings.siteRegistry()
+                                        .facts()
+                                        .retired()
+                                        .contains(node.site()))
+                                .map(node -> show(ring, node)))
                         .toList())
                 .thenApply(nodes -> Reply.json(200, new NodeList(nodes)));
     }
@@ -50,7 +56,7 @@ public record NodeRoutes(String site, NodeMonitor monitor) implements RouteGroup
                 node.site(),
                 ring.name(),
                 node.state(),
-                ring.stale() && !node.site().equals(site),
+                ring.stale() && !node.site().equals(settings.site()),
                 known(figures.usedBytes()),
                 known(figures.freeBytes()),
                 known(figures.requestsPerSecond()),

@@ -70,12 +70,13 @@ public final class SiteReports {
         return placements.get();
     }
 
-    /** The latest report of each site that has ever been heard from. */
+    /** The latest report of each site that has ever been heard from, and is not retired. */
     public CompletableFuture<Map<String, Report>> read() {
         return ports.metadata().read(PARTITION, "", MOST_HEALTH_ROWS).thenApply(lines -> {
             Map<String, Report> reports = new TreeMap<>();
             lines.forEach(
                     line -> Json.readStored(line.value(), Report.class).ifPresent(it -> reports.put(line.key(), it)));
+            reports.keySet().retainAll(settings.sites());
             return reports;
         });
     }

@@ -132,8 +132,9 @@ public final class Client {
                 .thenCompose(id -> awaitRepair(server, id))
                 .thenRun(() -> world.check(() -> {
                     world.trace().note(server, () -> "says that the repair is done");
+                    List<Integer> among = world.store().isFenced(server.site()) ? List.of() : world.unfencedSites();
                     starts.forEach(
-                            (table, start) -> invariantChecker.history(table).repaired(start));
+                            (table, start) -> invariantChecker.history(table).repaired(start, among));
                     for (int site = 0; site < world.sites().size(); site++) {
                         invariantChecker.inspectSite(site);
                     }

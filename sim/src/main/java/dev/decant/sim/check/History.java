@@ -157,21 +157,21 @@ public final class History {
     }
 
     /** A repair is done: what any site had acknowledged when it began, every site must now return. */
-    public void repaired(Start start) {
-        spread(register -> register.before(start.tick));
+    public void repaired(Start start, List<Integer> among) {
+        spread(among, register -> register.before(start.tick));
     }
 
     /** The sites are said to agree. That speaks for acknowledged writes, but not for a failed one that was read. */
-    public void agreed(Start start) {
-        spread(register -> register.acknowledgedBefore(start.tick));
+    public void agreed(Start start, List<Integer> among) {
+        spread(among, register -> register.acknowledgedBefore(start.tick));
     }
 
-    private void spread(Function<VersionFloors, Floor> owed) {
+    private void spread(List<Integer> among, Function<VersionFloors, Floor> owed) {
         int incarnation = deletedUpTo + 1; // an incarnation that may have been deleted is owed nothing
         for (Key key : keys(incarnation)) {
-            for (int from = 0; from < sites.size(); from++) {
+            for (int from : among) {
                 Version version = owed.apply(register(incarnation, key, from)).version();
-                for (int to = 0; to < sites.size(); to++) {
+                for (int to : among) {
                     raise(incarnation, key, to, new Floor(++tick, version, "P1", "repaired from " + sites.get(from)));
                 }
             }

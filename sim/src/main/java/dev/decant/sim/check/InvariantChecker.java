@@ -118,6 +118,11 @@ public final class InvariantChecker {
                 : "";
     }
 
+    /** Whether the order that made the storage was given in none of these sites. */
+    boolean isMadeOutside(List<String> sites, Storage storage) {
+        return orders(requireNonNull(owners.get(storage))).isMadeOutside(sites, storage);
+    }
+
     public Deployment deployment() {
         return deployment;
     }
@@ -198,7 +203,9 @@ public final class InvariantChecker {
             if (step.order().isDeletion()) {
                 table.history.deletionSent(step.rank().incarnation());
             }
-            if (step.step() == Step.CONSISTENT && table.consistent.add(step.rank())) {
+            if (step.step() == Step.CONSISTENT
+                    && !world.store().isFenced(call.caller().site())
+                    && table.consistent.add(step.rank())) {
                 expectConsistent(table, step.order());
             }
         }
@@ -222,16 +229,17 @@ public final class InvariantChecker {
     /** No site's target may lack a write that any site acknowledged before that site confirmed MIRRORING. */
     private void expectConsistent(Table table, Order order) {
         Storage target = order.target().orElseThrow();
-        for (int site = 0; site < world.sites().size() && !purged.contains(target); site++) {
-            int holder = site;
-            for (History.Start confirmed :
-                    requireNonNull(table.mirroringConfirmed.get(order.rank())).values()) {
+        List<Integer> sites = purged.contains(target) ? List.of() : world.unfencedSites();
+        for (int holder : sites) {
+            for (History.Start confirmed : requireNonNull(table.mirroringConfirmed.get(order.rank())).values().stream()
+                    .filter(it -> sites.contains(it.site()))
+                    .toList()) {
                 table.history.expectAcknowledged(
                         confirmed,
                         order.rank().incarnation(),
                         key -> world.store().assured(holder, target, key).map(Row::version),
                         "the consistent storage " + target + " in "
-                                + world.sites().get(site));
+                                + world.sites().get(holder));
             }
         }
     }

@@ -67,9 +67,12 @@ public final class OrderChecker {
 
     /**
      * The table must be where the highest accepted order put it, unless that came too late. An order that was sent but
-     * not answered may have landed, so any of those above it will do as well.
+     * not answered may have landed, so any of those above it will do as well. So will a retired site's.
      */
-    public void expectOutcome(Optional<Storage> primary) {
+    public void expectOutcome(Optional<Storage> primary, List<String> sites) {
+        sent.values().stream()
+                .filter(order -> !sites.contains(order.origin().site()))
+                .forEach(order -> accepted.remove(order.moveId()));
         for (Order order : sent.descendingMap().values()) {
             if (order.kind() == Order.Kind.REPLACEMENT || order.kind() == Order.Kind.EXPIRY) {
                 continue;
@@ -92,6 +95,12 @@ public final class OrderChecker {
         if (primary.isPresent()) {
             throw new Violation("P3", "%s ended on %s, which no order asked for", table, primary.get());
         }
+    }
+
+    boolean isMadeOutside(List<String> sites, Storage storage) {
+        return sent.values().stream()
+                .anyMatch(order -> order.rank().made(storage)
+                        && !sites.contains(order.origin().site()));
     }
 
     /** The answers to two requests with one idempotency key. A key means nothing to a later incarnation of the name. */

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Checks that no storage is left unpurged. A write may arrive at any time, so nobody can promise that a purged storage
@@ -50,16 +50,16 @@ public final class PurgeChecker {
         }
     }
 
-    /** What is left to purge, in words, or empty. */
-    public String leftBeside(Set<Storage> primaries) {
+    /** What is left to purge in these sites, in words, or empty. */
+    public String leftBeside(Predicate<Storage> isKept, List<String> sites) {
         for (Storage storage : world.store().storages()) {
-            for (int site = 0; site < world.sites().size() && !primaries.contains(storage); site++) {
+            for (String name : isKept.test(storage) ? List.<String>of() : sites) {
+                int site = world.sites().indexOf(name);
                 List<Row> left = rows(site, storage);
                 List<Row> due =
                         left.isEmpty() ? left : owed.getOrDefault(new PurgedStorage(site, storage.toString()), left);
                 if (left.stream().anyMatch(due::contains)) {
-                    return "%s still has %s in retired storage %s"
-                            .formatted(world.sites().get(site), left, storage);
+                    return "%s still has %s in retired storage %s".formatted(name, left, storage);
                 }
             }
         }

@@ -10,6 +10,7 @@ import dev.decant.operations.tables.TableStatus;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
@@ -61,7 +62,7 @@ public final class RecoveryChecks {
     }
 
     private String unanswered() {
-        return deployment.servers().stream()
+        return deployment.remainingServers().stream()
                 .filter(server -> server.unanswered() > 0 || !server.role().isReady())
                 .map(server -> server + " is not ready, or has not answered " + server.unanswered() + " requests")
                 .findFirst()
@@ -70,6 +71,7 @@ public final class RecoveryChecks {
 
     /** Gives each table's last primary. */
     public Map<String, Optional<Storage>> run() {
+        eventually("P4", this::unretired);
         // First with what was lost still lost, and what is slow still on its way: Decant must not count on the store.
         eventually("P4", () -> unanswered().isEmpty() ? unfinished() : unanswered());
         if (world.random().chance(0.5)) {
@@ -86,19 +88,57 @@ public final class RecoveryChecks {
         world.store().replication().hurry();
         world.store().ring(Store.CATALOG).repair();
         eventually("P4", this::unfinished);
+        List<String> sites = deployment.remainingSites();
         Map<String, Optional<Storage>> converged = new TreeMap<>(primaries);
-        converged.forEach((table, primary) -> invariantChecker.orders(table).expectOutcome(primary));
+        converged.forEach((table, primary) -> invariantChecker.orders(table).expectOutcome(primary, sites));
         eventually("P3", this::disagreement);
         repair();
         converged.forEach((table, primary) -> primary.ifPresent(storage -> expectSitesEqual(table)));
 
         Set<Storage> kept = new HashSet<>();
         converged.values().forEach(primary -> primary.ifPresent(kept::add));
-        eventually("purge", () -> purgeChecker.leftBeside(kept));
+        // Rows of a retired site's order may have come without the order.
+        eventually(
+                "purge",
+                () -> purgeChecker.leftBeside(
+                        it -> kept.contains(it) || invariantChecker.isMadeOutside(sites, it), sites));
+        exportRetiredSites(sites);
         if (!unfinished().isEmpty() || !primaries.equals(converged)) {
             throw new Violation("P3", "with no new order, %s has become %s", converged, primaries);
         }
         return converged;
+    }
+
+    /** Every retirement must end, and a retired site must stop, unless it has fenced all who could tell it. */
+    private String unretired() {
+        List<String> remaining = deployment.remainingSites();
+        for (SimulatedProcess<ServerRole> server : deployment.servers()) {
+            SiteRegistry sites = server.role().sites();
+            boolean isSettled = remaining.contains(sites.facts().site())
+                    ? sites.remaining().equals(remaining)
+                            && sites.facts().awaited().isEmpty()
+                    : sites.isRetiredHere() || sites.facts().leaving().containsAll(remaining);
+            if (!sites.isLoaded() || !isSettled) {
+                return "%s remain, but %s knows %s"
+                        .formatted(remaining, server, sites.facts().facts());
+            }
+        }
+        return "";
+    }
+
+    /** The history holds each scan to all that its site has acknowledged. */
+    private void exportRetiredSites(List<String> remaining) {
+        for (String site :
+                world.sites().stream().filter(it -> !remaining.contains(it)).toList()) {
+            for (String table : invariantChecker.tables()) {
+                world.await(client.scanAll(firstServerOf(site), table).exceptionally(failure -> {
+                    if (Async.cause(failure) instanceof RequestRefused) {
+                        return List.of();
+                    }
+                    throw new CompletionException(failure);
+                }));
+            }
+        }
     }
 
     /** Waits until there is no complaint. */
@@ -185,9 +225,10 @@ public final class RecoveryChecks {
     public String disagreement() {
         List<String> stale = new ArrayList<>();
         for (String table : invariantChecker.tables()) {
-            Optional<Storage> primary =
-                    world.await(describe(deployment.servers().get(0), table)).flatMap(TableStatus::primary);
-            for (SimulatedProcess<ServerRole> server : deployment.servers()) {
+            Optional<Storage> primary = world.await(
+                            describe(deployment.remainingServers().get(0), table))
+                    .flatMap(TableStatus::primary);
+            for (SimulatedProcess<ServerRole> server : deployment.remainingServers()) {
                 server.role().forEachCachedView((name, view) -> {
                     if (name.equals(table) && !view.primary().equals(primary)) {
                         stale.add("%s reads %s of %s, whose primary is %s"
@@ -200,7 +241,7 @@ public final class RecoveryChecks {
     }
 
     private void repair() {
-        CompletableFuture<Void> repair = client.repair(world.random().pick(deployment.servers()));
+        CompletableFuture<Void> repair = client.repair(world.random().pick(deployment.remainingServers()));
         if (!world.runUntil(repair::isDone, PATIENCE)) {
             throw new Violation("P1", "after %d minutes without faults, a repair is not done", PATIENCE.toMinutes());
         }
@@ -222,7 +263,7 @@ public final class RecoveryChecks {
             return "";
         }
         Map<String, RepairWatermark> agreement = world.await(
-                deployment.servers().get(0).ask(role -> role.repairs().agreement()));
+                deployment.remainingServers().get(0).ask(role -> role.repairs().agreement()));
         return agreement.values().stream().allMatch(it -> it.micros() > wallMicros)
                 ? ""
                 : " the sites are not said to agree: " + agreement;
@@ -247,10 +288,10 @@ public final class RecoveryChecks {
     }
 
     private List<SimulatedProcess<ServerRole>> onePerSite() {
-        List<SimulatedProcess<ServerRole>> servers = new ArrayList<>();
-        for (int site = 0; site < world.sites().size(); site++) {
-            servers.add(deployment.serversOf(site).get(0));
-        }
-        return servers;
+        return deployment.remainingSites().stream().map(this::firstServerOf).toList();
+    }
+
+    private SimulatedProcess<ServerRole> firstServerOf(String site) {
+        return deployment.serversOf(world.sites().indexOf(site)).get(0);
     }
 }

@@ -123,7 +123,9 @@ final class RepairClaims {
 
     private void raiseFloors() {
         long upTo = placements.stream()
-                .flatMap(placement -> world.sites().stream().map(site -> RepairWatermark.keyOf(placement, site)))
+                .flatMap(placement -> world.unfencedSites().stream()
+                        .map(site ->
+                                RepairWatermark.keyOf(placement, world.sites().get(site))))
                 .mapToLong(part -> agreed.getOrDefault(part, 0L))
                 .min()
                 .orElse(0);
@@ -133,7 +135,7 @@ final class RepairClaims {
         }
         if (passed != null) {
             passed.starts.forEach(
-                    (table, start) -> invariantChecker.history(table).agreed(start));
+                    (table, start) -> invariantChecker.history(table).agreed(start, world.unfencedSites()));
             IntStream.range(0, world.sites().size()).forEach(invariantChecker::inspectSite);
         }
         Map<String, History.Start> starts = new TreeMap<>();
@@ -162,7 +164,8 @@ final class RepairClaims {
             if (!isClaimed.test(write)) {
                 return false;
             }
-            for (int site = 0; site < world.sites().size() && !purged.contains(write.storage); site++) {
+            boolean isOwed = !purged.contains(write.storage) && !world.store().isFenced(write.site);
+            for (int site : isOwed ? world.unfencedSites() : List.<Integer>of()) {
                 Optional<Row> has = world.store().assured(site, write.storage, write.row.key());
                 if (has.isEmpty() || write.row.isNewerThan(has.get())) {
                     throw new Violation(

@@ -7,6 +7,7 @@ import dev.decant.operations.role.ServerRole;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.machine.SeededRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,12 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Operators who move tables by the batch, and then pause, resume, cancel and apply it again from any site. */
 final class BatchOperators {
+    /** It may be lost with either of the sites: the one that was asked, or the batch's home. */
+    private record Accepted(MovePlan plan, List<String> sites) {}
+
     private final Operators operators;
     private final Deployment deployment;
     private final PlacementChanges placements;
     private final SeededRandom random;
     private final List<String> tables;
-    private final Map<String, Map<String, Integer>> acceptedMoves = new TreeMap<>();
+    private final List<Accepted> accepted = new ArrayList<>();
     private @Nullable MovePlan latest;
     private int plans;
 
@@ -63,26 +67,36 @@ final class BatchOperators {
     }
 
     private void apply(MovePlan plan) {
-        order(
+        operators.order(
                 "apply " + plan.name(),
-                batches -> batches.apply(plan, Operators.BY)
-                        .thenRun(() -> acceptedMoves
-                                .computeIfAbsent(plan.name(), first -> new TreeMap<>())
-                                .put(plan.digest(), plan.moves().size())));
+                role -> role.batches()
+                        .apply(plan, Operators.BY)
+                        .thenAccept(batch -> accepted.add(new Accepted(
+                                plan,
+                                List.of(
+                                        role.sites().facts().site(),
+                                        batch.header().origin().site())))));
     }
 
     /** A batch that does not count every move of every plan that was accepted under its name, in words, or empty. */
     String unaccounted() {
+        Map<String, Map<String, Integer>> acceptedMoves = new TreeMap<>();
+        accepted.stream()
+                .filter(it -> deployment.remainingSites().containsAll(it.sites()))
+                .map(Accepted::plan)
+                .forEach(plan -> acceptedMoves
+                        .computeIfAbsent(plan.name(), first -> new TreeMap<>())
+                        .put(plan.digest(), plan.moves().size()));
         for (String name : acceptedMoves.keySet()) {
-            int accepted = acceptedMoves.get(name).values().stream()
+            int owed = acceptedMoves.get(name).values().stream()
                     .mapToInt(moves -> moves)
                     .sum();
-            for (SimulatedProcess<ServerRole> server : deployment.servers()) {
+            for (SimulatedProcess<ServerRole> server : deployment.remainingServers()) {
                 MoveBatch batch = deployment
                         .world()
                         .await(server.ask(role -> role.batches().status(name)));
-                if (!batch.hasEnded() || batch.progress().moves().total() < accepted) {
-                    return "%d moves were accepted, and %s has %s".formatted(accepted, server, batch);
+                if (!batch.hasEnded() || batch.progress().moves().total() < owed) {
+                    return "%d moves were accepted, and %s has %s".formatted(owed, server, batch);
                 }
             }
         }

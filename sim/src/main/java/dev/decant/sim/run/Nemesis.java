@@ -260,7 +260,7 @@ final class Nemesis {
         world.trace().note(world.sites().get(site), () -> what);
     }
 
-    private void later(long nanos, Runnable action) {
+    void later(long nanos, Runnable action) {
         world.timeline().after(nanos, () -> {
             if (!isOver) {
                 action.run();

@@ -66,7 +66,7 @@ final class PlacementChanges {
 
     /** Two servers whose lists of placements differ, in words, or empty. */
     String disagreement() {
-        List<List<Placement>> lists = deployment.servers().stream()
+        List<List<Placement>> lists = deployment.remainingServers().stream()
                 .map(server -> server.role().plans().placements().all())
                 .distinct()
                 .toList();

@@ -107,6 +107,9 @@ public final class Run {
         nemesis.start();
         operators.start();
         traffic.start();
+        if (!isFair) {
+            new Retirements(deployment, nemesis).start();
+        }
         world.runFor(Duration.ofSeconds(random.oneOf(30, 120, 240)));
         traffic.stop();
         operators.stop();

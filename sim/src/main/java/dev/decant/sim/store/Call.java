@@ -23,7 +23,9 @@ public record Call(Machine caller, Verb verb, Object target, List<?> payload) {
         MEASURE,
         ROOM,
         MARK,
-        CHANGES
+        CHANGES,
+        FENCE,
+        TELL
     }
 
     Call(Machine caller, Verb verb, Object target) {

@@ -34,7 +34,7 @@ public final class Replication {
 
         @Override
         public void run() {
-            if (!underWay.remove(this)) {
+            if (!underWay.remove(this) || ring.fences(to, from)) {
                 return;
             }
             if (!cut[from][to] && ring.health(to) == Ring.Health.UP) {
@@ -103,7 +103,7 @@ public final class Replication {
     void follow(Ring ring, int site, int remaining, IntConsumer write) {
         FaultRates now = faultRates.get();
         for (int to = 0; to < sites; to++) {
-            int replicas = remaining & Replicas.ofSite(to);
+            int replicas = ring.fences(site, to) ? 0 : remaining & Replicas.ofSite(to);
             int missed = to == site || random.chance(now.misses() / 2) ? replicas & missable(site, to) : 0;
             if (missed != 0 && !random.chance(now.lostHints())) {
                 dispatch(new Shipment(ring, site, to, missed, write), random.nextLong(REPLAY_NANOS));
@@ -124,7 +124,7 @@ public final class Replication {
     void scatter(Ring ring, int site, int home, IntConsumer write) {
         for (int to = 0; to < sites; to++) {
             int replicas = home & Replicas.ofSite(to) & random.nextInt(1 << Replicas.MOST);
-            if (replicas != 0 && random.chance(0.7)) {
+            if (replicas != 0 && !ring.fences(site, to) && random.chance(0.7)) {
                 long delay = random.between(SOONEST, faultRates.get().lateness());
                 dispatch(new Shipment(ring, site, to, replicas, write), delay);
             }

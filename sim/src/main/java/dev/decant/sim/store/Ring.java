@@ -19,6 +19,7 @@ public final class Ring {
     private final Health[] health;
     private final int[] avoided;
     private final long[] lagNanos;
+    private final boolean[][] fenced;
     private final NodeLogs logs = new NodeLogs();
     private final List<Partition<?, ?>> partitions = new ArrayList<>();
 
@@ -28,6 +29,7 @@ public final class Ring {
         health = new Health[sites];
         avoided = new int[sites];
         lagNanos = new long[sites];
+        fenced = new boolean[sites][sites];
         recover();
     }
 
@@ -62,9 +64,25 @@ public final class Ring {
         }
     }
 
-    /** The store's own repair, which Decant may not count on: afterwards every replica has all that any had. */
+    /** The store's own repair, which Decant may not count on: afterwards every replica has all that any had on its side of the fences. */
     public void repair() {
-        partitions.forEach(partition -> partition.repair(partition.home(), partition.home()));
+        for (int site = 0; site < fenced.length; site++) {
+            int sources = 0;
+            for (int other = 0; other < fenced.length; other++) {
+                sources |= fences(site, other) || fences(other, site) ? 0 : Replicas.ofSite(other);
+            }
+            for (Partition<?, ?> partition : partitions) {
+                partition.repair(partition.home() & sources, partition.home() & Replicas.ofSite(site));
+            }
+        }
+    }
+
+    void fence(int by, int against) {
+        fenced[by][against] = true;
+    }
+
+    boolean fences(int by, int against) {
+        return fenced[by][against];
     }
 
     void recover() {

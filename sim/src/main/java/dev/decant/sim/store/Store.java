@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** All storage nodes of all sites. Processes reach them through a {@link StoreConnection}; checkers look inside. */
 public final class Store {
@@ -125,6 +126,12 @@ public final class Store {
     /** Every replica of the site loses its disk. What the site keeps for itself alone, no other can give back. */
     public void loseSitePartitions(int site) {
         sitePartitions.get(site).clear();
+    }
+
+    /** Whether any site has fenced this one, on any ring. */
+    public boolean isFenced(int site) {
+        return rings.values().stream()
+                .anyMatch(ring -> IntStream.range(0, sites).anyMatch(by -> ring.fences(by, site)));
     }
 
     public boolean hasParked() {

@@ -212,14 +212,20 @@ public final class StoreConnection {
         double wander = store.faultRates().wander();
         int replicas = ring.quorum(site, store.random, wander);
         for (int other = 0; call.verb() == Call.Verb.SETTLE && other < store.sites; other++) {
-            if (other != site && (home & Replicas.ofSite(other)) != 0) {
-                if (!store.replication().connects(site, other) || ring.health(other) != Ring.Health.UP) {
+            if (other != site && (home & Replicas.ofSite(other)) != 0 && !ring.fences(site, other)) {
+                if (!reaches(ring, other)) {
                     return 0;
                 }
                 replicas |= ring.quorum(other, store.random, wander);
             }
         }
         return replicas;
+    }
+
+    boolean reaches(Ring ring, int other) {
+        return store.replication().connects(site, other)
+                && ring.health(other) == Ring.Health.UP
+                && !ring.fences(other, site);
     }
 
     private static <T> List<T> join(List<T> head, List<T> tail) {

@@ -15,6 +15,7 @@ import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.row.CorruptRow;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.SimulatedProcess;
 import java.time.Duration;
@@ -31,7 +32,7 @@ import java.util.stream.Collectors;
 final class Requests {
     static final Set<String> VERBS = Set.of(
             "put", "get", "delete", "scan", "create", "drop", "table", "move", "cancel", "promote", "expire", "hold",
-            "status", "repair", "export", "add", "tables");
+            "status", "repair", "export", "add", "tables", "retire", "sites");
 
     private static final String BY = "operator";
 
@@ -80,6 +81,8 @@ final class Requests {
                                 words.option("key"),
                                 BY));
             case "add" -> ok(role.plans().placements().add(new Placement(words.word(1), false, false)));
+            case "retire" -> ok(role.sites().retire(List.of(words.word(1).split(","))));
+            case "sites" -> CompletableFuture.completedFuture(describe(role.sites()));
             case "drop" -> ok(role.tables().delete(tableIn(words), retain, BY));
             case "table" -> role.tables().describe(TABLE).thenApply(Requests::describe);
             case "tables" ->
@@ -131,6 +134,14 @@ final class Requests {
 
     private static String documentOf(Row row) {
         return UTF_8.decode(row.document()).toString();
+    }
+
+    private static String describe(SiteRegistry sites) {
+        List<String> awaited = sites.facts().awaited();
+        return sites.isRetiredHere()
+                ? "this site is retired"
+                : String.join(" ", sites.remaining())
+                        + (awaited.isEmpty() ? "" : ", and a retirement waits for " + String.join(" ", awaited));
     }
 
     private static String describe(MoveStatus move) {

@@ -117,7 +117,7 @@ public final class Story {
     }
 
     private String unready() {
-        for (String site : world.sites()) {
+        for (String site : stage.deployment().remainingSites()) {
             String table = world.await(requests.run(StoryCommand.of("table at " + site + "-s1")));
             if (!table.startsWith("primary") || table.startsWith("primary none")) {
                 return site + " says of the table: " + table;

@@ -46,7 +46,7 @@ class HistoryTest {
     void anotherSiteMayLagUntilARepair() {
         acknowledge(EAST, 1);
         read(WEST, null);
-        history.repaired(history.start(EAST));
+        history.repaired(history.start(EAST), List.of(EAST, WEST));
         expect("P1", () -> read(WEST, null));
     }
 
@@ -54,7 +54,7 @@ class HistoryTest {
     void aRepairOwesNothingThatCameAfterItBegan() {
         History.Start repair = history.start(EAST);
         acknowledge(EAST, 1);
-        history.repaired(repair);
+        history.repaired(repair, List.of(EAST, WEST));
         read(WEST, null);
     }
 

@@ -1,0 +1,75 @@
+package dev.decant.cli.verb;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.decant.cli.terminal.Columns;
+import dev.decant.cli.terminal.ExitCode;
+import dev.decant.cli.verb.ProgressWatcher.Reading;
+import dev.decant.client.Sites;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "site", description = "List the sites, or give up one that is lost for good.", footer = """
+
+        Examples:
+          decant site list
+          decant site retire ap-south --dry-run""")
+public final class SiteVerbs {
+    @Command(aliases = "ls", description = "List the sites, and up to when each one's writes are in all the others.")
+    void list(@Mixin CommandSession session) {
+        Sites sites = session.client().sites().execute();
+        if (!sites.waitingFor().isEmpty()) {
+            session.terminal().note("A retirement waits for " + String.join(", ", sites.waitingFor()) + ".");
+        }
+        session.show(sites, SiteVerbs::summary);
+    }
+
+    @Command(description = "Go on without these sites, for good. Needs all the others. Ctrl-C stops only the watching.")
+    void retire(
+            @Parameters(paramLabel = "SITE", arity = "1..*", description = "Every site that is lost.")
+                    List<String> names,
+            @Mixin ProgressWatcher watch,
+            @Mixin ChangeSession.Destructive change) {
+        var client = change.client();
+        List<Sites.Member> leaving = client.sites().execute().sites().stream()
+                .filter(it -> names.contains(it.name()))
+                .toList();
+        if (!leaving.stream().map(Sites.Member::name).toList().containsAll(names)) {
+            throw ExitCode.REFUSED.because("there is no such site. `decant site list` names them");
+        }
+        String losses = leaving.stream().map(SiteVerbs::atRisk).collect(joining(", and "));
+        if (!change.proceedsTo(
+                "retire " + String.join(" and ", names) + ", which cannot be undone and may lose " + losses)) {
+            return;
+        }
+        client.retireSites(names).execute();
+        Sites after = watch.until(
+                change.terminal(),
+                client.sites(),
+                now -> now.sites().stream()
+                        .noneMatch(
+                                it -> names.contains(it.name()) && !it.state().equals("retired")),
+                now -> new Reading(
+                        "retiring",
+                        null,
+                        now.waitingFor().isEmpty() ? null : "waiting for " + String.join(", ", now.waitingFor())));
+        change.terminal()
+                .note("This may have lost " + losses
+                        + ". `decant repair start` spreads what only some sites have of that.");
+        change.show(after, SiteVerbs::summary);
+    }
+
+    private static String atRisk(Sites.Member site) {
+        return site.replicatedUpTo() == null
+                ? "any write that " + site.name() + " acknowledged"
+                : "what " + site.name() + " acknowledged after " + site.replicatedUpTo();
+    }
+
+    private static Columns summary(Sites sites) {
+        var columns = Columns.headed("SITE", "STATE", "REPLICATED UP TO");
+        sites.sites().forEach(site -> columns.row(site.name(), site.state(), site.replicatedUpTo()));
+        return columns;
+    }
+}

@@ -1,0 +1,20 @@
+package dev.decant.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sites, as one of them knows them.
+ *
+ * @param site the one that answered
+ * @param waitingFor the sites that a retirement under way still needs
+ */
+public record Sites(String site, List<Member> sites, List<String> waitingFor) {
+
+    /**
+     * @param state {@code active}, {@code retiring} or {@code retired}
+     * @param replicatedUpTo what it acknowledged before then is in every other site. Null if no such time is known
+     */
+    public record Member(
+            String name, String state, @Nullable String replicatedUpTo) {}
+}

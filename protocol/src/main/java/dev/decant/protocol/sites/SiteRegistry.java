@@ -1,0 +1,110 @@
+package dev.decant.protocol.sites;
+
+import dev.decant.protocol.ProtocolLimits;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.PeriodicTask;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The sites, as one process knows them. One that is behind waits for more sites than it must, which is safe. */
+public final class SiteRegistry {
+    static final MetadataPartition FACTS = MetadataPartition.everywhere("sites");
+    /** Empty, until another site writes there that this one is retired. */
+    static final MetadataPartition NOTICE = MetadataPartition.ofSite("retired");
+
+    private final Ports ports;
+    private final ProtocolLimits limits;
+    private final PeriodicTask polling;
+    private SiteFacts known;
+    private List<String> remaining;
+    private boolean loaded;
+    private Optional<SiteFact> notice = Optional.empty();
+
+    public SiteRegistry(Ports ports, ProtocolLimits limits, String site, List<String> all) {
+        if (!all.contains(site)) {
+            throw new IllegalArgumentException("site " + site + " is not one of " + all);
+        }
+        this.ports = ports;
+        this.limits = limits;
+        this.polling = new PeriodicTask(ports, limits::lately, this::refresh);
+        this.remaining = List.copyOf(all);
+        this.known = new SiteFacts(site, remaining, List.of());
+    }
+
+    public PeriodicTask routine() {
+        return polling;
+    }
+
+    public SiteFacts facts() {
+        return known;
+    }
+
+    /** Always this site too. */
+    public List<String> remaining() {
+        return remaining;
+    }
+
+    public boolean isLoaded() {
+        return loaded;
+    }
+
+    /** Whether this site has heard that the others go on without it. */
+    public boolean isRetiredHere() {
+        return notice.isPresent();
+    }
+
+    public void requireNotRetired() {
+        if (isRetiredHere()) {
+            throw new Unavailable("site " + known.site() + " is retired, and can only be exported: use another");
+        }
+    }
+
+    /** An operator's order, which is this site's agreement. Movers do the rest. */
+    public CompletableFuture<Void> retire(List<String> sites) {
+        if (sites.isEmpty() || sites.contains(known.site()) || !known.all().containsAll(sites)) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.INVALID,
+                    "invalid-site",
+                    "name some of the sites " + known.all() + ", but not " + known.site() + ", which you are asking");
+        }
+        requireNotRetired();
+        return record(List.of(known.agreeTo(sites)));
+    }
+
+    Optional<SiteFact> notice() {
+        return notice;
+    }
+
+    CompletableFuture<Void> record(List<SiteFact> facts) {
+        List<MetadataRow> rows = facts.stream().map(SiteFact::toRow).toList();
+        return ports.metadata().write(FACTS, rows).thenRun(() -> learn(rows));
+    }
+
+    CompletableFuture<Void> settle() {
+        return MetadataReads.all(
+                        (from, limit) -> ports.metadata().settle(FACTS, from, limit), limits.partitionPageLines())
+                .thenAccept(this::learn);
+    }
+
+    private CompletableFuture<Void> refresh() {
+        return MetadataReads.all(ports, FACTS, limits.partitionPageLines())
+                .thenAccept(this::learn)
+                .thenCompose(learnt -> ports.metadata().read(NOTICE, "", 1))
+                .thenAccept(notices -> {
+                    notice = notice.or(() -> notices.stream().findFirst().map(SiteFact::of));
+                    loaded = true;
+                });
+    }
+
+    private void learn(List<MetadataRow> rows) {
+        known = known.with(rows.stream().map(SiteFact::of).toList());
+        List<String> retired = known.retired();
+        remaining = known.all().stream().filter(it -> !retired.contains(it)).toList();
+    }
+}

@@ -1,0 +1,85 @@
+package dev.decant.server.api;
+
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.repair.RepairRequests;
+import dev.decant.mover.repair.RepairWatermark;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.sites.SiteFacts;
+import dev.decant.protocol.support.Async;
+import dev.decant.server.access.Role;
+import dev.decant.server.http.ApiCall;
+import dev.decant.server.http.Problem;
+import dev.decant.server.http.Reply;
+import dev.decant.server.http.RouteGroup;
+import dev.decant.server.http.Routes;
+import dev.decant.server.monitoring.SiteReports;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Listing the sites, and retiring some for good. */
+public record SiteRoutes(ProtocolLoop loop, Settings settings, SiteReports reports, RepairRequests repairs)
+        implements RouteGroup {
+    private static final Duration RECENT = Duration.ofSeconds(30);
+
+    record WantedRetirement(List<String> sites) {
+        WantedRetirement {
+            if (sites == null || sites.stream().anyMatch(Objects::isNull)) {
+                throw new IllegalArgumentException("give \"sites\": the names of those to retire");
+            }
+        }
+    }
+
+    /** @param replicatedUpTo what it acknowledged before then is in every other site */
+    record ShownSite(String name, String state, @Nullable Instant replicatedUpTo) {}
+
+    record SiteList(String site, List<ShownSite> sites, List<String> waitingFor) {}
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/sites", Role.READER, call -> list(200));
+        routes.post("/v1/retirements", Role.OPERATOR, this::retire);
+    }
+
+    /** The order would wait safely, but it cannot be taken back, and would take effect whenever a cut heals. */
+    private CompletableFuture<Reply> retire(ApiCall call) {
+        List<String> leaving = call.body(WantedRetirement.class).sites();
+        long since = loop.wallMicros() / 1000 - RECENT.toMillis();
+        return reports.read()
+                .thenCompose(heard -> {
+                    List<String> silent = settings.sites().stream()
+                            .filter(it -> !it.equals(settings.site()) && !leaving.contains(it))
+                            .filter(it ->
+                                    !settings.siteRegistry().facts().leaving().contains(it))
+                            .filter(it ->
+                                    !heard.containsKey(it) || heard.get(it).atMillis() < since)
+                            .toList();
+                    if (!silent.isEmpty()) {
+                        throw new Problem(
+                                409,
+                                "site-silent",
+                                "a retirement needs every site that remains, and there is no recent news of "
+                                        + String.join(", ", silent));
+                    }
+                    return settings.siteRegistry().retire(leaving);
+                })
+                .thenCompose(ordered -> list(202));
+    }
+
+    private CompletableFuture<Reply> list(int status) {
+        SiteFacts facts = settings.siteRegistry().facts();
+        return Async.map(facts.all(), site -> repairs.agreementOf(site).thenApply(it -> show(facts, site, it)))
+                .thenApply(sites -> Reply.json(status, new SiteList(facts.site(), sites, facts.awaited())));
+    }
+
+    private ShownSite show(SiteFacts facts, String site, RepairWatermark replicated) {
+        boolean retired = site.equals(facts.site())
+                ? settings.siteRegistry().isRetiredHere()
+                : facts.retired().contains(site);
+        String state = retired ? "retired" : facts.leaving().contains(site) ? "retiring" : "active";
+        return new ShownSite(site, state, replicated.upTo().orElse(null));
+    }
+}
