@@ -47,7 +47,7 @@ public final class ReportCommand implements Callable<Integer> {
         }
         windows.forEach((end, stats) -> System.out.println(Instant.ofEpochSecond(end) + " " + stats));
         Stats total = windows.values().stream().reduce(new Stats(), Stats::plus);
-        System.out.println("all: " + total);
+        System.out.printf("all: %s; p99 of all %.1f%n", total, total.millisAt(99));
         return 0;
     }
 }
