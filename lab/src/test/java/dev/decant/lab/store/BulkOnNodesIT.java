@@ -1,5 +1,8 @@
 package dev.decant.lab.store;
 
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import static dev.decant.lab.store.Samples.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -140,6 +143,56 @@ class BulkOnNodesIT {
                 .hasSizeBetween(1, to.shards())
                 .allMatch(
                         change -> change.equals(LoggedChange.of(to.id(), change.shard(), change.range(), Source.FILE)));
+    }
+
+    /** The mark would be unknown if the node had taken its disk for damaged, and mended a loss from the others. */
+    @Test
+    void aNodeThatIsKilledWhileItSplitsOrDeletesFilesLosesNoRowAndBringsNoneBack() {
+        List<Row> rows = incompressible(5_000);
+        List<Storage> kept = List.of(filled("cold", 16, rows), filled("cold", 16, rows));
+        RpcAddress victim = ring.bulkAddresses().get(0);
+        Mark mark = node(victim).mark("decant_cold");
+        killFirstNodeAmidACompaction("ADD:");
+
+        Storage purged = storage("cold", 64);
+        for (int part = 0; part < 8; part++) {
+            HashRange range = HashRange.slice(part, 8);
+            store.callUntilAnswered(
+                    0, ports -> ports.bulk().load(kept.get(0), purged, range, ALL_AT_ONCE));
+        }
+        purge(purged);
+        killFirstNodeAmidACompaction("REMOVE:");
+
+        ring.bulkAddresses().forEach(node -> node(node).quiesce("decant_cold"));
+        assertThat(kept).allMatch(storage -> copiesOfRows(storage) == 3L * rows.size());
+        assertThat(copiesOfRows(purged)).isZero();
+        assertThat(footprint(purged).bytes()).isZero();
+        assertThat(node(victim).changes("decant_cold", purged.id(), mark, 1)).isNotEmpty();
+    }
+
+    /** Has it flush {@code cold}, and restarts it once a compaction's log has such a record, or else once it is idle. */
+    private static void killFirstNodeAmidACompaction(String record) {
+        ClusterProcess member = store.nodes(0).get(0);
+        Path keyspace = new DataFolderFaults(member).path().resolve("data/decant_cold");
+        File table = DataFolderFaults.list(keyspace).get(0).toFile();
+        CompletableFuture<Void> idle = CompletableFuture.runAsync(
+                () -> node(ring.bulkAddresses().get(0)).quiesce("decant_cold"));
+        while (!idle.isDone()
+                && Stream.of(table.listFiles((folder, name) -> name.contains("_txn_compaction_")))
+                        .noneMatch(log -> contains(log, record))) {
+            Thread.onSpinWait();
+        }
+        store.cluster.kill(member.name());
+        store.cluster.start(member.name());
+        store.cluster.awaitReady(member.name());
+    }
+
+    private static boolean contains(File log, String record) {
+        try {
+            return Files.readString(log.toPath()).contains(record);
+        } catch (IOException deleted) {
+            return false;
+        }
     }
 
     /** One table goes through the memtables, and one in files. */

@@ -65,6 +65,8 @@ public final class DiskCheck {
             setAsideBadSSTables();
             setAsideCommitLogWithoutSchema();
             forgetTheRing();
+        } else {
+            finishDeletions();
         }
         forgetChecksumsOfDeletedSSTables();
         return damaged ? DiskState.DAMAGED : judged;
@@ -202,6 +204,18 @@ public final class DiskCheck {
 
     private List<Path> compactionLogs() throws IOException {
         return files("data", TABLE_DEPTH, ".*_txn_.*\\.log");
+    }
+
+    /**
+     * Cassandra deletes an SSTable's data first and the rest in any order. But it refuses the log of a compaction if the
+     * newest of an input's files has gone before the others, and the node would take that for damage.
+     */
+    private void finishDeletions() throws IOException {
+        for (Path file : files("data", TABLE_DEPTH, ".*")) {
+            if (SSTableFiles.of(file).filter(sstable -> Files.notExists(sstable.file(SSTableFiles.DATA))).isPresent()) {
+                Files.delete(file);
+            }
+        }
     }
 
     private void forgetChecksumsOfDeletedSSTables() throws IOException {

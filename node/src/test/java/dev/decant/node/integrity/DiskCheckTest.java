@@ -88,6 +88,14 @@ class DiskCheckTest {
     }
 
     @Test
+    void anSSTableThatWasHalfDeletedGoesWhole() throws IOException {
+        SSTableFiles good = sstable("hot", 1);
+        Files.delete(sstable("hot", 2).file("Data.db"));
+        assertThat(check(DiskState.INTACT)).isEqualTo(DiskState.INTACT);
+        assertThat(good.folder().toFile().list()).hasSize(8).allMatch(name -> name.startsWith(good.prefix()));
+    }
+
+    @Test
     void dataThatWasWrittenAfterItsChecksumsIsReadOnAnyDisk() throws IOException {
         Path data = sstable("hot", 1).file("Data.db");
         FileTime later = FileTime.from(Instant.now().plusSeconds(1));
