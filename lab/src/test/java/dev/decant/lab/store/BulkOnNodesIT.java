@@ -1,8 +1,5 @@
 package dev.decant.lab.store;
 
-import java.io.File;
-import java.io.IOException;
-import java.nio.file.Files;
 import static dev.decant.lab.store.Samples.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,6 +34,9 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -157,8 +157,7 @@ class BulkOnNodesIT {
         Storage purged = storage("cold", 64);
         for (int part = 0; part < 8; part++) {
             HashRange range = HashRange.slice(part, 8);
-            store.callUntilAnswered(
-                    0, ports -> ports.bulk().load(kept.get(0), purged, range, ALL_AT_ONCE));
+            store.callUntilAnswered(0, ports -> ports.bulk().load(kept.get(0), purged, range, ALL_AT_ONCE));
         }
         purge(purged);
         killFirstNodeAmidACompaction("REMOVE:");

@@ -212,7 +212,9 @@ public final class DiskCheck {
      */
     private void finishDeletions() throws IOException {
         for (Path file : files("data", TABLE_DEPTH, ".*")) {
-            if (SSTableFiles.of(file).filter(sstable -> Files.notExists(sstable.file(SSTableFiles.DATA))).isPresent()) {
+            if (SSTableFiles.of(file)
+                    .filter(sstable -> Files.notExists(sstable.file(SSTableFiles.DATA)))
+                    .isPresent()) {
                 Files.delete(file);
             }
         }
