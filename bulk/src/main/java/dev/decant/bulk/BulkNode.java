@@ -9,12 +9,14 @@ import dev.decant.protocol.port.ChangeLog.Mark;
 import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * What one storage node does for movers, and for the other nodes of its site. Every call may be repeated.
+ * What one storage node does for servers and movers, and for the other nodes of its site. Every call may be repeated.
  *
  * <p>A call about rows sees only that node's own disk and memory, deletion markers included. It is refused unless the
  * node has caught up and is a replica of every shard that the call touches.
@@ -22,6 +24,34 @@ import java.util.List;
 public interface BulkNode {
     /** A storage, and the keyspace that holds it. */
     record StorageRef(String keyspace, Storage storage) {}
+
+    /** One key, for a caller that takes so many replicas for a quorum of the site. */
+    record RowRef(StorageRef in, Key key, int quorum) {}
+
+    /**
+     * What one replica has of a key. No cell is empty, so an empty one stands for no row, or for one that is withheld.
+     *
+     * @param withheldBytes 0, or the size of a cell that is too large, or not as Decant writes them
+     */
+    @SuppressWarnings("ArrayRecordComponent") // never compared, and copying each cell would cost
+    record LocalRow(long micros, byte[] cell, int withheldBytes) {
+        /** Each connection keeps a buffer as large as its largest answer, and a node has some from every server. */
+        public static final int MAX_BYTES = 8 << 10;
+
+        public static final LocalRow ABSENT = new LocalRow(0, new byte[0], 0);
+
+        public static LocalRow withheld(int bytes) {
+            return new LocalRow(0, new byte[0], Math.max(1, bytes));
+        }
+
+        public boolean isWithheld() {
+            return withheldBytes > 0;
+        }
+
+        public Optional<Row> row(Key key) {
+            return cell.length == 0 ? Optional.empty() : Optional.of(new Row(key, micros, cell));
+        }
+    }
 
     /** How many rows, and their logical size. */
     record Tally(long rows, long bytes) {
@@ -86,6 +116,9 @@ public interface BulkNode {
 
     /** Who in this site holds the start of the range, and as much of the rest as fits in one answer. */
     RangeOwnership locate(StorageRef ref, HashRange range);
+
+    /** A client waits for this, so it is no background work. It is refused if the site's quorum is larger than a key says. */
+    List<LocalRow> get(List<RowRef> keys);
 
     Sample sample(StorageRef ref, HashRange range);
 

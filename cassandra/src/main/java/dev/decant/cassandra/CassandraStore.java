@@ -32,13 +32,7 @@ public final class CassandraStore {
         this.config = config;
         config.rings().forEach((name, ring) -> {
             rings.put(name, new RingSession(name, config, loop, wiring));
-            if (ring.bulk() != null) {
-                bulkAccess.put(
-                        name,
-                        new RpcCredentials(
-                                ring.bulk().secret(),
-                                Optional.ofNullable(ring.tls()).map(DriverSettings::context)));
-            }
+            ring.bulkCredentials().ifPresent(access -> bulkAccess.put(name, access));
         });
         RingSession catalog = requireNonNull(rings.get(config.catalogRing()));
         CatalogFormat format = new CatalogFormat(catalog);

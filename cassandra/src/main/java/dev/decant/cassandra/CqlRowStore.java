@@ -4,6 +4,8 @@ import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.protocol.internal.util.Bytes;
+import dev.decant.bulk.BulkNode.LocalRow;
+import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.RowStore;
 import dev.decant.protocol.port.Unavailable;
@@ -33,14 +35,18 @@ final class CqlRowStore implements RowStore {
             "INSERT INTO %s.rows (storage, shard, hash, key, cell) VALUES (?, ?, ?, ?, ?) USING TIMESTAMP ?";
 
     private static final String PURGE = "DELETE FROM %s.rows USING TIMESTAMP ? WHERE storage = ? AND shard IN ?";
+    private static final String SELECT =
+            "SELECT " + COLUMNS + " FROM %s.rows WHERE storage = ? AND shard = ? AND hash = ? AND key = ?";
+
     private static final String LOOK_UP =
             "SELECT " + COLUMNS + " FROM %s.rows WHERE storage = ? AND shard = ? AND hash IN ?";
     private static final int SHARDS_PER_PURGE = 32;
 
     private record Table(
+            String name,
+            RingSession ring,
             KeyspaceClient keyspace,
             ReadMemoryBudget room,
-            ReadCoalescer reads,
             WriteCoalescer writes,
             CqlPageReader scans) {}
 
@@ -55,9 +61,26 @@ final class CqlRowStore implements RowStore {
 
     @Override
     public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
-        return in(
-                storage,
-                table -> table.room().admit(storage, shared -> table.reads().read(storage, key, shared)));
+        return in(storage, table -> {
+            DirectReads.Coordinated coordinated = bytes -> {
+                if (bytes > 0) {
+                    table.room().record(storage, bytes);
+                }
+                return table.room().admit(storage, () -> select(table, storage, key));
+            };
+            return table.room().hasRowsOver(storage, LocalRow.MAX_BYTES)
+                    ? coordinated.read(0)
+                    : table.ring().read(new StorageRef(table.name(), storage), key, coordinated);
+        });
+    }
+
+    private static CompletableFuture<Optional<Row>> select(Table table, Storage storage, Key key) {
+        return table.keyspace()
+                .prepare(SELECT)
+                .thenApply(select -> select.bind(
+                        PartitionKey.idBytes(storage.id()), storage.shardOf(key.hash()), key.hash(), key.text()))
+                .thenCompose(bound -> table.keyspace().execute(bound, StatementProfile.QUICK))
+                .thenApply(answer -> rowsOf(answer).stream().findFirst());
     }
 
     @Override
@@ -157,17 +180,19 @@ final class CqlRowStore implements RowStore {
                 return CompletableFuture.failedFuture(
                         new Unavailable("this process's configuration names no ring " + ring));
             }
-            table = open(new KeyspaceClient(Schema.keyspaceOf(name), rings.get(ring), loop));
+            table = open(Schema.keyspaceOf(name), rings.get(ring));
             tables.put(name, table);
         }
         return call.apply(table);
     }
 
-    private Table open(KeyspaceClient keyspace) {
+    private Table open(String name, RingSession ring) {
+        KeyspaceClient keyspace = new KeyspaceClient(name, ring, loop);
         return new Table(
+                name,
+                ring,
                 keyspace,
                 new ReadMemoryBudget(loop),
-                new ReadCoalescer(keyspace, loop),
                 new WriteCoalescer(keyspace, loop),
                 new CqlPageReader(keyspace, loop));
     }

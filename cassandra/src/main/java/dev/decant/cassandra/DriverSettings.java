@@ -15,7 +15,6 @@ import com.datastax.oss.driver.internal.core.context.DefaultDriverContext;
 import com.datastax.oss.driver.internal.core.context.DefaultNettyOptions;
 import com.datastax.oss.driver.internal.core.context.NettyOptions;
 import dev.decant.protocol.port.Unavailable;
-import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -111,11 +110,6 @@ public final class DriverSettings {
                         @Override
                         public EventLoopGroup ioEventLoopGroup() {
                             return wiring.io() == null ? super.ioEventLoopGroup() : wiring.io();
-                        }
-
-                        @Override
-                        public void afterChannelInitialized(Channel channel) {
-                            wiring.onChannel().accept(channel);
                         }
                     };
                 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Paces point reads of large documents, so that nodes seldom have to refuse them, and sends again those that they do.
@@ -21,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 final class ReadMemoryBudget {
     private static final int ROOM_BYTES = 8 << 20;
     private static final int SMALL_BYTES = 4 << 10;
-    private static final int SHARED_BYTES = ReadRefusals.LIMIT_BYTES / 2 / ReadCoalescer.MAX_KEYS;
     private static final int UNKNOWN_BYTES = 512 << 10;
     private static final int LARGEST_BYTES = 1 << 20;
     private static final int STORAGES_REMEMBERED = 100_000;
@@ -29,14 +29,12 @@ final class ReadMemoryBudget {
     /** While other reads are being answered. Otherwise a read waits no longer than it would for a node. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
 
-    @FunctionalInterface
-    interface Read {
-        /** @param shared whether it may share a statement with others */
-        CompletableFuture<Optional<Row>> send(boolean shared);
-    }
-
     private record Waiting(
-            Storage storage, Read read, long since, boolean refused, CompletableFuture<Optional<Row>> result) {}
+            Storage storage,
+            Supplier<CompletableFuture<Optional<Row>>> read,
+            long since,
+            boolean refused,
+            CompletableFuture<Optional<Row>> result) {}
 
     private final ProtocolLoop loop;
     private final Map<String, Integer> rowBytes = new LinkedHashMap<>(16, 0.75f, true);
@@ -53,7 +51,7 @@ final class ReadMemoryBudget {
     }
 
     /** The callers bound how many wait. */
-    CompletableFuture<Optional<Row>> admit(Storage storage, Read read) {
+    CompletableFuture<Optional<Row>> admit(Storage storage, Supplier<CompletableFuture<Optional<Row>>> read) {
         Waiting call = new Waiting(storage, read, loop.nanos(), false, new CompletableFuture<>());
         if (expected(storage) <= SMALL_BYTES) {
             send(call, 0);
@@ -75,6 +73,11 @@ final class ReadMemoryBudget {
         if (rowBytes.size() > STORAGES_REMEMBERED) {
             rowBytes.remove(rowBytes.keySet().iterator().next());
         }
+    }
+
+    /** Whether any of its recent rows had more than so many bytes. */
+    boolean hasRowsOver(Storage storage, int bytes) {
+        return rowBytes.getOrDefault(storage.id(), 0) > bytes;
     }
 
     private int expected(Storage storage) {
@@ -110,7 +113,7 @@ final class ReadMemoryBudget {
 
     private void send(Waiting call, int bytes) {
         asked += bytes;
-        call.read().send(bytes <= SHARED_BYTES).whenComplete((found, failure) -> {
+        call.read().get().whenComplete((found, failure) -> {
             asked -= bytes;
             if (failure == null) {
                 answeredAt = loop.nanos();

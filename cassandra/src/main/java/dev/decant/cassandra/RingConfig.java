@@ -3,8 +3,10 @@ package dev.decant.cassandra;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.bulk.wire.RpcAddress;
+import dev.decant.bulk.wire.RpcCredentials;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +33,16 @@ public record RingConfig(
     public record Tls(
             String trustedCertificates,
             @Nullable String certificate,
-            @Nullable String key) {}
+            @Nullable String key) {
+        public Tls {
+            if (trustedCertificates == null) {
+                throw new IllegalArgumentException("a ring's tls needs trustedCertificates");
+            }
+            if ((certificate == null) != (key == null)) {
+                throw new IllegalArgumentException("give a ring's tls both a certificate and a key, or neither");
+            }
+        }
+    }
 
     public RingConfig {
         if (contactPoints == null || contactPoints.isEmpty()) {
@@ -49,6 +60,12 @@ public record RingConfig(
 
     public static RingConfig plain(List<String> contactPoints) {
         return new RingConfig(contactPoints, null, null, null, null);
+    }
+
+    Optional<RpcCredentials> bulkCredentials() {
+        return Optional.ofNullable(bulk)
+                .map(port -> new RpcCredentials(
+                        port.secret(), Optional.ofNullable(tls).map(DriverSettings::context)));
     }
 
     List<InetSocketAddress> addresses() {

@@ -1,5 +1,6 @@
 package dev.decant.cassandra;
 
+import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
@@ -7,12 +8,20 @@ import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Statement;
 import com.datastax.oss.driver.api.core.metadata.Metadata;
 import com.datastax.oss.driver.api.core.metadata.Node;
+import dev.decant.bulk.BulkNode.RowRef;
+import dev.decant.bulk.BulkNode.StorageRef;
+import dev.decant.bulk.wire.RpcAddress;
+import dev.decant.bulk.wire.RpcClient;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +34,16 @@ final class RingSession {
     private static final Duration RECONNECT = Duration.ofMillis(500);
     private static final int PREPARE_ATTEMPTS = 3;
 
+    private record Direct(int port, ReplicaConnections connections, DirectReads reads) {}
+
     private final String name;
     private final String site;
     private final ProtocolLoop loop;
     private final Supplier<CqlSessionBuilder> builder;
     private final RequestHedger<Node, AsyncResultSet> hedging;
+
+    /** Null where the nodes are not Decant's own. */
+    private final @Nullable Direct direct;
 
     /** The attempt to connect that is under way, or the last one. */
     private CompletableFuture<CqlSession> connection = new CompletableFuture<>();
@@ -48,7 +62,17 @@ final class RingSession {
         this.loop = loop;
         this.builder = () -> DriverSettings.builder(site, config.ring(name), wiring);
         this.hedging = new RequestHedger<>(loop, ReadRefusals::isRefusal);
+        this.direct = direct(config.ring(name), loop, wiring);
         connect();
+    }
+
+    private static @Nullable Direct direct(RingConfig ring, ProtocolLoop loop, DriverNetwork wiring) {
+        if (ring.bulk() == null) {
+            return null;
+        }
+        ReplicaConnections connections = new ReplicaConnections(
+                loop, new RpcClient(ring.bulkCredentials().orElseThrow(), wiring.beforeBulkCall()));
+        return new Direct(ring.bulk().port(), connections, new DirectReads(loop, connections));
     }
 
     private void connect() {
@@ -112,10 +136,31 @@ final class RingSession {
     /** Fails with the driver's own exception. The statement was prepared here, so there is a session. */
     CompletableFuture<AsyncResultSet> execute(Statement<?> statement, StatementProfile profile) {
         Statement<?> timed = profile == StatementProfile.QUICK ? statement : statement.setTimeout(profile.timeout);
-        return hedging.ask(coordinators(statement), profile, node -> session.executeAsync(timed.setNode(node)));
+        return hedging.ask(
+                coordinators(statement.getRoutingKeyspace(), statement.getRoutingKey()),
+                profile,
+                node -> session.executeAsync(timed.setNode(node)));
     }
 
-    private Collection<Node> coordinators(Statement<?> statement) {
+    /** One small row, straight from its replicas if they can give it. Otherwise by {@code coordinated}. */
+    CompletableFuture<Optional<Row>> read(StorageRef in, Key key, DirectReads.Coordinated coordinated) {
+        if (direct == null || session == null) {
+            return coordinated.read(0);
+        }
+        int port = direct.port();
+        ByteBuffer partition =
+                PartitionKey.routingKey(in.storage().id(), in.storage().shardOf(key.hash()));
+        List<RpcAddress> holders = coordinators(CqlIdentifier.fromInternal(in.keyspace()), partition).stream()
+                .flatMap(node -> node.getBroadcastRpcAddress().stream())
+                .map(address -> new RpcAddress(address.getAddress().getHostAddress(), port))
+                .distinct()
+                .toList();
+        // This picture of the ring may be wrong: each replica checks that it is one, and that the quorum is large
+        // enough.
+        return direct.reads().read(new RowRef(in, key, holders.size() / 2 + 1), holders, coordinated);
+    }
+
+    private List<Node> coordinators(@Nullable CqlIdentifier keyspace, @Nullable ByteBuffer partition) {
         Metadata metadata = session.getMetadata();
         if (metadata != known) {
             known = metadata;
@@ -124,8 +169,7 @@ final class RingSession {
         if (nodes.size() <= Schema.REPLICAS || metadata.getTokenMap().isEmpty()) {
             return nodes;
         }
-        List<Node> replicas = ofThisSite(
-                metadata.getTokenMap().get().getReplicas(statement.getRoutingKeyspace(), statement.getRoutingKey()));
+        List<Node> replicas = ofThisSite(metadata.getTokenMap().get().getReplicas(keyspace, partition));
         return replicas.isEmpty() ? nodes : replicas;
     }
 
@@ -142,6 +186,9 @@ final class RingSession {
 
     CompletableFuture<Void> close() {
         closed = true;
+        if (direct != null) {
+            direct.connections().close();
+        }
         return session == null
                 ? CompletableFuture.completedFuture(null)
                 : session.closeAsync().toCompletableFuture();

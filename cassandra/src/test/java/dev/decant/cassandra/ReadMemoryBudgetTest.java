@@ -23,7 +23,6 @@ class ReadMemoryBudgetTest {
     private static final Storage SMALL = new Storage("small", "hot", 1);
 
     private final RequestHedgerTest.ManualLoop loop = new RequestHedgerTest.ManualLoop();
-    private boolean lastShared;
     private final ReadMemoryBudget room = new ReadMemoryBudget(loop);
     private final List<CompletableFuture<Optional<Row>>> sent = new ArrayList<>();
 
@@ -87,10 +86,9 @@ class ReadMemoryBudgetTest {
     }
 
     @Test
-    void readsThatANodeRefusedGoAgainAloneAndAFewAtATime() {
+    void readsThatANodeRefusedGoAgainAFewAtATime() {
         room.record(SMALL, 100);
         List<CompletableFuture<Optional<Row>>> reads = read(SMALL, 64);
-        assertThat(lastShared).isTrue();
 
         var tooLarge = new ReadFailureException(
                 null, ConsistencyLevel.LOCAL_QUORUM, 0, 2, 1, false, Map.of(InetAddress.getLoopbackAddress(), 4));
@@ -98,14 +96,12 @@ class ReadMemoryBudgetTest {
         loop.runFor(Duration.ofSeconds(1));
 
         assertThat(sent).hasSize(64 + 8);
-        assertThat(lastShared).isFalse();
         assertThat(reads).noneMatch(CompletableFuture::isDone);
     }
 
     private List<CompletableFuture<Optional<Row>>> read(Storage storage, int times) {
         return IntStream.range(0, times)
-                .mapToObj(n -> room.admit(storage, shared -> {
-                    lastShared = shared;
+                .mapToObj(n -> room.admit(storage, () -> {
                     sent.add(new CompletableFuture<>());
                     return sent.get(sent.size() - 1);
                 }))

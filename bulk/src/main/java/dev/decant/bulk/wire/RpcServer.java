@@ -32,7 +32,7 @@ public final class RpcServer implements AutoCloseable {
     static final int KEEP_ALIVE_MILLIS = 250;
 
     private static final System.Logger LOG = System.getLogger(RpcServer.class.getName());
-    private static final int MAX_CONNECTIONS = 512;
+    private static final int MAX_CONNECTIONS = 2048;
     private static final Duration TO_PROVE_THE_SECRET = Duration.ofSeconds(5);
     private static final Duration LONGEST_IDLE = Duration.ofMinutes(2);
 

@@ -14,7 +14,7 @@ record SiteStore(String site, NettyLoop loop, CassandraStore store) implements A
     static SiteStore open(StoreConfig site) {
         NettyLoop loop = new NettyLoop(Clock.systemUTC());
         return new SiteStore(
-                site.site(), loop, CassandraStore.open(site, loop, new DriverNetwork(loop.netty(), channel -> {})));
+                site.site(), loop, CassandraStore.open(site, loop, new DriverNetwork(loop.netty(), () -> {})));
     }
 
     /** Makes the call on the loop, and waits for it. */

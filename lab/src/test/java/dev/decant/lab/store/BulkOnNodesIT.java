@@ -262,6 +262,28 @@ class BulkOnNodesIT {
         assertThat(others).hasSize(1);
         assertThatThrownBy(() -> node(others.get(0)).digest(ref, List.of(HashRange.ALL)))
                 .hasMessageContaining("not a replica");
+        assertThatThrownBy(() -> node(others.get(0)).get(List.of(new BulkNode.RowRef(ref, Key.of("key"), 2))))
+                .hasMessageContaining("not one of a quorum");
+    }
+
+    @Test
+    void aReplicaGivesSmallRowsToACallerWhoseQuorumIsLargeEnough() {
+        StorageRef ref = ref(storage("hot", 1));
+        Row small = Row.document(Key.of("small"), new Version(5, 1), new byte[10]);
+        Row large = Row.document(Key.of("large"), new Version(5, 1), new byte[BulkNode.LocalRow.MAX_BYTES]);
+        store.callUntilAnswered(0, ports -> ports.rows().write(ref.storage(), List.of(small, large)));
+        BulkNode replica = node(layout(ref).at(0).holders().replicas().get(0));
+        List<BulkNode.RowRef> keys = Stream.of(small.key(), large.key(), Key.of("absent"))
+                .map(key -> new BulkNode.RowRef(ref, key, 2))
+                .toList();
+        until(() -> replica.get(keys).get(1).isWithheld());
+
+        List<BulkNode.LocalRow> found = replica.get(keys);
+        assertThat(found.get(0).row(small.key())).contains(small);
+        assertThat(found.get(2).row(Key.of("absent"))).isEmpty();
+        assertThat(found).extracting(BulkNode.LocalRow::isWithheld).containsExactly(false, true, false);
+        assertThatThrownBy(() -> replica.get(List.of(new BulkNode.RowRef(ref, small.key(), 1))))
+                .hasMessageContaining("not one of a quorum");
     }
 
     @Test

@@ -76,7 +76,7 @@ class CassandraStoreIT {
             assertThatThrownBy(() -> Schema.create(store.config(0))).hasMessageContaining("made by Decant 0.1");
 
             CassandraStore fresh =
-                    CassandraStore.open(store.config(0), loop, new DriverNetwork(loop.netty(), channel -> {}));
+                    CassandraStore.open(store.config(0), loop, new DriverNetwork(loop.netty(), () -> {}));
             assertThatThrownBy(() -> CompletableFuture.supplyAsync(
                                     () -> fresh.metadata().read(MetadataPartition.ofSite("roster"), "", 1), loop)
                             .join()

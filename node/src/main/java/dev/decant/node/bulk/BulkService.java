@@ -40,6 +40,7 @@ public final class BulkService implements BulkNode {
     private static final long NANOS_PER_STATEMENT_ROW = 100_000;
 
     private final LocalRingView site;
+    private final PointReads pointReads = new PointReads();
     private final StatusGossip status;
     private final ChangeRecorder changes;
     private final RpcClient dialer;
@@ -94,6 +95,11 @@ public final class BulkService implements BulkNode {
     @Override
     public RangeOwnership locate(StorageRef ref, HashRange range) {
         return site.locate(RowTable.of(ref.keyspace()), ref.storage(), range);
+    }
+
+    @Override
+    public List<LocalRow> get(List<RowRef> keys) {
+        return pointReads.get(keys);
     }
 
     @Override
