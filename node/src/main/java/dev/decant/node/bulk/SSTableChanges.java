@@ -9,8 +9,9 @@ import dev.decant.protocol.row.HashRange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -35,7 +36,9 @@ final class SSTableChanges implements INotificationConsumer {
 
     private final ChangeLogFolder folder;
     private final Set<ColumnFamilyStore> watched = ConcurrentHashMap.newKeySet();
-    private final Set<String> covered = new HashSet<>();
+
+    /** With their names, which are dear to make: a node has thousands of files, and each mark looks at them all. */
+    private final Map<SSTableReader, String> covered = new HashMap<>();
 
     /** Before any flush or compaction of this run, or its output would pass for a file that brought new rows. */
     SSTableChanges(ChangeLogFolder folder, List<ColumnFamilyStore> stores) {
@@ -43,10 +46,11 @@ final class SSTableChanges implements INotificationConsumer {
         synchronized (this) {
             watched.addAll(stores);
             stores.forEach(store -> store.getTracker().subscribe(this));
-            covered.addAll(folder.coveredAtStart().orElseGet(this::present));
-            stores.forEach(this::logUncovered);
+            present().forEach(file -> covered.put(file, name(file)));
+            folder.coveredAtStart().ifPresent(names -> covered.values().retainAll(names));
             // Even with no table yet, or the next start could not continue the log.
-            cover(List.of());
+            folder.cover(covered.values());
+            stores.forEach(this::logUncovered);
         }
     }
 
@@ -69,7 +73,9 @@ final class SSTableChanges implements INotificationConsumer {
             if (!rewrite.removed.stream().allMatch(this::isCovered)) {
                 rewrite.added.forEach(this::log);
             }
-            cover(rewrite.added);
+            rewrite.added.forEach(file -> covered.put(file, name(file)));
+            covered.keySet().retainAll(present());
+            folder.cover(covered.values());
         }
     }
 
@@ -102,21 +108,19 @@ final class SSTableChanges implements INotificationConsumer {
     }
 
     private boolean isCovered(SSTableReader file) {
-        return covered.contains(name(file));
+        return covered.containsKey(file);
     }
 
     private void cover(Collection<SSTableReader> files) {
-        files.forEach(file -> covered.add(name(file)));
-        covered.retainAll(present());
-        folder.cover(covered);
+        files.forEach(file -> covered.put(file, name(file)));
+        folder.coverMore(files.stream().map(covered::get).toList());
     }
 
     /** With the inputs of a compaction that has ended, until it has given notice. */
-    private Set<String> present() {
+    private Set<SSTableReader> present() {
         return watched.stream()
                 .flatMap(store -> Streams.stream(
                         SSTableInternals.liveOrCompacting(store.getTracker().getView())))
-                .map(SSTableChanges::name)
                 .collect(Collectors.toSet());
     }
 

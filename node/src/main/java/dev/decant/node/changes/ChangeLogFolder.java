@@ -1,17 +1,23 @@
 package dev.decant.node.changes;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import dev.decant.protocol.port.Unavailable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,13 +26,14 @@ import org.slf4j.LoggerFactory;
  * The change log, and what a start needs in order to continue it.
  *
  * <p>A kill loses the entries that were still in memory. Their rows are either in the commit log, whose replay logs them
- * again, or in an SSTable. So the file {@code covered} names the SSTables whose rows had all been logged, and the
- * position that the log had then reached. A start logs every SSTable that it does not name.
+ * again, or in an SSTable. So the file {@code covered} names the SSTables whose rows had all been logged, each group
+ * after the position that the log had then reached. A start logs every SSTable that it does not name.
  *
  * <p>The file {@code synced} says that the node stopped in good order, so that a reboot has lost nothing.
  */
 public final class ChangeLogFolder {
     private static final Logger LOG = LoggerFactory.getLogger(ChangeLogFolder.class);
+    private static final Pattern POSITION = Pattern.compile("-?[0-9]+");
 
     /** What became of the disk since the node last ran. */
     public enum History {
@@ -61,11 +68,12 @@ public final class ChangeLogFolder {
 
     private void resume(long maxBytes) {
         try {
-            List<String> lines = Files.readAllLines(covered);
-            long position = Long.parseLong(lines.isEmpty() ? "" : lines.get(0));
+            Map<Boolean, List<String>> byIsPosition = Files.readAllLines(covered).stream()
+                    .collect(Collectors.partitioningBy(POSITION.asMatchPredicate()));
+            long position = Long.parseLong(Iterables.getLast(requireNonNull(byIsPosition.get(true)), ""));
             NodeChangeLog.resume(folder, maxBytes, position).ifPresent(resumed -> {
                 log = resumed;
-                coveredAtStart = Optional.of(Set.copyOf(lines.subList(1, lines.size())));
+                coveredAtStart = Optional.of(Set.copyOf(requireNonNull(byIsPosition.get(false))));
             });
         } catch (IOException | NumberFormatException e) {
             LOG.warn("The change log cannot be continued: {}", e.toString());
@@ -81,17 +89,28 @@ public final class ChangeLogFolder {
         return coveredAtStart;
     }
 
-    /** Call it once every row of these SSTables has been appended to the log. */
+    /** Replaces the list. Call it once every row of these SSTables has been appended to the log. */
     public synchronized void cover(Collection<String> sstables) {
         try {
-            List<String> lines =
-                    new ArrayList<>(List.of(Long.toString(log.mark().position())));
-            lines.addAll(sstables);
-            Files.move(Files.write(folder.resolve("covered.new"), lines), covered, ATOMIC_MOVE);
+            Files.move(Files.write(folder.resolve("covered.new"), lines(sstables)), covered, ATOMIC_MOVE);
         } catch (IOException | Unavailable e) {
             // The list that stays may name an SSTable that is gone, and Cassandra may use that name again.
             log.discard(e);
         }
+    }
+
+    /** The same, but adds to the list. */
+    public synchronized void coverMore(Collection<String> sstables) {
+        try {
+            Files.write(covered, lines(sstables), CREATE, APPEND);
+        } catch (IOException | Unavailable e) {
+            log.discard(e);
+        }
+    }
+
+    private List<String> lines(Collection<String> sstables) {
+        return Stream.concat(Stream.of(Long.toString(log.mark().position())), sstables.stream())
+                .toList();
     }
 
     /** Call it once the node takes no more rows. */

@@ -162,13 +162,18 @@ public final class Compactor {
 
     private List<SSTableSummary> summarize(RowTable table, Set<SSTableReader> files) {
         List<SSTableReader> fresh = files.stream()
-                .filter(file -> !summaries.containsKey(file) && !failedLately.contains(file))
+                .filter(file -> !isSummarized(file) && !failedLately.contains(file))
                 .toList();
         fresh.forEach(file -> attempt(() -> summarize(file), List.of(file)));
         if (!fresh.isEmpty()) {
-            IndexedIntervalTree.install(table.store().getTracker(), live -> new SSTablesByStorage(live, summaries));
+            IndexedIntervalTree.install(table.store().getTracker(), live -> SSTablesByStorage.of(live, summaries));
         }
         return files.stream().map(summaries::get).filter(Objects::nonNull).toList();
+    }
+
+    private boolean isSummarized(SSTableReader file) {
+        SSTableSummary summary = summaries.get(file);
+        return summary != null && summary.isOf(file);
     }
 
     private void summarize(SSTableReader file) {

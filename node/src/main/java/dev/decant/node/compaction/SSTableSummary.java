@@ -86,6 +86,12 @@ record SSTableSummary(
         return RowTable.shard(partition.getKey()) & 0xFFFF;
     }
 
+    /** Readers of one file are equal, but one that Cassandra has opened early shows only a part of it. */
+    @SuppressWarnings("ReferenceEquality") // as said
+    boolean isOf(SSTableReader reader) {
+        return reader == file;
+    }
+
     boolean isShared() {
         return owner.equals(SHARED);
     }

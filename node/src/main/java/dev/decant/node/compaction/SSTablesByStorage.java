@@ -2,10 +2,10 @@ package dev.decant.node.compaction;
 
 import dev.decant.node.bulk.RowTable;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.cassandra.db.DecoratedKey;
 import org.apache.cassandra.db.lifecycle.IndexedIntervalTree;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
@@ -15,22 +15,34 @@ import org.apache.cassandra.io.sstable.format.SSTableReader;
  * would look at the Bloom filter of nearly every file on the node.
  */
 final class SSTablesByStorage implements IndexedIntervalTree.Index {
-    private record Owned(SSTableReader file, BitSet shards) {}
+    private final Map<String, List<SSTableSummary>> owned;
+    private final List<SSTableReader> others;
 
-    private final Map<String, List<Owned>> owned = new HashMap<>();
-    private final List<SSTableReader> others = new ArrayList<>();
+    private SSTablesByStorage(Map<String, List<SSTableSummary>> owned, List<SSTableReader> others) {
+        this.owned = owned;
+        this.others = others;
+    }
 
     /** A file that has no summary yet may hold anything. */
-    SSTablesByStorage(List<SSTableReader> files, Map<SSTableReader, SSTableSummary> summaries) {
+    static SSTablesByStorage of(List<SSTableReader> files, Map<SSTableReader, SSTableSummary> summaries) {
+        Map<String, List<SSTableSummary>> owned = new HashMap<>();
+        List<SSTableReader> others = new ArrayList<>();
         for (SSTableReader file : files) {
             SSTableSummary summary = summaries.get(file);
-            if (summary == null || summary.isShared()) {
+            if (summary == null || !summary.isOf(file) || summary.isShared()) {
                 others.add(file);
             } else {
                 owned.computeIfAbsent(summary.owner(), first -> new ArrayList<>())
-                        .add(new Owned(file, summary.shards()));
+                        .add(summary);
             }
         }
+        return new SSTablesByStorage(owned, others);
+    }
+
+    @Override
+    public SSTablesByStorage with(List<SSTableReader> added) {
+        return new SSTablesByStorage(
+                owned, Stream.concat(others.stream(), added.stream()).toList());
     }
 
     @Override
@@ -42,7 +54,7 @@ final class SSTablesByStorage implements IndexedIntervalTree.Index {
             }
         }
         int shard = SSTableSummary.shardBit(partition);
-        for (Owned candidate : owned.getOrDefault(RowTable.storageId(partition.getKey()), List.of())) {
+        for (SSTableSummary candidate : owned.getOrDefault(RowTable.storageId(partition.getKey()), List.of())) {
             if (candidate.shards().get(shard)) {
                 found.add(candidate.file());
             }

@@ -63,12 +63,13 @@ class NodeChangeLogTest {
         Mark mark = log.mark();
         append(5_000, 5_010);
         folder.cover(Set.of("flushed"));
+        folder.coverMore(Set.of("loaded"));
 
         start(History.UNTOUCHED);
         start(History.UNTOUCHED);
         append(5_010, 5_020);
 
-        assertThat(folder.coveredAtStart()).contains(Set.of("flushed"));
+        assertThat(folder.coveredAtStart()).contains(Set.of("flushed", "loaded"));
         assertThat(read(mark)).contains(changes(5_000, 5_020));
         assertThat(read(Mark.BEGINNING)).contains(changes(0, 5_020));
     }

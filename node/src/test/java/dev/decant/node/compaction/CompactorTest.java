@@ -3,6 +3,7 @@ package dev.decant.node.compaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.decant.node.StorageEngine;
 import dev.decant.node.bulk.ChangeRecorder;
 import dev.decant.node.bulk.RowTable;
@@ -10,6 +11,7 @@ import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import java.io.IOException;
+import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,11 +24,15 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.Mutation;
+import org.apache.cassandra.db.PartitionPosition;
 import org.apache.cassandra.db.ReadExecutionController;
 import org.apache.cassandra.db.SinglePartitionReadCommand;
+import org.apache.cassandra.db.lifecycle.IndexedIntervalTree;
 import org.apache.cassandra.db.lifecycle.SSTableSet;
 import org.apache.cassandra.db.lifecycle.View;
 import org.apache.cassandra.db.partitions.PartitionUpdate;
@@ -35,6 +41,7 @@ import org.apache.cassandra.db.rows.UnfilteredRowIterator;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.utils.ByteBufferUtil;
 import org.apache.cassandra.utils.FBUtilities;
+import org.apache.cassandra.utils.IntervalTree;
 import org.apache.cassandra.utils.concurrent.Ref;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +93,19 @@ class CompactorTest {
             assertThat(readFrom(first, shard)).contains(first.id()).doesNotContain(second.id());
             assertThat(readFrom(small, shard)).containsExactly(SSTableSummary.SHARED);
         }
+    }
+
+    @Test
+    void theIndexOfFilesAnswersAllThatCassandrasTreeCanBeAsked() {
+        assertThat(publicMethods(IndexedIntervalTree.class))
+                .containsAll(Sets.difference(publicMethods(IntervalTree.class), publicMethods(Object.class)));
+    }
+
+    private static Set<String> publicMethods(Class<?> type) {
+        return Stream.of(type.getDeclaredMethods())
+                .filter(method -> Modifier.isPublic(method.getModifiers()) && !Modifier.isStatic(method.getModifiers()))
+                .map(method -> method.getName() + List.of(method.getParameterTypes()))
+                .collect(Collectors.toSet());
     }
 
     @Test
@@ -282,6 +302,9 @@ class CompactorTest {
     }
 
     private void checkRows() {
+        View view = store.getTracker().getView();
+        PartitionPosition least = store.getPartitioner().getMinimumToken().minKeyBound();
+        assertThat(view.liveSSTablesInBounds(least, least)).containsExactlyInAnyOrderElementsOf(view.liveSSTables());
         model.forEach((storage, expected) -> {
             Map<Long, Long> found = new HashMap<>();
             for (int shard = 0; shard < storage.shards(); shard++) {
