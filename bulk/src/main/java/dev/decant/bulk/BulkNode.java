@@ -73,7 +73,17 @@ public interface BulkNode {
     record Sample(Tally tally, long end, long shardBytes) {}
 
     /** Equal for two replicas just when they hold the same versions of the same keys. */
-    record Digest(Tally tally, long sum) {}
+    record Digest(Tally tally, long sum) {
+        public static final Digest NONE = new Digest(Tally.NONE, 0);
+
+        public Digest plus(Digest other) {
+            return new Digest(tally.plus(other.tally), sum + other.sum);
+        }
+    }
+
+    /** The digests of all rows in a range, one by one, as a load noted them. */
+    @SuppressWarnings("ArrayRecordComponent") // never compared
+    record RowDigests(HashRange range, byte[] rows) {}
 
     record Stamp(Key key, Version version) {}
 
@@ -97,7 +107,18 @@ public interface BulkNode {
 
     /** One SSTable that waits on the node that wrote it. */
     record OfferedSSTable(
-            RpcAddress writer, String id, String keyspace, String format, String version, List<Part> parts) {}
+            RpcAddress writer,
+            String id,
+            StorageRef to,
+            String format,
+            String version,
+            List<Part> parts,
+            List<RowDigests> digests) {
+        /** For one that waits long: they take memory, and the comparison will not wait. */
+        public OfferedSSTable withoutDigests() {
+            return new OfferedSSTable(writer, id, to, format, version, parts, List.of());
+        }
+    }
 
     /** One component of it, with the CRC-32 that it had when it was written. */
     record Part(String name, long bytes, long checksum) {}
@@ -124,6 +145,12 @@ public interface BulkNode {
 
     /** One digest for each of the ascending buckets, of rows that are on disk and whose checksums are good. */
     List<Digest> digest(StorageRef ref, List<HashRange> buckets);
+
+    /**
+     * What {@link #digest} would say of each bucket, if this node knows it from a load without reading the rows again, and
+     * else nothing.
+     */
+    List<List<Digest>> recall(StorageRef ref, List<HashRange> buckets);
 
     /** Like {@link #digest}, but row by row. */
     List<List<Stamp>> stamps(StorageRef ref, List<HashRange> buckets);

@@ -43,6 +43,9 @@ final class DigestComparison {
     private static final int ROWS_A_BUCKET = 16;
     private static final int MAX_BUCKETS = 16_384;
 
+    /** Fewer are read sooner than all replicas are asked what they remember. */
+    private static final int LEAST_ROWS_TO_RECALL = 1024;
+
     /**
      * No more than twice this many rows are listed at once. A bucket that has more stays unproven, and so
      * does every unequal one once this many keys are in doubt.
@@ -63,11 +66,10 @@ final class DigestComparison {
 
     Chunk run() {
         List<HashRange> buckets = target.layout().cut(source.layout().cut(evenBuckets()));
-        CompletableFuture<List<List<Digest>>> digesting = supplyAsync(
-                () -> target.poll(buckets, ShardOwners::lastingQuorum, ShardOwners::lastingQuorum, BulkNode::digest),
-                target.executor());
-        List<List<Digest>> ofSource =
-                source.poll(buckets, ShardOwners::lastingQuorum, ShardOwners::lastingQuorum, BulkNode::digest);
+        boolean recall = reach.rows() >= LEAST_ROWS_TO_RECALL;
+        CompletableFuture<List<List<Digest>>> digesting =
+                supplyAsync(() -> target.digests(buckets, recall), target.executor());
+        List<List<Digest>> ofSource = source.digests(buckets, recall);
         List<List<Digest>> ofTarget = RpcThreads.await(digesting);
 
         Tally seen = Tally.NONE;

@@ -56,6 +56,11 @@ public final class NodeConnections {
         return askCheapest(candidates, node -> 1, call);
     }
 
+    /** The same, but keeping to one of them for as long as it answers. */
+    public <T> T askPreferring(RpcAddress preferred, Collection<RpcAddress> candidates, Function<BulkNode, T> call) {
+        return askCheapest(candidates, node -> node.equals(preferred) ? 0 : 1, call);
+    }
+
     /** The same, where the call costs some nodes more than others. */
     <T> T askCheapest(
             Collection<RpcAddress> candidates, ToDoubleFunction<RpcAddress> cost, Function<BulkNode, T> call) {

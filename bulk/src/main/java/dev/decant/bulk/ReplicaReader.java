@@ -3,6 +3,7 @@ package dev.decant.bulk;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import dev.decant.bulk.BulkNode.Digest;
 import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.bulk.wire.RpcThreads;
@@ -37,6 +38,28 @@ record ReplicaReader(StorageRef ref, RangeOwnership layout, NodeConnections node
             ToIntFunction<ShardOwners> needed,
             ToIntFunction<ShardOwners> wanted,
             Question<T> question) {
+        return complete(calls(buckets, needed, wanted), question);
+    }
+
+    /**
+     * For each bucket, the digests of a quorum. One of them may be recalled from the load. The others are read from the
+     * disk, so they show a file that cannot be read back, or a replica that had what the load's lacked.
+     */
+    List<List<Digest>> digests(List<HashRange> buckets, boolean recall) {
+        List<QuorumCall<Digest>> digests = calls(buckets, ShardOwners::lastingQuorum, ShardOwners::lastingQuorum);
+        if (recall) {
+            List<QuorumCall<List<Digest>>> recalls =
+                    calls(buckets, holders -> 0, holders -> holders.replicas().size());
+            complete(recalls, BulkNode::recall);
+            for (int i = 0; i < buckets.size(); i++) {
+                digests.get(i).takeOneOf(recalls.get(i));
+            }
+        }
+        return complete(digests, BulkNode::digest);
+    }
+
+    private <T> List<QuorumCall<T>> calls(
+            List<HashRange> buckets, ToIntFunction<ShardOwners> needed, ToIntFunction<ShardOwners> wanted) {
         Map<ShardOwners, List<RpcAddress>> preferred = new HashMap<>();
         List<QuorumCall<T>> quorumCalls = new ArrayList<>();
         for (HashRange bucket : buckets) {
@@ -45,6 +68,10 @@ record ReplicaReader(StorageRef ref, RangeOwnership layout, NodeConnections node
                     preferred.computeIfAbsent(holders, h -> nodes.byPreference(h.replicas(), node -> 1));
             quorumCalls.add(new QuorumCall<>(bucket, order, needed.applyAsInt(holders), wanted.applyAsInt(holders)));
         }
+        return quorumCalls;
+    }
+
+    private <T> List<List<T>> complete(List<QuorumCall<T>> quorumCalls, Question<T> question) {
         Unavailable failure =
                 new Unavailable("too few replicas of " + ref.storage() + " in this site, or its ring is changing");
         for (Map<RpcAddress, List<QuorumCall<T>>> round = assign(quorumCalls);
@@ -55,7 +82,9 @@ record ReplicaReader(StorageRef ref, RangeOwnership layout, NodeConnections node
         if (quorumCalls.stream().anyMatch(quorumCall -> quorumCall.answers.size() < quorumCall.needed)) {
             throw failure;
         }
-        return quorumCalls.stream().map(quorumCall -> quorumCall.answers).toList();
+        return quorumCalls.stream()
+                .map(quorumCall -> List.copyOf(quorumCall.answers.values()))
+                .toList();
     }
 
     /** Picks, for each bucket that lacks answers, replicas that have not been asked about it. */
@@ -91,7 +120,7 @@ record ReplicaReader(StorageRef ref, RangeOwnership layout, NodeConnections node
                 List<T> answers = RpcThreads.await(requireNonNull(calls.get(address)));
                 List<QuorumCall<T>> quorumCalls = round.get(address);
                 for (int i = 0; i < quorumCalls.size(); i++) {
-                    quorumCalls.get(i).answers.add(answers.get(i));
+                    quorumCalls.get(i).answers.put(address, answers.get(i));
                 }
             } catch (Unavailable e) {
                 failure = e;
@@ -102,10 +131,10 @@ record ReplicaReader(StorageRef ref, RangeOwnership layout, NodeConnections node
 
     private static final class QuorumCall<T> {
         final HashRange bucket;
-        final List<RpcAddress> replicas;
         final int needed;
         final int wanted;
-        final List<T> answers = new ArrayList<>();
+        final Map<RpcAddress, T> answers = new HashMap<>(4);
+        List<RpcAddress> replicas;
         int asked;
 
         QuorumCall(HashRange bucket, List<RpcAddress> replicas, int needed, int wanted) {
@@ -113,6 +142,18 @@ record ReplicaReader(StorageRef ref, RangeOwnership layout, NodeConnections node
             this.replicas = replicas;
             this.needed = needed;
             this.wanted = Math.max(needed, wanted);
+        }
+
+        /** That of the busiest replica, which then has nothing more to do. */
+        void takeOneOf(QuorumCall<List<T>> recalled) {
+            for (int i = replicas.size() - 1; i >= 0 && needed > 1 && answers.isEmpty(); i--) {
+                RpcAddress node = replicas.get(i);
+                for (T answer : recalled.answers.getOrDefault(node, List.of())) {
+                    answers.put(node, answer);
+                    replicas = new ArrayList<>(replicas);
+                    replicas.remove(node);
+                }
+            }
         }
     }
 }

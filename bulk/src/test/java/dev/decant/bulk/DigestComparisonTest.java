@@ -41,6 +41,8 @@ class DigestComparisonTest {
                 }
             }
             ring.down.add(random.nextInt(8));
+            ring.sampledRows = random.nextBoolean() ? 200 : 2_000;
+            random.ints(3, 0, 6).forEach(ring.recalling::add);
         }
 
         List<HashRange> doubts = doubts();
@@ -102,6 +104,41 @@ class DigestComparisonTest {
     }
 
     @Example
+    void aRecalledDigestSparesOneScanOfTwo() {
+        copyAll();
+        source.sampledRows = 2_000;
+        source.recalling.add(1);
+        doubts();
+
+        assertThat(2 * source.scannedBuckets).isEqualTo(target.scannedBuckets);
+    }
+
+    @Example
+    void aRowThatTheLoadedReplicaLackedIsFoundThoughItsDigestsAreRecalled() {
+        copyAll();
+        source.put(KEY, NEW, 1, 2);
+        source.sampledRows = 2_000;
+        source.recalling.add(source.storage.shardOf(KEY.hash()));
+        target.recalling.addAll(List.of(0, 1, 2));
+
+        assertThat(doubts()).containsExactly(JUST_THAT_KEY);
+    }
+
+    @Example
+    void aFileThatLacksARowIsFoundThoughEveryReplicaRecallsThatItHasIt() {
+        target.claim = new FakeRing(3, 8);
+        for (Key key : KEYS) {
+            source.put(key, OLD, 0, 1, 2);
+            target.claim.put(key, OLD, 0, 1, 2);
+            target.put(key, OLD, key.equals(KEY) ? new int[0] : new int[] {0, 1, 2});
+        }
+        source.sampledRows = 2_000;
+        target.recalling.addAll(List.of(0, 1, 2));
+
+        assertThat(doubts()).containsExactly(JUST_THAT_KEY);
+    }
+
+    @Example
     void oneReplicaProvesNothing() {
         copyAll();
         for (FakeRing ring : List.of(source, target)) {
@@ -123,7 +160,7 @@ class DigestComparisonTest {
                     source.ring().locate(source.storage, rest),
                     target.ring().locate(target.storage, rest),
                     rest,
-                    300_000);
+                    1_500L * source.sampledRows);
             doubts.addAll(new DigestComparison(reach).run().doubts());
             rest = rest.startingAt(reach.range().to());
         }

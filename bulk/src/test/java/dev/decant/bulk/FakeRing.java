@@ -24,7 +24,17 @@ final class FakeRing {
     final Set<Integer> down = new HashSet<>();
     List<RpcAddress> joining = List.of();
 
-    /** Runs once a node has listed versions. */
+    /** What a sample says of a shard. Above some size a comparison asks what the nodes recall. */
+    int sampledRows = 200;
+
+    /** The nodes that recall, which they do truly unless they have a {@link #claim}. */
+    final Set<Integer> recalling = new HashSet<>();
+
+    /** What they recall instead of their rows, as of a file that cannot be read back. */
+    FakeRing claim = this;
+
+    int scannedBuckets;
+
     private final List<TreeMap<Key, Version>> nodes = new ArrayList<>();
 
     FakeRing(int size, int shards) {
@@ -68,10 +78,16 @@ final class FakeRing {
                     }
                     return switch (method.getName()) {
                         case "locate" -> layout((HashRange) arguments[1]);
-                        case "sample" -> new Sample(new Tally(200, 0), ((HashRange) arguments[1]).to(), 0);
-                        case "digest" ->
-                            list(address, arguments[1]).stream()
+                        case "sample" -> new Sample(new Tally(sampledRows, 0), ((HashRange) arguments[1]).to(), 0);
+                        case "digest" -> {
+                            scannedBuckets += ((List<?>) arguments[1]).size();
+                            yield list(address, arguments[1]).stream()
                                     .map(FakeRing::digest)
+                                    .toList();
+                        }
+                        case "recall" ->
+                            claim.list(address, arguments[1]).stream()
+                                    .map(rows -> recalling.contains(address.port()) ? List.of(digest(rows)) : List.of())
                                     .toList();
                         default -> list(address, arguments[1]);
                     };

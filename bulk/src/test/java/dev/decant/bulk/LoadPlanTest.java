@@ -46,17 +46,23 @@ class LoadPlanTest {
     void aLargeShardHasAFileOfItsOwnWhichASourceReplicaBuilds() {
         LoadPlan plan = plan(storage("hot", 6, 4), storage("cold", 3, 4), 128 * MIB);
 
-        assertThat(plan.loads()).hasSize(4).allSatisfy(load -> assertThat(cheapest(plan, load))
-                .isIn(plan.chunk().source().holders(load.ranges().get(0)).replicas()));
+        assertThat(plan.loads())
+                .hasSize(4)
+                .allSatisfy(load -> assertThat(cheapest(plan, load))
+                        .isIn(plan.chunk()
+                                .source()
+                                .holders(load.ranges().get(0))
+                                .replicas()));
     }
 
     @Test
     void aReplicaOfBothStoragesIsCheapest() {
         LoadPlan plan = plan(storage("hot", 4, 1), storage("hot", 4, 8), 256 * MIB);
 
-        assertThat(plan.loads()).allSatisfy(load -> assertThat(cheapest(plan, load))
-                .isIn(plan.chunk().source().holders(HashRange.ALL).replicas())
-                .isIn(load.targets().replicas()));
+        assertThat(plan.loads())
+                .allSatisfy(load -> assertThat(cheapest(plan, load))
+                        .isIn(plan.chunk().source().holders(HashRange.ALL).replicas())
+                        .isIn(load.targets().replicas()));
     }
 
     @Test

@@ -47,7 +47,7 @@ final class RpcConnection implements AutoCloseable {
     }
 
     /** Goes into the proof too, so that ends that would misread each other do not talk at all. */
-    private static final String PROTOCOL = "decant bulk 3";
+    private static final String PROTOCOL = "decant bulk 4";
 
     private static final int MAX_FRAME_BYTES = 32 << 20;
     private static final int NONCE_BYTES = 32;

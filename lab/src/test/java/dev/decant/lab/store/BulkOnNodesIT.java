@@ -236,6 +236,26 @@ class BulkOnNodesIT {
     }
 
     @Test
+    void whatChangesAfterALoadIsFoundThoughItsDigestsAreRecalled() {
+        List<Row> rows = incompressible(5_000);
+        Storage from = filled("hot", 2, rows);
+        Storage to = storage("hot", 8);
+        load(from, to);
+        Row onlyInSource = Row.deletion(rows.get(7).key(), new Version(2, 0));
+        Row onlyInTarget = Samples.row("planted", 1, 1);
+        store.callUntilAnswered(0, ports -> ports.rows().write(from, List.of(onlyInSource)));
+        store.callUntilAnswered(0, ports -> ports.rows().write(to, List.of(onlyInTarget)));
+        HashRange bucket = new HashRange(0, rows.get(5).key().hash());
+        List<RpcAddress> replicas = layout(ref(to)).at(0).holders().replicas();
+
+        assertThat(node(replicas.get(0)).recall(ref(to), List.of(bucket)))
+                .containsExactly(node(replicas.get(1)).digest(ref(to), List.of(bucket)));
+        assertThat(doubts(from, to).stream().map(HashRange::from))
+                .containsExactlyInAnyOrder(
+                        onlyInSource.key().hash(), onlyInTarget.key().hash());
+    }
+
+    @Test
     void aDamagedRowIsNeitherLoadedNorPassedInTheTarget() {
         Row good = Samples.row("damaged", 1, 1);
         byte[] cell = good.cell().clone();

@@ -45,6 +45,7 @@ public final class BulkService implements BulkNode {
     private final ChangeRecorder changes;
     private final RpcClient dialer;
     private final SSTableReplicator replicator;
+    private final SourceReader reader;
     private final SSTableLoader loader;
     private final MemtableLoader smallLoader;
 
@@ -54,10 +55,11 @@ public final class BulkService implements BulkNode {
         site = new LocalRingView(port);
         dialer = new RpcClient(access, () -> {});
         NodeConnections nodes = new NodeConnections(address -> dialer.dial(BulkNode.class, address));
-        replicator = new SSTableReplicator(site, nodes);
+        replicator = new SSTableReplicator(site, nodes, changes.digests());
+        reader = new SourceReader(site, nodes, changes.digests());
         WriteHook.onPurge((storageId, micros) -> replicator.forget(storageId));
-        smallLoader = new MemtableLoader(site, nodes);
-        loader = new SSTableLoader(site, nodes, replicator);
+        smallLoader = new MemtableLoader(site, nodes, reader);
+        loader = new SSTableLoader(site, nodes, reader, replicator);
     }
 
     /**
@@ -113,13 +115,22 @@ public final class BulkService implements BulkNode {
     }
 
     @Override
+    public List<List<Digest>> recall(StorageRef ref, List<HashRange> buckets) {
+        return LocalScanner.ask(site, ref, buckets, scans -> {
+            List<List<Digest>> known = changes.recall(scans.table().store(), ref.storage(), buckets);
+            LocalScanner.syncWhatWasSeen();
+            return known;
+        });
+    }
+
+    @Override
     public List<List<Stamp>> stamps(StorageRef ref, List<HashRange> buckets) {
         return LocalScanner.ask(site, ref, buckets, scans -> scans.stamps(buckets));
     }
 
     @Override
     public ReadPosition read(StorageRef ref, List<HashRange> ranges, ReusableBuffer into) {
-        ReadPosition reached = LocalScanner.ask(site, ref, ranges, scans -> scans.read(ranges, into));
+        ReadPosition reached = reader.readLocal(ref, ranges, into);
         BackgroundBudget.NODE.admit(into.size());
         return reached;
     }
@@ -156,11 +167,11 @@ public final class BulkService implements BulkNode {
 
     @Override
     public void adopt(OfferedSSTable shipment) {
-        ColumnFamilyStore store = RowTable.of(shipment.keyspace()).store();
+        ColumnFamilyStore store = RowTable.of(shipment.to().keyspace()).store();
         DataDisks.unchecked(() -> {
             try (StagedSSTable staged = StagedSSTable.emptyFor(store, shipment)) {
                 staged.take(shipment, dialer.dial(BulkNode.class, shipment.writer()));
-                staged.unpack();
+                staged.unpack(shipment, changes.digests());
             }
         });
     }

@@ -1,12 +1,15 @@
 package dev.decant.node.bulk;
 
 import dev.decant.bulk.BulkNode.ChangePage;
+import dev.decant.bulk.BulkNode.Digest;
+import dev.decant.bulk.LoggedChange;
 import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.changes.NodeChangeLog;
 import dev.decant.node.internals.Overrides;
 import dev.decant.protocol.port.ChangeLog.Mark;
 import dev.decant.protocol.port.ChangeLog.Source;
 import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Storage;
 import java.util.List;
 import java.util.Optional;
 import org.apache.cassandra.db.ColumnFamilyStore;
@@ -28,8 +31,10 @@ import org.apache.cassandra.service.StorageService;
 public final class ChangeRecorder {
     private final NodeChangeLog log;
     private final SSTableChanges sstables;
+    private final DigestCache digests;
 
-    private ChangeRecorder(NodeChangeLog log, SSTableChanges sstables) {
+    private ChangeRecorder(NodeChangeLog log, SSTableChanges sstables, DigestCache digests) {
+        this.digests = digests;
         this.log = log;
         this.sstables = sstables;
     }
@@ -41,7 +46,9 @@ public final class ChangeRecorder {
                 .flatMap(keyspace -> Keyspace.open(keyspace).getColumnFamilyStores().stream())
                 .filter(store -> RowTable.isOne(store.metadata()))
                 .toList();
-        ChangeRecorder recorder = new ChangeRecorder(folder.log(), new SSTableChanges(folder, stores));
+        DigestCache digests = new DigestCache();
+        ChangeRecorder recorder =
+                new ChangeRecorder(folder.log(), new SSTableChanges(folder, digests, stores), digests);
         WriteHook.reportTo(recorder);
         StorageService.instance.addPostShutdownHook(folder::syncAtStop);
         return recorder;
@@ -56,10 +63,16 @@ public final class ChangeRecorder {
                 hashes = List.of(
                         hashes.get(0).endingAt(hashes.get(hashes.size() - 1).to()));
             }
-            log.append(keyspace, RowTable.changes(update.partitionKey().getKey(), hashes, source));
+            List<LoggedChange> changes = RowTable.changes(update.partitionKey().getKey(), hashes, source);
+            log.append(keyspace, changes);
+            changes.forEach(change -> digests.changed(change.storageId(), change.range(), null));
+            if (!update.partitionLevelDeletion().isLive()) {
+                digests.forget(RowTable.storageId(update.partitionKey().getKey()));
+            }
             sstables.watch(Keyspace.openAndGetStore(update.metadata()));
         } catch (RuntimeException e) {
             log.discard(e);
+            digests.forgetAll();
         }
     }
 
@@ -71,6 +84,16 @@ public final class ChangeRecorder {
     Optional<ChangePage> read(ColumnFamilyStore store, String storageId, Mark from, int limit) {
         awaitShownRows(store);
         return log.read(store.getKeyspaceName(), storageId, from, limit);
+    }
+
+    DigestCache digests() {
+        return digests;
+    }
+
+    /** See {@link DigestCache#take}. */
+    List<List<Digest>> recall(ColumnFamilyStore store, Storage storage, List<HashRange> buckets) {
+        awaitShownRows(store);
+        return digests.take(storage, buckets);
     }
 
     private void awaitShownRows(ColumnFamilyStore store) {

@@ -71,10 +71,15 @@ record LocalScanner(RowTable table, Storage storage) {
         return byBucket(buckets, Lister::new).stream().map(Lister::stamps).toList();
     }
 
-    ReadPosition read(List<HashRange> ranges, ReusableBuffer page) {
+    /** The rows' digests are kept for the comparison that follows the load. */
+    ReadPosition read(List<HashRange> ranges, ReusableBuffer page, DigestCache digests) {
+        DigestCache.Watch watch = digests.watch(storage);
+        DigestRecorder recorder = new DigestRecorder();
         RowTable.Visitor filler = new RowTable.Visitor() {
             @Override
             public void row(long hash, ByteBuffer key, long micros, ByteBuffer cell) {
+                requireIntact(storage, hash, key, micros, cell);
+                recorder.row(hash, key, micros, cell);
                 SourceRowStream.put(page, hash, key, micros, cell);
             }
 
@@ -83,13 +88,19 @@ record LocalScanner(RowTable table, Storage storage) {
                 return page.size() >= PAGE_BYTES;
             }
         };
-        for (int i = 0; i < ranges.size(); i++) {
-            long end = table.scan(storage, ranges.get(i), filler);
-            if (end < ranges.get(i).to()) {
-                return new ReadPosition(i, end);
+        int whole = 0;
+        long end = 0;
+        for (HashRange range : ranges) {
+            recorder.begin(range.from());
+            end = table.scan(storage, range, filler);
+            recorder.end(end);
+            if (end < range.to()) {
+                break;
             }
+            whole++;
         }
-        return new ReadPosition(ranges.size(), 0);
+        watch.remember(recorder.blocks(), null);
+        return new ReadPosition(whole, end);
     }
 
     /** Shows each bucket's rows to a visitor of its own. They are all intact, and on disk once this returns. */
@@ -116,7 +127,7 @@ record LocalScanner(RowTable table, Storage storage) {
     }
 
     /** In the other modes a write enters the memtable only after its commit log entry has been synced. */
-    private static void syncWhatWasSeen() {
+    static void syncWhatWasSeen() {
         if (DatabaseDescriptor.getCommitLogSync() == CommitLogSync.periodic) {
             DataDisks.unchecked(() -> CommitLog.instance.sync(true));
         }
@@ -139,7 +150,7 @@ record LocalScanner(RowTable table, Storage storage) {
         @Override
         public void row(long hash, ByteBuffer key, long micros, ByteBuffer cell) {
             rows++;
-            bytes += key.remaining() + cell.remaining() - Row.HEADER_BYTES;
+            bytes += DigestRecorder.size(key, cell);
         }
 
         Tally tally() {
@@ -147,27 +158,17 @@ record LocalScanner(RowTable table, Storage storage) {
         }
     }
 
-    /** Sums each row's hash, timestamp, tag and checksum, well mixed. The checksum stands for the key and document. */
     private static final class DigestBuilder extends Counter {
         private long sum;
 
         @Override
         public void row(long hash, ByteBuffer key, long micros, ByteBuffer cell) {
             super.row(hash, key, micros, cell);
-            long tag = cell.getLong(cell.position());
-            int checksum = cell.getInt(cell.position() + Long.BYTES);
-            sum += mix(mix(mix(mix(hash) + micros) + tag) + checksum);
+            sum += DigestRecorder.digest(hash, micros, cell);
         }
 
         Digest digest() {
             return new Digest(tally(), sum);
-        }
-
-        /** SplitMix64's finalizer: one to one, so rows that differ in a single field always differ here. */
-        private static long mix(long value) {
-            value = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
-            value = (value ^ (value >>> 27)) * 0x94d049bb133111ebL;
-            return value ^ (value >>> 31);
         }
     }
 

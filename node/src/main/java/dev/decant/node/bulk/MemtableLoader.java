@@ -28,6 +28,7 @@ import java.util.concurrent.Semaphore;
 import java.util.zip.CRC32C;
 import org.apache.cassandra.db.Mutation;
 import org.apache.cassandra.db.partitions.PartitionUpdate;
+import org.apache.cassandra.db.rows.Row;
 import org.apache.cassandra.hints.Hint;
 import org.apache.cassandra.hints.HintsService;
 import org.apache.cassandra.io.util.DataInputBuffer;
@@ -52,6 +53,7 @@ final class MemtableLoader {
 
     private final LocalRingView site;
     private final NodeConnections nodes;
+    private final SourceReader reader;
 
     /** Bounded all the same: each load has one thread here for each node that it writes to. */
     private final Executor callers =
@@ -60,7 +62,8 @@ final class MemtableLoader {
     /** A load holds a page, a batch, and that batch once more for each replica. */
     private final Semaphore memory = new Semaphore((int) (Runtime.getRuntime().maxMemory() / 8 / (6 * BATCH_BYTES)));
 
-    MemtableLoader(LocalRingView site, NodeConnections nodes) {
+    MemtableLoader(LocalRingView site, NodeConnections nodes, SourceReader reader) {
+        this.reader = reader;
         this.site = site;
         this.nodes = nodes;
     }
@@ -80,21 +83,21 @@ final class MemtableLoader {
                 .sorted(Comparator.comparingInt(
                         range -> load.sources().at(range.from()).holders().hashCode()))
                 .toList();
-        SourceRowStream rows = new SourceRowStream(
-                load.from(), load.sources(), load.to().storage(), ranges, table, site, nodes, ReusableBuffer::new);
+        SourceRowStream rows = new SourceRowStream(load.from(), load.sources(), ranges, reader, ReusableBuffer::new);
         while (rows.hasNext()) {
             Map<Integer, PartitionUpdate.Builder> shards = new HashMap<>();
             for (long bytes = 0; bytes < BATCH_BYTES && rows.hasNext(); ) {
                 SourceRowStream.Entry entry = rows.next();
+                Row row = entry.asRowOf(table);
                 shards.computeIfAbsent(
-                                entry.shard(),
+                                load.to().storage().shardOf(entry.hash()),
                                 shard -> new PartitionUpdate.Builder(
                                         table.store().metadata(),
                                         table.partition(load.to().storage(), shard),
                                         table.store().metadata().regularAndStaticColumns(),
                                         1))
-                        .add(entry.row());
-                bytes += entry.row().dataSize();
+                        .add(row);
+                bytes += row.dataSize();
             }
             deliver(
                     table,

@@ -35,13 +35,15 @@ final class SSTableChanges implements INotificationConsumer {
     private static final Duration LONGEST_WAIT_FOR_NOTICE = Duration.ofSeconds(30);
 
     private final ChangeLogFolder folder;
+    private final DigestCache digests;
     private final Set<ColumnFamilyStore> watched = ConcurrentHashMap.newKeySet();
 
     /** With their names, which are dear to make: a node has thousands of files, and each mark looks at them all. */
     private final Map<SSTableReader, String> covered = new HashMap<>();
 
     /** Before any flush or compaction of this run, or its output would pass for a file that brought new rows. */
-    SSTableChanges(ChangeLogFolder folder, List<ColumnFamilyStore> stores) {
+    SSTableChanges(ChangeLogFolder folder, DigestCache digests, List<ColumnFamilyStore> stores) {
+        this.digests = digests;
         this.folder = folder;
         synchronized (this) {
             watched.addAll(stores);
@@ -131,9 +133,12 @@ final class SSTableChanges implements INotificationConsumer {
             for (; !keys.isExhausted(); keys.advance()) {
                 List<LoggedChange> changes = RowTable.changes(keys.key(), List.of(range), Source.FILE);
                 folder.log().append(file.getKeyspaceName(), changes);
+                changes.forEach(
+                        change -> digests.changed(change.storageId(), change.range(), file.descriptor.id.toString()));
             }
         } catch (IOException | RuntimeException e) {
             folder.log().discard(e);
+            digests.forgetAll();
         }
     }
 

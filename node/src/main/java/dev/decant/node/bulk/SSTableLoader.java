@@ -1,33 +1,31 @@
 package dev.decant.node.bulk;
 
+import com.google.common.collect.AbstractIterator;
 import dev.decant.bulk.BulkNode.Load;
 import dev.decant.bulk.BulkNode.Option;
-import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.bulk.NodeConnections;
 import dev.decant.bulk.RangeLists;
-import dev.decant.bulk.ShardOwners;
 import dev.decant.bulk.wire.ReusableBuffer;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.apache.cassandra.db.DecoratedKey;
 import org.apache.cassandra.db.rows.Row;
 
 /** Streams a load into an SSTable of its own, in constant memory. */
 final class SSTableLoader {
-    /** @param table where the file is staged: the target's table if this node holds the rows, and else the source's */
-    private record Destination(RowTable table, String keyspace, List<Option> compression, ShardOwners holders) {}
-
     private final LocalRingView site;
     private final NodeConnections nodes;
+    private final SourceReader reader;
     private final SSTableReplicator replicator;
 
-    SSTableLoader(LocalRingView site, NodeConnections nodes, SSTableReplicator replicator) {
+    SSTableLoader(LocalRingView site, NodeConnections nodes, SourceReader reader, SSTableReplicator replicator) {
+        this.reader = reader;
         this.site = site;
         this.nodes = nodes;
         this.replicator = replicator;
@@ -37,56 +35,51 @@ final class SSTableLoader {
         List<RpcAddress> replicas = load.targets().replicas();
         List<Option> compression =
                 nodes.askAny(replicas, node -> node.prepare(load.to(), load.ranges(), load.expectedBytes()));
-        StorageRef local = replicas.contains(site.self()) ? load.to() : load.from();
-        Destination destination =
-                new Destination(RowTable.of(local.keyspace()), load.to().keyspace(), compression, load.targets());
-        return stream(destination, load);
-    }
-
-    private Tally stream(Destination to, Load load) {
+        // The file is staged in the target's table if this node holds the rows, and else in the source's.
+        RowTable table = RowTable.of((replicas.contains(site.self()) ? load.to() : load.from()).keyspace());
         Storage storage = load.to().storage();
         SortedMap<DecoratedKey, HashRange> byToken = new TreeMap<>();
         for (HashRange range : RangeLists.byShard(load.ranges(), storage)) {
-            byToken.put(to.table().partition(storage, storage.shardOf(range.from())), range);
+            byToken.put(table.partition(storage, storage.shardOf(range.from())), range);
         }
         ReusableBuffer page = new ReusableBuffer();
-        SourceRowStream rowStream = new SourceRowStream(
-                load.from(),
-                load.sources(),
-                storage,
-                List.copyOf(byToken.values()),
-                to.table(),
-                site,
-                nodes,
-                () -> page);
-        SortedMap<DecoratedKey, Supplier<Row>> partitions = new TreeMap<>();
-        byToken.forEach((key, range) -> {
-            int shard = storage.shardOf(range.from());
-            partitions.put(
-                    key,
-                    () -> rowStream.hasNext() && rowStream.peek().shard() == shard
-                            ? rowStream.next().row()
-                            : null);
-        });
-        write(to, storage.id(), partitions, load.expectedBytes());
-        return rowStream.tally();
-    }
-
-    private void write(
-            Destination to, String storageId, SortedMap<DecoratedKey, Supplier<Row>> partitions, long expectedBytes) {
+        SourceRowStream rows =
+                new SourceRowStream(load.from(), load.sources(), List.copyOf(byToken.values()), reader, () -> page);
+        DigestRecorder digests = new DigestRecorder();
+        SortedMap<DecoratedKey, Iterable<Row>> partitions = new TreeMap<>();
+        byToken.forEach((key, range) -> partitions.put(key, () -> partition(table, rows, range, digests)));
         DataDisks.unchecked(() -> {
-            StagedSSTable staged = StagedSSTable.empty(to.table().store(), expectedBytes);
+            StagedSSTable staged = StagedSSTable.empty(table.store(), load.expectedBytes());
             boolean filled = false;
             try {
-                filled = staged.fill(to.table().compressedWith(to.compression()), partitions);
+                filled = staged.fill(table.compressedWith(compression), partitions);
             } finally {
                 if (!filled) {
                     staged.close();
                 }
             }
             if (filled) {
-                replicator.deliver(staged, to.keyspace(), storageId, to.holders());
+                replicator.deliver(staged, staged.seal(site.self(), load.to(), digests.blocks()), load.targets());
             }
         });
+        return rows.tally();
+    }
+
+    /** The next rows, for as long as they lie in the range. */
+    private static Iterator<Row> partition(
+            RowTable table, SourceRowStream rows, HashRange range, DigestRecorder digests) {
+        digests.begin(range.from());
+        return new AbstractIterator<>() {
+            @Override
+            protected Row computeNext() {
+                if (!rows.hasNext() || !range.contains(rows.peek().hash())) {
+                    digests.end(range.to());
+                    return endOfData();
+                }
+                SourceRowStream.Entry entry = rows.next();
+                digests.row(entry.hash(), entry.key(), entry.micros(), entry.cell());
+                return entry.asRowOf(table);
+            }
+        };
     }
 }

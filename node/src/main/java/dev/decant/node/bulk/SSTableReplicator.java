@@ -37,17 +37,18 @@ final class SSTableReplicator {
     private static final Duration KEEP = Duration.ofMinutes(30);
     private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(3);
 
-    private record Delivery(
-            StagedSSTable staged, OfferedSSTable shipment, Set<RpcAddress> lacking, String storageId, long since) {}
+    private record Delivery(StagedSSTable staged, OfferedSSTable shipment, Set<RpcAddress> lacking, long since) {}
 
     private final LocalRingView site;
     private final NodeConnections nodes;
+    private final DigestCache digests;
     private final Map<String, StagedSSTable> onOffer = new ConcurrentHashMap<>();
     private final Queue<Delivery> kept = new ArrayBlockingQueue<>(MAX_KEPT);
     private final Executor callers =
             CallPriority.inheritedBy(Executors.newCachedThreadPool(RpcThreads.named("bulk-ship")));
 
-    SSTableReplicator(LocalRingView site, NodeConnections nodes) {
+    SSTableReplicator(LocalRingView site, NodeConnections nodes, DigestCache digests) {
+        this.digests = digests;
         this.site = site;
         this.nodes = nodes;
         Executors.newSingleThreadScheduledExecutor(RpcThreads.named("bulk-replicator"))
@@ -55,13 +56,12 @@ final class SSTableReplicator {
     }
 
     /** Takes the staged file over, and returns once a quorum has it. */
-    void deliver(StagedSSTable staged, String keyspace, String storageId, ShardOwners holders) throws IOException {
+    void deliver(StagedSSTable staged, OfferedSSTable shipment, ShardOwners holders) throws IOException {
         Set<RpcAddress> lacking = ConcurrentHashMap.newKeySet();
         lacking.addAll(holders.replicas());
         lacking.addAll(holders.joining());
         boolean isReplica = lacking.remove(site.self());
-        Delivery delivery =
-                new Delivery(staged, staged.seal(site.self(), keyspace), lacking, storageId, System.nanoTime());
+        Delivery delivery = new Delivery(staged, shipment, lacking, System.nanoTime());
         onOffer.put(delivery.shipment().id(), staged);
         boolean isKept = false;
         try {
@@ -77,9 +77,10 @@ final class SSTableReplicator {
                 throw new Unavailable("too few replicas took the rows: " + why);
             }
             if (isReplica) {
-                staged.unpack();
+                staged.unpack(shipment, digests);
             }
-            isKept = !lacking.isEmpty() && kept.offer(delivery);
+            isKept = !lacking.isEmpty()
+                    && kept.offer(new Delivery(staged, shipment.withoutDigests(), lacking, delivery.since()));
         } finally {
             if (!isKept) {
                 finish(delivery);
@@ -90,7 +91,7 @@ final class SSTableReplicator {
     /** A staged file that is kept takes space, so it goes once its storage is purged. */
     void forget(String storageId) {
         for (Delivery delivery : kept) {
-            if (delivery.storageId().equals(storageId)) {
+            if (delivery.shipment().to().storage().id().equals(storageId)) {
                 delivery.lacking().clear();
             }
         }
@@ -151,7 +152,7 @@ final class SSTableReplicator {
             LOG.warn(
                     "{} did not take loaded rows of {}",
                     delivery.lacking(),
-                    delivery.shipment().keyspace());
+                    delivery.shipment().to().keyspace());
         }
         onOffer.remove(delivery.shipment().id());
         delivery.staged().close();

@@ -4,35 +4,34 @@ import com.google.common.collect.AbstractIterator;
 import dev.decant.bulk.BulkNode.ReadPosition;
 import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.BulkNode.Tally;
-import dev.decant.bulk.NodeConnections;
 import dev.decant.bulk.RangeOwnership;
 import dev.decant.bulk.ShardOwners;
 import dev.decant.bulk.wire.ReusableBuffer;
-import dev.decant.node.admission.BackgroundBudget;
 import dev.decant.protocol.row.HashRange;
-import dev.decant.protocol.row.Storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.apache.cassandra.db.rows.Row;
 import org.apache.cassandra.utils.ByteBufferUtil;
 
-/** A load's rows, checked, range by range in the order given. Each page comes from this node, or else from any replica. */
+/** A load's rows, checked, range by range in the order given. */
 final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
-    /** A row, and the shard of the target that it belongs in. */
-    record Entry(int shard, Row row) {}
+    record Entry(long hash, ByteBuffer key, long micros, ByteBuffer cell) {
+        Row asRowOf(RowTable table) {
+            return table.row(hash, key, micros, cell);
+        }
+    }
 
     private static final int MAX_RANGES_A_PAGE = 256;
 
     private final StorageRef from;
     private final RangeOwnership sources;
-    private final Storage to;
-    private final RowTable target;
-    private final LocalRingView site;
-    private final NodeConnections nodes;
-    private final Supplier<ReusableBuffer> parcels;
+    private final SourceReader reader;
+    private final int replicaChoice = ThreadLocalRandom.current().nextInt();
+    private final Supplier<ReusableBuffer> buffers;
     private final Deque<HashRange> unread;
     private final LocalScanner.Counter counter = new LocalScanner.Counter();
     private ByteBuffer page = ByteBuffer.allocate(0);
@@ -41,19 +40,13 @@ final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
     SourceRowStream(
             StorageRef from,
             RangeOwnership sources,
-            Storage to,
             List<HashRange> ranges,
-            RowTable target,
-            LocalRingView site,
-            NodeConnections nodes,
-            Supplier<ReusableBuffer> parcels) {
+            SourceReader reader,
+            Supplier<ReusableBuffer> buffers) {
         this.from = from;
         this.sources = sources;
-        this.to = to;
-        this.target = target;
-        this.site = site;
-        this.nodes = nodes;
-        this.parcels = parcels;
+        this.reader = reader;
+        this.buffers = buffers;
         this.unread = new ArrayDeque<>(sources.cut(ranges));
     }
 
@@ -87,7 +80,7 @@ final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
         ByteBuffer cell = nextField();
         LocalScanner.requireIntact(from.storage(), hash, key, micros, cell);
         counter.row(hash, key, micros, cell);
-        return new Entry(to.shardOf(hash), target.row(hash, key, micros, cell));
+        return new Entry(hash, key, micros, cell);
     }
 
     private ByteBuffer nextField() {
@@ -100,11 +93,8 @@ final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
                 .takeWhile(range -> holders(range).equals(holders))
                 .limit(MAX_RANGES_A_PAGE)
                 .toList();
-        ReusableBuffer buffer = parcels.get();
-        boolean isLocal = holders.replicas().contains(site.self());
-        ReadPosition bookmark = isLocal
-                ? LocalScanner.ask(site, from, ranges, rows -> rows.read(ranges, buffer.clear()))
-                : nodes.askAny(holders.replicas(), node -> node.read(from, ranges, buffer));
+        ReusableBuffer buffer = buffers.get();
+        ReadPosition bookmark = reader.read(from, holders.replicas(), replicaChoice, ranges, buffer);
         for (int i = 0; i < bookmark.ranges(); i++) {
             unread.removeFirst();
         }
@@ -112,7 +102,6 @@ final class SourceRowStream extends AbstractIterator<SourceRowStream.Entry> {
             unread.addFirst(unread.removeFirst().startingAt(bookmark.end()));
         }
         page = buffer.contents();
-        BackgroundBudget.NODE.admit(isLocal ? 0 : page.remaining());
     }
 
     private ShardOwners holders(HashRange range) {

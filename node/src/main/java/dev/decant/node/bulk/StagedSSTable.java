@@ -7,6 +7,8 @@ import static java.util.Objects.requireNonNull;
 import dev.decant.bulk.BulkNode;
 import dev.decant.bulk.BulkNode.OfferedSSTable;
 import dev.decant.bulk.BulkNode.Part;
+import dev.decant.bulk.BulkNode.RowDigests;
+import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.wire.ReusableBuffer;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.node.admission.BackgroundBudget;
@@ -17,11 +19,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.UUID;
-import java.util.function.Supplier;
 import java.util.zip.CRC32;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.ColumnFamilyStore;
@@ -100,18 +102,18 @@ final class StagedSSTable implements AutoCloseable {
                 store, version, shipment.parts().stream().mapToLong(Part::bytes).sum());
     }
 
-    /** Writes the file, unless there is no row. Each supplier gives a partition's rows in order, then null. */
-    boolean fill(TableMetadata table, SortedMap<DecoratedKey, Supplier<Row>> partitions) {
+    /** Writes the file, unless there is no row. */
+    boolean fill(TableMetadata table, SortedMap<DecoratedKey, Iterable<Row>> partitions) {
         try (room;
                 SSTableMultiWriter writer = writer(table, partitions.size())) {
             long[] spent = {0};
-            partitions.forEach((key, rows) -> writer.append(new Partition(table, key, () -> {
+            Runnable keepRoom = () -> {
                 if (writer.getOnDiskBytesWritten() - spent[0] > BackgroundBudget.PIECE_BYTES) {
                     room.spend(writer.getOnDiskBytesWritten() - spent[0]);
                     spent[0] = writer.getOnDiskBytesWritten();
                 }
-                return rows.get();
-            })));
+            };
+            partitions.forEach((key, rows) -> writer.append(new Partition(table, key, rows.iterator(), keepRoom)));
             if (writer.getBytesWritten() == 0) {
                 return false;
             }
@@ -140,12 +142,13 @@ final class StagedSSTable implements AutoCloseable {
     }
 
     /** Describes what the writer wrote. */
-    OfferedSSTable seal(RpcAddress self, String keyspace) throws IOException {
+    OfferedSSTable seal(RpcAddress self, StorageRef to, List<RowDigests> digests) throws IOException {
         components.addAll(descriptor.discoverComponents());
         for (Component component : components) {
             parts.add(new Part(component.name(), Files.size(path(component)), checksum(component)));
         }
-        return new OfferedSSTable(self, id, keyspace, descriptor.getFormat().name(), descriptor.version.version, parts);
+        return new OfferedSSTable(
+                self, id, to, descriptor.getFormat().name(), descriptor.version.version, parts, digests);
     }
 
     /** That of the data was worked out as it was written. */
@@ -196,11 +199,21 @@ final class StagedSSTable implements AutoCloseable {
         }
     }
 
+    /** Makes the file part of the table, and keeps its digests for the comparison that follows a load. */
+    void unpack(OfferedSSTable shipment, DigestCache digests) throws IOException {
+        DigestCache.Watch watch = digests.watch(shipment.to().storage());
+        boolean isKnown = watch.excludeEarlierRows(RowTable.of(store.getKeyspaceName()), shipment.digests());
+        Descriptor live = unpack();
+        if (isKnown) {
+            watch.remember(shipment.digests(), live.id.toString());
+        }
+    }
+
     /**
      * Makes the file part of the table, for good before any read can see it. Its data goes last: at start Cassandra
      * removes an SSTable that has none, but stops at one that has data and lacks something else.
      */
-    void unpack() throws IOException {
+    private Descriptor unpack() throws IOException {
         // The table will take its own checksums from these files, which may have waited here for some time.
         for (Part part : parts) {
             require(part, checksum(component(part.name())));
@@ -217,6 +230,7 @@ final class StagedSSTable implements AutoCloseable {
         Files.createLink(live.fileFor(Components.DATA).toPath(), path(Components.DATA));
         sync(home.toPath());
         store.addSSTable(SSTableReader.open(store, live, components, store.metadata));
+        return live;
     }
 
     private Component component(String name) throws IOException {
@@ -244,9 +258,10 @@ final class StagedSSTable implements AutoCloseable {
     }
 
     private static final class Partition extends AbstractUnfilteredRowIterator {
-        private final Supplier<Row> rows;
+        private final Iterator<Row> rows;
+        private final Runnable beforeRow;
 
-        Partition(TableMetadata table, DecoratedKey key, Supplier<Row> rows) {
+        Partition(TableMetadata table, DecoratedKey key, Iterator<Row> rows, Runnable beforeRow) {
             super(
                     table,
                     key,
@@ -256,12 +271,13 @@ final class StagedSSTable implements AutoCloseable {
                     false,
                     EncodingStats.NO_STATS);
             this.rows = rows;
+            this.beforeRow = beforeRow;
         }
 
         @Override
         protected Unfiltered computeNext() {
-            Row row = rows.get();
-            return row == null ? endOfData() : row;
+            beforeRow.run();
+            return rows.hasNext() ? rows.next() : endOfData();
         }
     }
 }
