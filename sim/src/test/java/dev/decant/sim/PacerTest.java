@@ -73,7 +73,7 @@ class PacerTest {
     private CompletableFuture<?> chunks(Pacer pacer, int count, boolean small, long expectedBytes, long bytes) {
         return Async.map(
                 Collections.nCopies(count, new Chunk(1, 1, bytes)),
-                chunk -> pacer.run(small, expectedBytes, priority -> {
+                chunk -> pacer.run(small ? Pacer.Lane.SMALL : Pacer.Lane.COPY, expectedBytes, priority -> {
                     priorities.add(priority);
                     return Async.sleep(ports.loop(), Duration.ofMillis(100)).thenApply(slept -> chunk);
                 }));

@@ -28,7 +28,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Runs passes. The first chunk tells a table's size, as hashes are uniform. A small table ends there, having written
+ * Runs passes. The first chunk tells a table's size, as hashes are uniform; for a load the nodes do. A small table ends there, having written
  * nothing but its rows. A larger one is cut into slices with checkpoints, and a huge one is offered to the site's other movers.
  */
 public final class PassRunner implements Copier {
@@ -111,7 +111,19 @@ public final class PassRunner implements Copier {
         return pacer.obstacle();
     }
 
+    /** A first chunk that only takes a sample would leave a large table's first rows in small files of their own. */
     private CompletableFuture<CopyTotals> begin(RangePass pass, BooleanSupplier wanted) {
+        if (pass.kind() != RangePass.Kind.LOAD) {
+            return beginWithSample(pass, wanted);
+        }
+        return ports.bulk()
+                .footprint(pass.from())
+                .thenCompose(size -> size.bytes() <= limits.firstChunkBytes()
+                        ? beginWithSample(pass, wanted)
+                        : resumeOrCut(pass, checkpoints.start(pass, 1, 0), slicesFor((double) size.bytes()), wanted));
+    }
+
+    private CompletableFuture<CopyTotals> beginWithSample(RangePass pass, BooleanSupplier wanted) {
         RangeCopier rangeCopier = new RangeCopier(ports, limits, pacer, pass);
         Checkpoint[] at = {checkpoints.start(pass, 1, 0)};
         BooleanSupplier tooEarlyToTell =
@@ -122,24 +134,32 @@ public final class PassRunner implements Copier {
                                 .thenAccept(next -> at[0] = next))
                 .thenCompose(sampled -> at[0].next() == pass.range().to()
                         ? CompletableFuture.completedFuture(at[0].tally())
-                        : resumeOrCut(pass, at[0], wanted));
+                        : resumeOrCut(pass, at[0], slicesAfter(at[0]), wanted));
     }
 
     /** Asked only now, as most tables are small. A pass that is resumed has done its first chunk in vain. */
-    private CompletableFuture<CopyTotals> resumeOrCut(RangePass pass, Checkpoint sample, BooleanSupplier wanted) {
+    private CompletableFuture<CopyTotals> resumeOrCut(
+            RangePass pass, Checkpoint sample, int wantedSlices, BooleanSupplier wanted) {
         return checkpoints.slicesOf(pass).thenCompose(begun -> {
             begun.ifPresent(slices -> ports.events().record(Event.PASS_RESUMED, pass.subject(), pass.label()));
-            return begun.map(slices -> runSlices(pass, slices, wanted)).orElseGet(() -> cut(pass, sample, wanted));
+            return begun.map(slices -> runSlices(pass, slices, wanted))
+                    .orElseGet(() -> cut(pass, sample, wantedSlices, wanted));
         });
     }
 
     /** The sample becomes the start of the first slice, so no slice is smaller than it. */
-    private CompletableFuture<CopyTotals> cut(RangePass pass, Checkpoint sample, BooleanSupplier wanted) {
+    private int slicesAfter(Checkpoint sample) {
         double samples = sample.share() / sample.tally().covered();
-        double wantedSlices = Math.ceil(samples * sample.tally().bytes() / limits.sliceBytes());
-        // A power of two, so that slices end where shards do.
-        int slices =
-                Integer.highestOneBit((int) Math.max(1, Math.min(Math.min(wantedSlices, samples - 1), MAX_SLICES)));
+        return Math.min(
+                slicesFor(samples * sample.tally().bytes()), Integer.highestOneBit((int) Math.max(1, samples - 1)));
+    }
+
+    /** A power of two, so that slices end where shards do. */
+    private int slicesFor(double bytes) {
+        return Integer.highestOneBit((int) Math.max(1, Math.min(Math.ceil(bytes / limits.sliceBytes()), MAX_SLICES)));
+    }
+
+    private CompletableFuture<CopyTotals> cut(RangePass pass, Checkpoint sample, int slices, BooleanSupplier wanted) {
         Checkpoint first = checkpoints.start(pass, slices, 0).advance(sample.next(), sample.tally());
         return checkpoints.save(pass, first).thenCompose(saved -> runSlices(pass, slices, wanted));
     }
@@ -206,7 +226,7 @@ public final class PassRunner implements Copier {
                 : (long) Math.min((double) reach, soFar.bytes() * rest.fraction() / soFar.covered());
         CompletableFuture<Chunk> chunk = new CompletableFuture<>();
         pacer.run(
-                        isFirst,
+                        isFirst ? Pacer.Lane.SMALL : rangeCopier.copies() ? Pacer.Lane.COPY : Pacer.Lane.CHECK,
                         expected,
                         priority -> endIfUnwanted(chunk, wanted) ? chunk : rangeCopier.next(rest, reach, priority))
                 .whenComplete((done, failure) -> {

@@ -98,7 +98,12 @@ final class RangeCopier {
 
     private CompletableFuture<Chunk> compare(HashRange rest, long reach, WorkPriority priority) {
         return ports.bulk()
-                .compare(pass.from(), pass.to(), rest, reach, priority)
+                .compare(
+                        pass.from(),
+                        pass.to(),
+                        rest,
+                        reach,
+                        priority == WorkPriority.MOVE ? WorkPriority.VERIFY : priority)
                 .handle((chunk, failure) ->
                         failure == null ? settleDoubts(chunk) : withoutBulk(rest, priority, failure))
                 .thenCompose(chunk -> chunk);

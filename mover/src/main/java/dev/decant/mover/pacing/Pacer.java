@@ -26,6 +26,13 @@ public final class Pacer {
     /** How far the work may be ahead of the least rate, or behind it, before the rest is forgotten. */
     private static final int SECONDS_REMEMBERED = 60;
 
+    /** Each kind of chunk waits apart: a huge table holds up no small one, and new copies hold up no move's later steps. */
+    public enum Lane {
+        SMALL,
+        COPY,
+        CHECK
+    }
+
     private final Ports ports;
     private final BackgroundControl control;
     private final WorkPriority priority;
@@ -33,7 +40,8 @@ public final class Pacer {
     private final LongSupplier most;
     private final ByteRateLimiter cap;
     private final ByteRateLimiter withoutBudget;
-    private final ConcurrencyLimiter large;
+    private final ConcurrencyLimiter copies;
+    private final ConcurrencyLimiter checks;
     private final ConcurrencyLimiter small;
     private final ConcurrencyLimiter asking;
     private int running;
@@ -60,7 +68,8 @@ public final class Pacer {
         this.cap = new ByteRateLimiter(ports.loop(), most);
         this.withoutBudget =
                 new ByteRateLimiter(ports.loop(), () -> Math.max(least.getAsLong(), limits.plainRingBytesPerSecond()));
-        this.large = new ConcurrencyLimiter(limits::lanes);
+        this.copies = new ConcurrencyLimiter(limits::lanes);
+        this.checks = new ConcurrencyLimiter(limits::lanes);
         this.small = new ConcurrencyLimiter(() -> SMALL_LANES_PER_LANE * limits.lanes());
         this.asking = new ConcurrencyLimiter(limits::lanes);
     }
@@ -70,20 +79,24 @@ public final class Pacer {
         return most.getAsLong();
     }
 
-    /** Small chunks have lanes of their own, so a huge table holds up no small one. */
     public CompletableFuture<Chunk> run(
-            boolean isSmall, long expectedBytes, Function<WorkPriority, CompletableFuture<Chunk>> chunk) {
-        return (isSmall ? small : large)
-                .pass(() -> awaitTurn(expectedBytes).thenCompose(turn -> {
-                    reckon(1, expectedBytes);
-                    WorkPriority now =
-                            bytesBehind + expectedBytes > 0 && least.getAsLong() > 0 ? WorkPriority.OVERDUE : priority;
-                    return Async.call(() -> chunk.apply(now)).whenComplete((done, failure) -> {
-                        long unexpected = (done == null ? 0 : done.bytes()) - expectedBytes;
-                        cap.charge(unexpected);
-                        reckon(-1, unexpected);
-                    });
-                }));
+            Lane lane, long expectedBytes, Function<WorkPriority, CompletableFuture<Chunk>> chunk) {
+        ConcurrencyLimiter places =
+                switch (lane) {
+                    case SMALL -> small;
+                    case COPY -> copies;
+                    case CHECK -> checks;
+                };
+        return places.pass(() -> awaitTurn(expectedBytes).thenCompose(turn -> {
+            reckon(1, expectedBytes);
+            WorkPriority now =
+                    bytesBehind + expectedBytes > 0 && least.getAsLong() > 0 ? WorkPriority.OVERDUE : priority;
+            return Async.call(() -> chunk.apply(now)).whenComplete((done, failure) -> {
+                long unexpected = (done == null ? 0 : done.bytes()) - expectedBytes;
+                cap.charge(unexpected);
+                reckon(-1, unexpected);
+            });
+        }));
     }
 
     /** Done when work through CQL may begin on so many rows, the first of which has this hash. */

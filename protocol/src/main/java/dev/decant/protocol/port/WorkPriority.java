@@ -12,7 +12,9 @@ public enum WorkPriority implements Coded {
     COMPACTION(3),
     /** Hints, and the repair of what changed. */
     REPAIR(4),
-    /** Filling and verifying a move's target. */
+    /** Comparing a target that is full. The longer that waits, the more of clients' writes must be carried one by one. */
+    VERIFY(7),
+    /** Filling a move's target. */
     MOVE(5),
     /** The slow repair of everything. */
     ROUTINE(6);
