@@ -76,7 +76,7 @@ public interface Limits extends ProtocolLimits {
 
     /** The same for large tables, which queue apart. */
     default int largeMovesAtOnce() {
-        return 8;
+        return 16;
     }
 
     default long largeTableBytes() {
