@@ -176,8 +176,8 @@ public interface BulkNode {
     /** Fetches the shipment and makes it part of this node's table. */
     void adopt(OfferedSSTable shipment);
 
-    /** Puts the next piece of a shipment's part into the buffer. */
-    void fetch(String shipmentId, String part, long offset, ReusableBuffer into);
+    /** Puts the next piece of a shipment, whose parts follow each other, into the buffer. */
+    void fetch(String shipmentId, long offset, ReusableBuffer into);
 
     /** Where this node's change log ends now. */
     Mark mark(String keyspace);

@@ -177,8 +177,8 @@ public final class BulkService implements BulkNode {
     }
 
     @Override
-    public void fetch(String shipmentId, String part, long offset, ReusableBuffer into) {
-        DataDisks.unchecked(() -> replicator.give(shipmentId, part, offset, into));
+    public void fetch(String shipmentId, long offset, ReusableBuffer into) {
+        DataDisks.unchecked(() -> replicator.give(shipmentId, offset, into));
         BackgroundBudget.NODE.admit(into.size());
     }
 

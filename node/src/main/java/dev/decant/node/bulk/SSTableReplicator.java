@@ -97,12 +97,12 @@ final class SSTableReplicator {
         }
     }
 
-    void give(String shipmentId, String part, long offset, ReusableBuffer into) throws IOException {
+    void give(String shipmentId, long offset, ReusableBuffer into) throws IOException {
         StagedSSTable staged = onOffer.get(shipmentId);
         if (staged == null) {
             throw new Unavailable("it no longer has shipment " + shipmentId);
         }
-        staged.give(part, offset, into);
+        staged.give(offset, into);
     }
 
     private static boolean hasQuorum(ShardOwners holders, Set<RpcAddress> lacking) {

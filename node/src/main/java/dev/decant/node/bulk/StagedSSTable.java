@@ -49,6 +49,7 @@ import org.apache.cassandra.io.util.File;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.schema.TableMetadataRef;
 import org.apache.cassandra.service.ActiveRepairService;
+import org.apache.cassandra.utils.ByteBufferUtil;
 import org.apache.cassandra.utils.Throwables;
 
 /**
@@ -167,36 +168,58 @@ final class StagedSSTable implements AutoCloseable {
         }
     }
 
-    void give(String part, long offset, ReusableBuffer into) throws IOException {
-        try (FileChannel file = FileChannel.open(path(component(part)))) {
-            file.read(into.room((int) Math.min(BackgroundBudget.PIECE_BYTES, file.size())), offset);
+    /** The parts go as if they were one file, since most are far smaller than a piece. */
+    void give(long offset, ReusableBuffer into) throws IOException {
+        long start = 0;
+        for (Part part : parts) {
+            long at = offset + into.size() - start;
+            int bytes = (int) Math.min(BackgroundBudget.PIECE_BYTES - into.size(), part.bytes() - at);
+            if (at >= 0 && bytes > 0) {
+                try (FileChannel file = FileChannel.open(path(component(part.name())))) {
+                    ByteBuffer room = into.room(bytes);
+                    room.position(room.position() + Math.max(0, file.read(room.slice(room.position(), bytes), at)));
+                }
+            }
+            start += part.bytes();
         }
     }
 
     void take(OfferedSSTable shipment, BulkNode writer) throws IOException {
         ReusableBuffer piece = new ReusableBuffer();
+        ByteBuffer unwritten = piece.contents();
+        long fetched = 0;
         for (Part part : shipment.parts()) {
             Component component = component(part.name());
             components.add(component);
             parts.add(part);
             CRC32 crc = new CRC32();
             try (FileChannel file = FileChannel.open(path(component), CREATE_NEW, WRITE)) {
-
-                for (long offset = 0; offset < part.bytes(); offset += piece.size()) {
-                    writer.fetch(shipment.id(), part.name(), offset, piece);
-                    if (piece.size() == 0) {
-                        throw new IOException(part + " ends at " + offset);
+                for (long left = part.bytes(); left > 0; ) {
+                    if (!unwritten.hasRemaining()) {
+                        unwritten = fetch(shipment, writer, fetched, piece);
+                        fetched += piece.size();
                     }
-                    crc.update(piece.contents().duplicate());
-                    for (ByteBuffer rest = piece.contents(); rest.hasRemaining(); ) {
-                        file.write(rest);
+                    ByteBuffer bytes = ByteBufferUtil.readBytes(unwritten, (int) Math.min(left, unwritten.remaining()));
+                    left -= bytes.remaining();
+                    crc.update(bytes.duplicate());
+                    while (bytes.hasRemaining()) {
+                        file.write(bytes);
                     }
-                    BackgroundBudget.NODE.admit(piece.size());
-                    room.spend(piece.size());
                 }
             }
             require(part, crc.getValue());
         }
+    }
+
+    private ByteBuffer fetch(OfferedSSTable shipment, BulkNode writer, long offset, ReusableBuffer piece)
+            throws IOException {
+        writer.fetch(shipment.id(), offset, piece);
+        if (piece.size() == 0) {
+            throw new IOException("the files of a load end at " + offset);
+        }
+        BackgroundBudget.NODE.admit(piece.size());
+        room.spend(piece.size());
+        return piece.contents();
     }
 
     /** Makes the file part of the table, and keeps its digests for the comparison that follows a load. */
