@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * This node's one budget for all that is not a request: loads, digests, compaction, reclaiming, repair and hints. It is
@@ -29,6 +30,12 @@ public final class BackgroundBudget {
     /** What a byte sent or received costs outside the thread that handles it. */
     private static final long NETWORK_NANOS_PER_BYTE = 4;
 
+    /**
+     * The most that a read or a write of a row is taken to cost. Whatever else keeps the machine busy is mostly background
+     * work that no thread paid for, such as the JIT's, and must not hold back a node that has few clients or none.
+     */
+    private static final long MOST_NANOS_PER_REQUEST = 600_000;
+
     /** Moves and compaction must end, however busy the node is. */
     private static final double LEAST_SHARE = 0.05;
 
@@ -44,6 +51,7 @@ public final class BackgroundBudget {
     private final ThreadLocal<long[]> cpuPaidFor = ThreadLocal.withInitial(() -> new long[1]);
     private final AtomicLong spentNanos = new AtomicLong();
     private final AtomicLong networkNanos = new AtomicLong();
+    private final LongAdder requestCount = new LongAdder();
 
     private BackgroundPolicy policy = BackgroundPolicy.DEFAULT;
     private CpuTicks ticks = CpuTicks.now();
@@ -84,6 +92,10 @@ public final class BackgroundBudget {
         networkNanos.addAndGet(forNetwork);
     }
 
+    public void countRequest() {
+        requestCount.increment();
+    }
+
     public boolean isHeld() {
         return queue.isHeld();
     }
@@ -110,7 +122,8 @@ public final class BackgroundBudget {
         double machineNanos = (double) cores * (System.nanoTime() - sampledAt);
         sampledAt = System.nanoTime();
         double spent = spentNanos.getAndSet(0) / machineNanos;
-        requests += WEIGHT_OF_A_SAMPLE * (now.busyShareSince(ticks) - spent - requests);
+        double most = (double) requestCount.sumThenReset() * MOST_NANOS_PER_REQUEST / machineNanos;
+        requests += WEIGHT_OF_A_SAMPLE * (Math.min(most, now.busyShareSince(ticks) - spent) - requests);
         network += WEIGHT_OF_A_SAMPLE * (networkNanos.getAndSet(0) / machineNanos - network);
         ticks = now;
         queue.setCores(share() < 1 ? cores * share() : Double.POSITIVE_INFINITY);

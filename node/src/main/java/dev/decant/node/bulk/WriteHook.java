@@ -2,6 +2,7 @@ package dev.decant.node.bulk;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.decant.node.admission.BackgroundBudget;
 import dev.decant.node.internals.MessageHooks;
 import dev.decant.protocol.port.ChangeLog.Source;
 import java.util.EnumSet;
@@ -75,6 +76,7 @@ public final class WriteHook implements StorageHook {
     @Override
     public void reportWrite(TableId table, PartitionUpdate update) {
         if (RowTable.isOne(update.metadata())) {
+            BackgroundBudget.NODE.countRequest();
             requireNonNull(recorder).written(update, SOURCE.get());
             DeletionTime tombstone = update.partitionLevelDeletion();
             if (!tombstone.isLive()) {
@@ -84,10 +86,12 @@ public final class WriteHook implements StorageHook {
         }
     }
 
-    // The rest is what Cassandra does without a hook.
-
     @Override
-    public void reportRead(TableId table, DecoratedKey key) {}
+    public void reportRead(TableId table, DecoratedKey key) {
+        BackgroundBudget.NODE.countRequest();
+    }
+
+    // The rest is what Cassandra does without a hook.
 
     @Override
     public UnfilteredRowIteratorWithLowerBound makeRowIteratorWithLowerBound(
