@@ -1,5 +1,8 @@
 package dev.decant.cassandra;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.protocol.internal.util.Bytes;
@@ -8,14 +11,15 @@ import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.ProtocolLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads partitions at one consistency level. Those of one group that are read from their start in one turn of the loop share
- * a statement. A read joins only a statement that has not been sent, so it sees all that was written before its call.
+ * a statement, and so do equal reads. A read joins only a statement that has not been sent, so it sees all that was written before its call.
  */
 final class MetadataReadCoalescer {
     private static final String COLUMNS = "SELECT sheet, key, writetime(value), value FROM %s.lines WHERE shelf = ?";
@@ -28,12 +32,17 @@ final class MetadataReadCoalescer {
     /** A shared read of this many partitions may take a while before another node is asked too. */
     private static final int HEAVY_PARTITIONS = 8;
 
-    private record Read(MetadataPartition partition, int limit, CompletableFuture<List<MetadataRow>> result) {}
+    private record Read(MetadataPartition partition, String from, int limit) {
+        boolean canShare() {
+            return from.isEmpty() && !partition.group().equals(partition.name());
+        }
+    }
 
     private final KeyspaceClient keyspace;
     private final ProtocolLoop loop;
     private final ConsistencyLevel level;
-    private Map<String, List<Read>> gathered = new LinkedHashMap<>();
+    private Set<Read> gathered = new LinkedHashSet<>();
+    private CompletableFuture<Map<Read, CompletableFuture<List<MetadataRow>>>> sent = new CompletableFuture<>();
 
     MetadataReadCoalescer(KeyspaceClient keyspace, ProtocolLoop loop, ConsistencyLevel level) {
         this.keyspace = keyspace;
@@ -42,52 +51,52 @@ final class MetadataReadCoalescer {
     }
 
     CompletableFuture<List<MetadataRow>> read(MetadataPartition partition, String from, int limit) {
-        if (!from.isEmpty() || partition.group().equals(partition.name())) {
-            return alone(partition, from, limit);
-        }
         if (gathered.isEmpty()) {
             loop.execute(this::flush);
         }
-        Read read = new Read(partition, limit, new CompletableFuture<>());
-        gathered.computeIfAbsent(partition.group(), unused -> new ArrayList<>()).add(read);
-        return read.result();
+        Read read = new Read(partition, from, limit);
+        gathered.add(read);
+        return sent.thenCompose(answers -> requireNonNull(answers.get(read)));
     }
 
     private void flush() {
-        Map<String, List<Read>> byGroup = gathered;
-        gathered = new LinkedHashMap<>();
-        byGroup.forEach((group, reads) -> {
-            for (int from = 0; from < reads.size(); from += MAX_PARTITIONS) {
-                together(group, reads.subList(from, Math.min(reads.size(), from + MAX_PARTITIONS)));
-            }
-        });
+        Set<Read> reads = gathered;
+        var waiting = sent;
+        gathered = new LinkedHashSet<>();
+        sent = new CompletableFuture<>();
+        Map<Read, CompletableFuture<List<MetadataRow>>> answers = new HashMap<>();
+        reads.stream()
+                .filter(Read::canShare)
+                .collect(groupingBy(read -> read.partition().group()))
+                .forEach((group, ofGroup) -> {
+                    for (int first = 0; first < ofGroup.size(); first += MAX_PARTITIONS) {
+                        int end = Math.min(ofGroup.size(), first + MAX_PARTITIONS);
+                        together(group, ofGroup.subList(first, end), answers);
+                    }
+                });
+        reads.forEach(read -> answers.computeIfAbsent(read, this::alone));
+        waiting.complete(answers);
     }
 
-    private void together(String group, List<Read> reads) {
+    private void together(String group, List<Read> reads, Map<Read, CompletableFuture<List<MetadataRow>>> answers) {
         List<String> names =
                 reads.stream().map(read -> read.partition().name()).distinct().toList();
-        CompletableFuture<AsyncResultSet> answer = select(MANY, names.size(), group, names, MAX_LINES);
-        CompletableFuture<Map<String, List<MetadataRow>>> found = answer.thenApply(MetadataReadCoalescer::byPartition);
+        CompletableFuture<Map<String, List<MetadataRow>>> found =
+                select(MANY, names.size(), group, names, MAX_LINES).thenApply(MetadataReadCoalescer::byPartition);
         for (Read read : reads) {
-            found.thenCompose(partitions ->
+            answers.put(
+                    read,
+                    found.thenCompose(partitions ->
                             partitions.values().stream().mapToInt(List::size).sum() == MAX_LINES
                                     // The limit cut some partition short, or left it out.
-                                    ? alone(read.partition(), "", read.limit())
-                                    : CompletableFuture.completedFuture(
-                                            linesOf(read.partition(), partitions, read.limit())))
-                    .whenComplete((rows, failure) -> {
-                        if (failure == null) {
-                            read.result().complete(rows);
-                        } else {
-                            read.result().completeExceptionally(failure);
-                        }
-                    });
+                                    ? alone(read)
+                                    : CompletableFuture.completedFuture(linesOf(read, partitions))));
         }
     }
 
-    private CompletableFuture<List<MetadataRow>> alone(MetadataPartition partition, String from, int limit) {
-        return select(ONE, 1, partition.group(), partition.name(), from, limit)
-                .thenApply(answer -> linesOf(partition, byPartition(answer), limit));
+    private CompletableFuture<List<MetadataRow>> alone(Read read) {
+        return select(ONE, 1, read.partition().group(), read.partition().name(), read.from(), read.limit())
+                .thenApply(answer -> linesOf(read, byPartition(answer)));
     }
 
     private CompletableFuture<AsyncResultSet> select(String template, int partitions, Object... values) {
@@ -109,9 +118,8 @@ final class MetadataReadCoalescer {
         return partitions;
     }
 
-    private static List<MetadataRow> linesOf(
-            MetadataPartition partition, Map<String, List<MetadataRow>> partitions, int limit) {
-        List<MetadataRow> rows = partitions.getOrDefault(partition.name(), List.of());
-        return rows.subList(0, Math.min(limit, rows.size()));
+    private static List<MetadataRow> linesOf(Read read, Map<String, List<MetadataRow>> partitions) {
+        List<MetadataRow> rows = partitions.getOrDefault(read.partition().name(), List.of());
+        return rows.subList(0, Math.min(read.limit(), rows.size()));
     }
 }

@@ -14,10 +14,11 @@ import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -36,8 +37,8 @@ public final class WorkDiscovery {
     private final PeriodicTask newOrders;
     private final List<PeriodicTask> routines;
 
-    /** The entries of the index of open orders that showed no work when it was last read whole. */
-    private Set<String> idle = new HashSet<>();
+    /** Since when each entry of the index of open orders has shown no work, as when its order never landed. */
+    private Map<String, Long> idleSince = new HashMap<>();
 
     private boolean catchingUp;
     private boolean hasReadAll;
@@ -95,16 +96,22 @@ public final class WorkDiscovery {
                 .thenRun(() -> polledMicros = began);
     }
 
-    /** An entry that shows no work at two such reads in a row is erased, as when its order never landed. */
+    /** An entry is written before its order, so one that shows no work is erased only after a long time. */
     private CompletableFuture<Void> readOpenOrders() {
-        Set<String> idleBefore = idle;
-        idle = new HashSet<>();
+        Map<String, Long> idleBefore = idleSince;
+        idleSince = new HashMap<>();
         return walk(CatalogIndexes.OPEN_ORDERS, "", page -> {
-                    List<String> orphans = page.stream()
-                            .filter(entry -> !wakeFor(entry) && mover.owns(CatalogIndexes.tableOfOpenOrder(entry)))
-                            .map(MetadataRow::key)
-                            .filter(key -> idle.add(key) && idleBefore.contains(key))
-                            .toList();
+                    long now = ports.loop().nanos();
+                    List<String> orphans = new ArrayList<>();
+                    for (MetadataRow entry : page) {
+                        if (!wakeFor(entry) && mover.owns(CatalogIndexes.tableOfOpenOrder(entry))) {
+                            long since = idleBefore.getOrDefault(entry.key(), now);
+                            idleSince.put(entry.key(), since);
+                            if (now - since > limits.logKeep().toNanos()) {
+                                orphans.add(entry.key());
+                            }
+                        }
+                    }
                     return Async.map(
                             orphans, key -> ports.metadata().erase(CatalogIndexes.OPEN_ORDERS, key, key, Fact.STAMP));
                 })

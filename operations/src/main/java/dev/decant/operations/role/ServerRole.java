@@ -52,7 +52,7 @@ public final class ServerRole {
         // The fact might be a promotion, so the view from before it must not be served.
         catalogAccess.catalog().onUnreadable(cache::markStale);
         usage = new TableUsage(ports, limits, settings.site() + "/" + settings.name());
-        lease = new ServerLease(ports, settings, run, cache, () -> new byte[0]);
+        lease = new ServerLease(ports, settings, run, cache);
         documents = new Documents(ports, limits, catalogAccess.catalog(), lease, cache, sites, usage::count);
         TableCommandQueue commandQueue =
                 new TableCommandQueue(ports.loop(), settings, catalogAccess, batchingDelay, cache::noticed);

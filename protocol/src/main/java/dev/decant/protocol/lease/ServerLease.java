@@ -16,9 +16,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
-/** A server's right to trust its cache, renewed with every heartbeat. */
+/** A server's right to trust its cache, which it renews with a heartbeat. */
 public final class ServerLease {
     private static final int RENEWALS_PER_LEASE = 4;
 
@@ -42,30 +41,25 @@ public final class ServerLease {
     private final ServerRegistry registry;
     private final InvalidationLog invalidations;
     private final PeriodicTask heartbeats;
-    private final Supplier<byte[]> report;
+
     private final Map<String, Long> applied = new TreeMap<>();
     private Optional<Moment> renewed = Optional.empty();
     private CompletableFuture<Void> nextRenewal = new CompletableFuture<>();
     private long counter;
     private boolean woken;
 
-    /** @param report gives what else goes out with each heartbeat */
-    public ServerLease(Ports ports, ProcessIdentity settings, String run, ViewCache cache, Supplier<byte[]> report) {
+    public ServerLease(Ports ports, ProcessIdentity settings, String run, ViewCache cache) {
         this.ports = ports;
         this.settings = settings;
         this.run = run;
         this.cache = cache;
         this.registry = new ServerRegistry(ports, settings.limits());
         this.invalidations = new InvalidationLog(ports, settings.limits());
-        this.heartbeats = new PeriodicTask(ports, this::untilNextRound, this::round);
-        this.report = report;
+        this.heartbeats = new PeriodicTask(ports, settings.limits()::heartbeat, this::round);
     }
 
     public void start() {
-        ports.wakeup().onWakeup(() -> {
-            woken = true;
-            heartbeats.hurry();
-        });
+        ports.wakeup().onWakeup(this::wake);
         heartbeats.start();
     }
 
@@ -91,35 +85,46 @@ public final class ServerLease {
         return renewal;
     }
 
-    /** Movers wake a server when they need it, so it only has to keep its lease. After a failure it tries again soon. */
-    private Duration untilNextRound() {
-        Duration period = settings.lease().dividedBy(RENEWALS_PER_LEASE);
-        boolean isFresh = renewed.isPresent() && renewed.get().isWithin(period, ports.loop());
-        return isFresh
-                ? period.minusNanos(ports.loop().nanos() - renewed.get().nanos())
-                : settings.limits().heartbeat();
+    private void wake() {
+        woken = true;
+        heartbeats.hurry();
     }
 
-    /** After a wakeup, reading first lets this very heartbeat tell the mover what it waits for. */
+    /** Movers wake a server when they need it. Reading first lets this very heartbeat tell them what they wait for. */
     private CompletableFuture<Void> round() {
-        CompletableFuture<Boolean> early = woken ? applyInvalidations() : CompletableFuture.completedFuture(false);
+        if (!woken) {
+            return isRenewalDue() ? renew() : Async.done();
+        }
         woken = false;
-        return early.thenCompose(ignored -> heartbeats.isStarted() ? renew() : Async.done());
+        return applyInvalidations().thenCompose(foundAny -> {
+            if (!heartbeats.isStarted()) {
+                return Async.done();
+            }
+            return isRenewalDue() ? renew() : beat();
+        });
+    }
+
+    private boolean isRenewalDue() {
+        return renewed.isEmpty()
+                || !renewed.get().isWithin(settings.lease().dividedBy(RENEWALS_PER_LEASE), ports.loop());
     }
 
     /** The time is noted first: the lease must not outlast what the invalidation log said, however long the calls take. */
     private CompletableFuture<Void> renew() {
         Moment noted = Moment.now(ports.loop());
-        ServerRegistry.Heartbeat heartbeat =
-                new ServerRegistry.Heartbeat(settings.lease(), ports.wakeup().address(), applied, report.get());
-        return registry.beat(run, ++counter, heartbeat)
-                .thenCompose(written -> applyInvalidations())
-                .thenAccept(foundAny -> {
-                    extend(noted);
-                    if (foundAny) {
-                        heartbeats.hurry();
-                    }
-                });
+        return beat().thenCompose(written -> applyInvalidations()).thenAccept(foundAny -> {
+            extend(noted);
+            if (foundAny) {
+                wake();
+            }
+        });
+    }
+
+    private CompletableFuture<Void> beat() {
+        return registry.beat(
+                run,
+                ++counter,
+                new ServerRegistry.Heartbeat(settings.lease(), ports.wakeup().address(), applied));
     }
 
     private void extend(Moment noted) {

@@ -17,9 +17,8 @@ public final class ServerRegistry {
      *
      * @param lease how long its leases are, so that no mover has to be configured to match
      * @param applied how far it has applied each log of the invalidation log
-     * @param report whatever else it has to tell the movers
      */
-    public record Heartbeat(Duration lease, String wakeup, Map<String, Long> applied, byte[] report) {}
+    public record Heartbeat(Duration lease, String wakeup, Map<String, Long> applied) {}
 
     public record Server(String run, Heartbeat heartbeat, Duration still) {
         public String name() {
@@ -49,7 +48,8 @@ public final class ServerRegistry {
                 .list(
                         heartbeat.applied().entrySet(),
                         (out, log) -> out.text(log.getKey()).number(log.getValue()));
-        return value.bytes(heartbeat.report()).seal();
+        // Format 2 ends with a field that is no longer used. A mover that cannot read a heartbeat stops all handshakes.
+        return value.bytes(new byte[0]).seal();
     }
 
     CompletableFuture<Void> leave(String run, long counter) {
@@ -79,6 +79,7 @@ public final class ServerRegistry {
         String wakeup = in.text();
         Map<String, Long> applied = new TreeMap<>();
         in.list(log -> Map.entry(log.text(), log.number())).forEach(log -> applied.put(log.getKey(), log.getValue()));
-        return new Heartbeat(lease, wakeup, applied, in.bytes());
+        in.bytes();
+        return new Heartbeat(lease, wakeup, applied);
     }
 }
