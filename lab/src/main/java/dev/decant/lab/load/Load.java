@@ -113,14 +113,10 @@ public final class Load implements AutoCloseable {
                     .call("PUT", path(index), shape)
                     .thenApply(answer -> unless(answer.ok(), answer)));
         });
-        for (Client client : clients) {
-            RetryingCalls.forEach(
-                    shared(),
-                    64,
-                    index -> RetryingCalls.until(() -> client.site()
-                            .call("GET", path(index), "")
-                            .thenApply(answer -> unless(answer.json().hasNonNull("primary"), answer))));
-        }
+        RetryingCalls.forEach(shared(), CREATIONS_AT_ONCE, index -> CompletableFuture.allOf(clients.stream()
+.map(client -> RetryingCalls.until(() -> client.site().call("GET", path(index), "")
+.thenApply(answer -> unless(answer.json().hasNonNull("primary"), answer))))
+.toArray(CompletableFuture[]::new)));
     }
 
     /** Writes each table's documents, in batches, each through one site. */
