@@ -11,9 +11,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 
 /** The {@link ChangeLog} port, over the nodes' bulk ports. A node's name is the address of that port. */
-record BulkChangeLog(BulkClient client) implements ChangeLog {
+final class BulkChangeLog implements ChangeLog {
+    private record Log(String placement, String node) {}
+
+    private final BulkClient client;
+    private final Executor loop;
+
+    /** The calls of one turn of the loop share a mark. None joins once it is asked for, or it could be older than the call. */
+    private final Map<Log, CompletableFuture<Mark>> unsentMarks = new ConcurrentHashMap<>();
+
+    BulkChangeLog(BulkClient client, Executor loop) {
+        this.client = client;
+        this.loop = loop;
+    }
 
     @Override
     public boolean covers(String placement) {
@@ -48,9 +62,19 @@ record BulkChangeLog(BulkClient client) implements ChangeLog {
 
     @Override
     public CompletableFuture<Mark> mark(String placement, String node) {
+        Log log = new Log(placement, node);
+        CompletableFuture<Void> turnEnded = new CompletableFuture<>();
+        CompletableFuture<Mark> mark =
+                unsentMarks.computeIfAbsent(log, first -> turnEnded.thenCompose(ended -> askForMark(log)));
+        loop.execute(() -> turnEnded.complete(null));
+        return mark;
+    }
+
+    private CompletableFuture<Mark> askForMark(Log log) {
+        unsentMarks.remove(log);
         return client.call(() -> {
-            RingTopology ring = client.ring(placement);
-            return ring.ask(RpcAddress.parse(node), reached -> reached.mark(ring.keyspace()));
+            RingTopology ring = client.ring(log.placement());
+            return ring.ask(RpcAddress.parse(log.node()), reached -> reached.mark(ring.keyspace()));
         });
     }
 

@@ -69,7 +69,7 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
 
     /** It shares this client's connections and threads. */
     public ChangeLog changeLog() {
-        return new BulkChangeLog(this);
+        return new BulkChangeLog(this, loop);
     }
 
     @Override

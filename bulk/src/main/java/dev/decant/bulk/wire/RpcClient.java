@@ -27,7 +27,7 @@ public final class RpcClient implements AutoCloseable {
     /** A callee that has said nothing for this long is paused or cut off: a busy one keeps saying so. */
     private static final int SILENCE_MILLIS = 8 * RpcServer.KEEP_ALIVE_MILLIS;
 
-    private static final int MAX_IDLE_CONNECTIONS = 16;
+    private static final int MAX_IDLE_CONNECTIONS = 64;
 
     /** A load may wait long for a busy node's budget. A hold does not count. */
     private static final Duration LONGEST_CALL = Duration.ofMinutes(10);

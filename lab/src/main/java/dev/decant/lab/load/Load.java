@@ -113,10 +113,14 @@ public final class Load implements AutoCloseable {
                     .call("PUT", path(index), shape)
                     .thenApply(answer -> unless(answer.ok(), answer)));
         });
-        RetryingCalls.forEach(shared(), CREATIONS_AT_ONCE, index -> CompletableFuture.allOf(clients.stream()
-.map(client -> RetryingCalls.until(() -> client.site().call("GET", path(index), "")
-.thenApply(answer -> unless(answer.json().hasNonNull("primary"), answer))))
-.toArray(CompletableFuture[]::new)));
+        RetryingCalls.forEach(
+                shared(),
+                CREATIONS_AT_ONCE,
+                index -> CompletableFuture.allOf(clients.stream()
+                        .map(client -> RetryingCalls.until(() -> client.site()
+                                .call("GET", path(index), "")
+                                .thenApply(answer -> unless(answer.json().hasNonNull("primary"), answer))))
+                        .toArray(CompletableFuture[]::new)));
     }
 
     /** Writes each table's documents, in batches, each through one site. */

@@ -95,7 +95,7 @@ public interface Limits extends ProtocolLimits {
 
     /** How long a mover with many tables under way gathers its calls to the catalog, and its announcements. */
     default Duration moversBatchDelay() {
-        return Duration.ofMillis(500);
+        return Duration.ofMillis(100);
     }
 
     /** The same for a server with many orders to take. Somebody is waiting for each. */

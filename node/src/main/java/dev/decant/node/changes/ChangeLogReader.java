@@ -17,12 +17,19 @@ final class ChangeLogReader {
 
     private static final int ENTRIES_A_READ = 2_048;
 
+    /** After entries that could be skipped, the next ones probably can be too. */
+    private static final int ENTRIES_AFTER_A_SKIP = 64;
+
+    private final RecentStorageIndex index;
+    private final String storage;
     private final int keyspaceTag;
     private final byte[] storageId;
     private final int limit;
     private final Set<LoggedChange> found = new LinkedHashSet<>();
 
-    ChangeLogReader(String keyspace, String storageId, int limit) {
+    ChangeLogReader(RecentStorageIndex index, String keyspace, String storageId, int limit) {
+        this.index = index;
+        this.storage = storageId;
         this.keyspaceTag = ChangeSegment.tag(keyspace);
         this.storageId = HexFormat.of().parseHex(storageId);
         this.limit = Math.max(1, Math.min(limit, MAX_CHANGES));
@@ -49,7 +56,12 @@ final class ChangeLogReader {
     private long scan(ChangeSegment segment, long from, long to) throws IOException {
         long position = from;
         while (position < to && found.size() < limit) {
-            int count = (int) Math.min(ENTRIES_A_READ, to - position);
+            long next = storage.isEmpty() ? position : index.skipOthers(storage, position, to);
+            if (next == to) {
+                return to;
+            }
+            int count = (int) Math.min(next > position ? ENTRIES_AFTER_A_SKIP : ENTRIES_A_READ, to - next);
+            position = next;
             ByteBuffer entries = segment.read(position, count);
             for (int i = 0; i < count && found.size() < limit; i++, position++) {
                 if (ChangeSegment.matches(entries, i, keyspaceTag, storageId)) {

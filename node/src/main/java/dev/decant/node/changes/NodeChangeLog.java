@@ -43,6 +43,7 @@ public final class NodeChangeLog {
     private final Path folder;
     private final long maxEntries;
     private final long entriesASegment;
+    private final RecentStorageIndex index = new RecentStorageIndex();
     private final ByteBuffer buffer = ByteBuffer.allocate(BUFFERED_ENTRIES * ChangeSegment.ENTRY_BYTES);
 
     /** The oldest first. None while the disk refuses a new log. */
@@ -100,6 +101,7 @@ public final class NodeChangeLog {
         int tag = ChangeSegment.tag(keyspace);
         synchronized (this) {
             for (int i = 0; i < changes.size() && !segments.isEmpty(); i++) {
+                index.add(end, changes.get(i).storageId());
                 last().encode(end++, tag, changes.get(i), buffer);
                 if (!buffer.hasRemaining()) {
                     writeOut();
@@ -127,7 +129,7 @@ public final class NodeChangeLog {
             return Optional.empty();
         }
         try {
-            return Optional.of(new ChangeLogReader(keyspace, storageId, limit).read(rest, from.position()));
+            return Optional.of(new ChangeLogReader(index, keyspace, storageId, limit).read(rest, from.position()));
         } catch (IOException e) {
             // A segment that was dropped meanwhile is no damage.
             if (!segmentsFrom(from).isEmpty()) {

@@ -75,6 +75,21 @@ class NodeChangeLogTest {
     }
 
     @Test
+    void aStoragesChangesAreFoundAmongThoseOfOthersAcrossARestart() throws IOException {
+        LoggedChange other = LoggedChange.of("cd".repeat(16), 4, new HashRange(0, 1), Source.LOCAL_WRITE);
+        for (int i = 0; i < 200; i++) {
+            if (i == 100) {
+                log.mark();
+                start(History.UNTOUCHED);
+            }
+            log.append(KEYSPACE, Collections.nCopies(i % 150, other));
+            append(i, i + 1);
+        }
+
+        assertThat(read(Mark.BEGINNING)).contains(changes(0, 200));
+    }
+
+    @Test
     void onlyACleanStopCarriesTheLogOverAReboot() throws IOException {
         Mark mark = log.mark();
         append(0, 10);

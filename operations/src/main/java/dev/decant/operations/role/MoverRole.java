@@ -53,7 +53,8 @@ public final class MoverRole {
         CatalogAccess catalogAccess = CatalogAccess.open(batched, limits, run);
         membership = new MoverMembership(ports, limits, run);
 
-        InvalidationHandshake handshake = new InvalidationHandshake(ports, limits, run, batchingDelay::gather);
+        InvalidationHandshake handshake =
+                new InvalidationHandshake(ports, limits, run, batchingDelay::gather, membership::size);
         ViewChangeAnnouncer announcer = new ViewChangeAnnouncer(handshake, ports.events());
         BackgroundControl background = new BackgroundControl(ports, settings.limits(), settings.site());
         Pacer moves = new Pacer(

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** A mover's side of the leases. One announcement, and one wait, covers every table that asked in the meantime. */
@@ -22,6 +23,8 @@ public final class InvalidationHandshake {
 
     /** A wakeup may be lost, or its server may be new, and the next heartbeat is seconds away. */
     private static final Duration WAKE_AGAIN_AFTER = Duration.ofMillis(100);
+
+    private static final int ANSWERS_A_GATHERING = 32;
 
     /** An announcement on its way. */
     private record Unsent(InvalidationLog.Entry entry, List<CompletableFuture<Void>> waiters) {}
@@ -33,6 +36,7 @@ public final class InvalidationHandshake {
     private final ProtocolLimits limits;
     private final String run;
     private final Supplier<Duration> gathering;
+    private final IntSupplier movers;
     private final ServerRegistry registry;
     private final InvalidationLog invalidations;
     private final PeriodicTask announcing;
@@ -50,7 +54,9 @@ public final class InvalidationHandshake {
     private long trimNextSince;
 
     /** @param gathering how long to let further tables ask, after an announcement */
-    public InvalidationHandshake(Ports ports, ProtocolLimits limits, String run, Supplier<Duration> gathering) {
+    public InvalidationHandshake(
+            Ports ports, ProtocolLimits limits, String run, Supplier<Duration> gathering, IntSupplier movers) {
+        this.movers = movers;
         this.gathering = gathering;
         this.ports = ports;
         this.limits = limits;
@@ -96,8 +102,15 @@ public final class InvalidationHandshake {
             if (!asked.isEmpty()) {
                 announcing.hurry();
             }
-            // Every server answers every announcement, so the more there are, the longer the next one gathers.
-            return Async.sleep(ports.loop(), gathering.get().plusMillis(20 + 2L * servers.size()));
+            // Every server answers every announcement of every mover, so the more there are, the longer the next
+            // gathers.
+            long answers = (long) servers.size() * movers.getAsInt();
+            return Async.sleep(
+                    ports.loop(),
+                    gathering
+                            .get()
+                            .multipliedBy(1 + answers / ANSWERS_A_GATHERING)
+                            .plusMillis(20 + 2L * servers.size()));
         });
     }
 
