@@ -183,6 +183,11 @@ public interface Limits extends ProtocolLimits {
         return Duration.ofSeconds(5);
     }
 
+    /** How often a server reads whether a site has been retired. There are hundreds of servers. */
+    default Duration serversSitePoll() {
+        return Duration.ofSeconds(10);
+    }
+
     default Duration usagePeriod() {
         return Duration.ofSeconds(15);
     }

@@ -38,7 +38,8 @@ public final class PlacementRegistry {
     public PlacementRegistry(Ports ports, Limits limits, List<Placement> configured) {
         this.ports = ports;
         this.limits = limits;
-        this.polling = new PeriodicTask(ports, limits::placementPoll, this::refresh);
+        this.polling =
+                new PeriodicTask(ports, () -> loaded ? limits.placementPoll() : limits.firstRetry(), this::refresh);
         configured.forEach(it -> this.configured.put(it.name(), it));
         known = merge();
     }

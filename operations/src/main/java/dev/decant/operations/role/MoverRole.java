@@ -92,7 +92,7 @@ public final class MoverRole {
         retirementNotices = new PeriodicTask(ports, limits::lately, retirer::tellRetired);
 
         routines.add(membership.routine());
-        routines.add(settings.siteRegistry().routine());
+        routines.add(settings.siteRegistry().routine(limits::lately));
         routines.add(new PeriodicTask(ports, limits::lately, retirer::advance));
         routines.addAll(settings.placements().routines());
         routines.addAll(background.routines());

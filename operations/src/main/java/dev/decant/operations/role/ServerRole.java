@@ -24,6 +24,7 @@ import dev.decant.protocol.lease.ServerLease;
 import dev.decant.protocol.lease.ViewCache;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
+import dev.decant.protocol.support.PeriodicTask;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -37,6 +38,7 @@ public final class ServerRole {
     private final RepairRequests repairs;
     private final TableUsage usage;
     private final SiteRegistry sites;
+    private final PeriodicTask sitePolls;
     private final PlacementRegistry placements;
     private final PlanCommands plans;
     private final BatchCommands batches;
@@ -44,6 +46,7 @@ public final class ServerRole {
     public ServerRole(Ports ports, Settings settings) {
         Limits limits = settings.limits();
         sites = settings.siteRegistry();
+        sitePolls = sites.routine(limits::serversSitePoll);
         String run = HeartbeatTable.newRun(ports, settings.name());
         BatchingDelay batchingDelay = new BatchingDelay(limits::serversBatchDelay);
         CatalogAccess catalogAccess = CatalogAccess.open(BatchingMetadataStore.over(ports, batchingDelay), limits, run);
@@ -71,7 +74,7 @@ public final class ServerRole {
     }
 
     public void start() {
-        sites.routine().start();
+        sitePolls.start();
         placements.routine().start();
         usage.routine().start();
         cache.routine().start();
@@ -84,7 +87,7 @@ public final class ServerRole {
 
     /** Gives up the lease, so that no handshake waits for this server. Requests still under way will fail. */
     public CompletableFuture<Void> stop() {
-        sites.routine().stop();
+        sitePolls.stop();
         placements.routine().stop();
         usage.routine().stop();
         cache.routine().stop();

@@ -8,9 +8,11 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The sites, as one process knows them. One that is behind waits for more sites than it must, which is safe. */
 public final class SiteRegistry {
@@ -20,7 +22,7 @@ public final class SiteRegistry {
 
     private final Ports ports;
     private final ProtocolLimits limits;
-    private final PeriodicTask polling;
+
     private SiteFacts known;
     private List<String> remaining;
     private boolean loaded;
@@ -32,13 +34,13 @@ public final class SiteRegistry {
         }
         this.ports = ports;
         this.limits = limits;
-        this.polling = new PeriodicTask(ports, limits::lately, this::refresh);
+
         this.remaining = List.copyOf(all);
         this.known = new SiteFacts(site, remaining, List.of());
     }
 
-    public PeriodicTask routine() {
-        return polling;
+    public PeriodicTask routine(Supplier<Duration> period) {
+        return new PeriodicTask(ports, () -> loaded ? period.get() : limits.firstRetry(), this::refresh);
     }
 
     public SiteFacts facts() {
@@ -92,7 +94,7 @@ public final class SiteRegistry {
                 .thenAccept(this::learn);
     }
 
-    private CompletableFuture<Void> refresh() {
+    public CompletableFuture<Void> refresh() {
         return MetadataReads.all(ports, FACTS, limits.partitionPageLines())
                 .thenAccept(this::learn)
                 .thenCompose(learnt -> ports.metadata().read(NOTICE, "", 1))

@@ -40,7 +40,10 @@ public record SiteRoutes(ProtocolLoop loop, Settings settings, SiteReports repor
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/sites", Role.READER, call -> list(200));
+        routes.get(
+                "/v1/sites",
+                Role.READER,
+                call -> settings.siteRegistry().refresh().thenCompose(read -> list(200)));
         routes.post("/v1/retirements", Role.OPERATOR, this::retire);
     }
 
