@@ -2,6 +2,7 @@ package dev.decant.mover.purge;
 
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.membership.MoverMembership;
+import dev.decant.mover.pacing.Pacer;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.move.StoragePurger;
 import dev.decant.protocol.port.Event;
@@ -26,10 +27,12 @@ public final class TwoPassPurger implements StoragePurger {
     private final Ports ports;
     private final Settings settings;
     private final MoverMembership membership;
+    private final Pacer pacer;
     private final StorageEraser eraser;
     private final PeriodicTask polls;
 
-    public TwoPassPurger(Ports ports, Settings settings, MoverMembership membership) {
+    public TwoPassPurger(Ports ports, Settings settings, MoverMembership membership, Pacer pacer) {
+        this.pacer = pacer;
         this.ports = ports;
         this.settings = settings;
         this.membership = membership;
@@ -47,9 +50,14 @@ public final class TwoPassPurger implements StoragePurger {
         long due =
                 ports.loop().wallMicros() + settings.limits().secondPurgeAfter().toMillis() * 1000;
         MetadataRow entry = new MetadataRow(HexFormat.of().toHexDigits(due) + storage.id(), 1, encode(storage));
-        return eraser.erase(storage, first)
+        return erase(storage, first)
                 .thenCompose(found -> ports.metadata().write(SECOND_PURGES, List.of(entry)))
                 .thenRun(() -> ports.events().record(Event.STORAGE_PURGED, subject, storage.toString()));
+    }
+
+    /** Each shard costs the nodes about as much as a row that is written. */
+    private CompletableFuture<Boolean> erase(Storage storage, boolean blindly) {
+        return pacer.admit(storage, 0, storage.shards(), 0).thenCompose(admitted -> eraser.erase(storage, blindly));
     }
 
     private CompletableFuture<Void> runDueSecondPurges() {
@@ -66,7 +74,7 @@ public final class TwoPassPurger implements StoragePurger {
         Storage storage = RecordCodec.read(entry.value(), RecordCodec.In::storage);
         boolean gone = !settings.placements().open().contains(storage.placement());
         CompletableFuture<Boolean> found =
-                Safeguard.PURGE_AGAIN.holds() ? eraser.erase(storage, false) : CompletableFuture.completedFuture(false);
+                Safeguard.PURGE_AGAIN.holds() ? erase(storage, false) : CompletableFuture.completedFuture(false);
         return (gone ? found.exceptionally(failure -> false) : found).thenCompose(stragglers -> {
             if (stragglers) {
                 ports.events().record(Event.STRAGGLERS_PURGED, "", storage.toString());

@@ -67,7 +67,8 @@ public final class MoverRole {
         passes = new PassRunner(ports, settings, membership, moves);
         PassRunner handovers = new PassRunner(
                 ports, settings, membership, new Pacer(ports, limits, background, WorkPriority.HANDOVER));
-        TwoPassPurger purge = new TwoPassPurger(batched, settings, membership);
+        TwoPassPurger purge = new TwoPassPurger(
+                batched, settings, membership, new Pacer(ports, limits, background, WorkPriority.COMPACTION));
         StepExecutor steps = new StepExecutor(
                 ports,
                 settings,
