@@ -111,7 +111,7 @@ paths:
       tags: [Documents]
       operationId: executeOps
       summary: Get, put and delete many documents
-      description: At most 1,000 ops and 16 MiB. Not atomic. An invalid op fails alone, and ops on one key apply in order. A put or delete takes a writer. A restore takes an operator, and stores a document with the version that it had, unless its key has a greater one.
+      description: At most 1,000 ops and 16 MiB. Not atomic. An invalid op fails alone, and ops on one key apply in order. A put or delete takes a writer. A restore takes an operator, and stores a document with the version that it had, unless its key has a greater one. While the site has a backlog of writes that the other sites have yet to get, batches of 100 writes or more are slowed, or refused with 429.
       x-role: reader
       requestBody:
         required: true

@@ -1,11 +1,15 @@
 package dev.decant.bulk;
 
 import dev.decant.bulk.BulkNode.ChangePage;
+import dev.decant.bulk.BulkNode.ShardKeys;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.protocol.port.ChangeLog;
+import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.ShardId;
 import dev.decant.protocol.row.Storage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -88,6 +92,32 @@ final class BulkChangeLog implements ChangeLog {
                     reached -> reached.changes(ring.keyspace(), storage.orElse(BulkNode.EVERY_STORAGE), from, limit));
             return known.stream().findAny().map(page -> excerpt(placement, page));
         });
+    }
+
+    @Override
+    public CompletableFuture<Map<ShardId, String>> push(
+            String placement, Map<ShardId, List<Long>> hashes, WorkPriority priority) {
+        List<ShardKeys> shards = new ArrayList<>();
+        hashes.forEach((shard, ofShard) -> {
+            List<Long> sorted = ofShard.stream().sorted().distinct().toList();
+            for (int first = 0; first < sorted.size(); first += ShardKeys.MOST) {
+                shards.add(new ShardKeys(
+                        shard.storage(),
+                        shard.index(),
+                        sorted.subList(first, Math.min(sorted.size(), first + ShardKeys.MOST))));
+            }
+        });
+        return client.callApart(priority, () -> client.ring(placement).push(shards))
+                .handle((reasons, failure) -> {
+                    Map<ShardId, String> failed = new HashMap<>();
+                    if (failure == null) {
+                        reasons.forEach(
+                                (keys, why) -> failed.put(new ShardId(placement, keys.storageId(), keys.shard()), why));
+                    } else {
+                        hashes.keySet().forEach(shard -> failed.put(shard, String.valueOf(failure.getMessage())));
+                    }
+                    return failed;
+                });
     }
 
     private static Excerpt excerpt(String placement, ChangePage page) {

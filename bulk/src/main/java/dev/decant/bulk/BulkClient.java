@@ -44,6 +44,8 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
     private final Map<RpcClient, NodeConnections> connections = new ConcurrentHashMap<>();
     private final Map<BulkRingConfig, RingTopology> rings = new ConcurrentHashMap<>();
     private final ExecutorService calls = RpcThreads.pool(MAX_CALLS, RpcThreads.named("bulk"));
+    private final ExecutorService pushes = RpcThreads.pool(MAX_CALLS / 4, RpcThreads.named("bulk-push"));
+    private final ExecutorService handoverPushes = RpcThreads.pool(MAX_CALLS / 2, RpcThreads.named("bulk-push"));
 
     /** Bounded all the same: each call has at most one thread here for each node that it talks to. */
     private final ExecutorService nodeCalls = Executors.newCachedThreadPool(RpcThreads.named("bulk-node"));
@@ -253,10 +255,19 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
     }
 
     <T> CompletableFuture<T> call(WorkPriority priority, Supplier<T> work) {
+        return call(calls, priority, work);
+    }
+
+    /** A push waits for other sites, and all but a handover also for a hold's end. It must keep no other call waiting. */
+    <T> CompletableFuture<T> callApart(WorkPriority priority, Supplier<T> work) {
+        return call(priority == WorkPriority.HANDOVER ? handoverPushes : pushes, priority, work);
+    }
+
+    private <T> CompletableFuture<T> call(Executor threads, WorkPriority priority, Supplier<T> work) {
         CompletableFuture<T> result = new CompletableFuture<>();
         Consumer<RuntimeException> fail = e -> loop.execute(() -> result.completeExceptionally(forThePort(e)));
         try {
-            calls.execute(() -> {
+            threads.execute(() -> {
                 try {
                     CallPriority.set(priority);
                     T value = work.get();
@@ -280,8 +291,7 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
 
     @Override
     public void close() {
-        calls.shutdownNow();
-        nodeCalls.shutdownNow();
+        List.of(calls, pushes, handoverPushes, nodeCalls).forEach(ExecutorService::shutdownNow);
         dialers.values().forEach(RpcClient::close);
     }
 }

@@ -14,6 +14,8 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import java.util.List;
 import java.util.Optional;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * What one storage node does for servers and movers, and for the other nodes of its site. Every call may be repeated.
@@ -85,7 +87,17 @@ public interface BulkNode {
     @SuppressWarnings("ArrayRecordComponent") // never compared
     record RowDigests(HashRange range, byte[] rows) {}
 
-    record Stamp(Key key, Version version) {}
+    record Stamp(Key key, Version version) {
+        /** The hashes of those wanted keys that are missing from the others, or older there. */
+        public static List<Long> hashesLackingIn(List<Stamp> had, List<Stamp> wanted) {
+            Map<Key, Version> versions = had.stream().collect(Collectors.toMap(Stamp::key, Stamp::version));
+            return wanted.stream()
+                    .filter(it -> !versions.containsKey(it.key) || it.version.compareTo(versions.get(it.key)) > 0)
+                    .map(it -> it.key.hash())
+                    .distinct()
+                    .toList();
+        }
+    }
 
     /** A read got through this many whole ranges, and through the next one up to the hash {@code end}. */
     record ReadPosition(int ranges, long end) {}
@@ -125,6 +137,16 @@ public interface BulkNode {
 
     /** Part of a change log, after which {@code unread} entries remained. */
     record ChangePage(List<LoggedChange> changes, Mark next, long unread) {}
+
+    /** Some hashes of one shard, ascending. */
+    record ShardKeys(String storageId, int shard, List<Long> hashes) {
+        /** They are read in one go, and each may be a document of the largest size. */
+        public static final int MOST = 64;
+
+        public ShardKeys only(List<Long> some) {
+            return new ShardKeys(storageId, shard, some);
+        }
+    }
 
     /** In the place of a storage's id. */
     String EVERY_STORAGE = "";
@@ -184,6 +206,15 @@ public interface BulkNode {
 
     /** One page, or none if the mark is unknown. The contract is {@link dev.decant.protocol.port.ChangeLog}'s. */
     List<ChangePage> changes(String keyspace, String storageId, Mark from, int limit);
+
+    /** Who in this site holds each of the shards. */
+    List<ShardOwners> owners(String keyspace, List<ShardKeys> shards);
+
+    /** For each shard, the versions of this node's rows with those hashes. Refused while a site could take no push. */
+    List<List<Stamp>> versions(String keyspace, List<ShardKeys> shards);
+
+    /** Like {@link #versions}, and a quorum of every other site then has those versions or later ones. */
+    List<List<Stamp>> push(String keyspace, List<ShardKeys> shards);
 
     Disk disk(String keyspace);
 

@@ -2,17 +2,23 @@ package dev.decant.bulk;
 
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import dev.decant.bulk.BulkNode.ShardKeys;
 import dev.decant.bulk.BulkNode.StorageRef;
+import dev.decant.bulk.wire.CallPriority;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.bulk.wire.RpcThreads;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 
@@ -40,6 +46,30 @@ final class RingTopology {
         RangeOwnership layout = nodes.askAny(known(), node -> node.locate(ref, range));
         lastSeen = layout.runs().get(0).holders().replicas();
         return new ReplicaReader(ref, layout, nodes, executor);
+    }
+
+    /** Gives the reason for each shard that failed. Those of different replicas go side by side, and fail apart. */
+    Map<ShardKeys, String> push(List<ShardKeys> shards) {
+        List<ShardOwners> owners = nodes.askAny(known(), node -> node.owners(keyspace, shards));
+        Map<ShardOwners, List<ShardKeys>> byOwners = new HashMap<>();
+        for (int i = 0; i < shards.size(); i++) {
+            byOwners.computeIfAbsent(owners.get(i), first -> new ArrayList<>()).add(shards.get(i));
+        }
+        QuorumPush push = new QuorumPush(nodes, keyspace);
+        Map<ShardKeys, String> failed = new ConcurrentHashMap<>();
+        byOwners.entrySet().stream()
+                .map(group -> CompletableFuture.runAsync(
+                                () -> push.run(group.getKey(), group.getValue()), CallPriority.inheritedBy(executor))
+                        .exceptionally(failure -> {
+                            group.getValue()
+                                    .forEach(shard -> failed.put(
+                                            shard,
+                                            String.valueOf(Async.cause(failure).getMessage())));
+                            return null;
+                        }))
+                .toList()
+                .forEach(CompletableFuture::join);
+        return failed;
     }
 
     List<NodeStatus> status() {

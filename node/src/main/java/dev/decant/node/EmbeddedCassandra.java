@@ -10,7 +10,6 @@ import dev.decant.node.catchup.RunStatus;
 import dev.decant.node.catchup.StaleDiskDetector;
 import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.compaction.Compactor;
-import dev.decant.node.hints.HintPacing;
 import dev.decant.node.integrity.DiskErrorHandler;
 import dev.decant.node.integrity.SSTableVerifier;
 import dev.decant.node.internals.GroupCommit;
@@ -19,6 +18,8 @@ import dev.decant.node.internals.PeerRequests;
 import dev.decant.node.internals.Stages;
 import dev.decant.node.reads.BoundedQueryHandler;
 import dev.decant.node.replication.CrossSiteWrites;
+import dev.decant.node.repair.HintPolicy;
+import dev.decant.node.repair.VersionQuery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -67,6 +68,8 @@ final class EmbeddedCassandra extends CassandraDaemon {
         SSTableVerifier.start(config.dataDir(), errors);
         // Past this count, hints for a site that is cut off would make the node refuse its own site's writes.
         Overrides.liftLimitOnHintsInProgress();
+        HintPolicy.leaveCutsToTheRepair();
+        VersionQuery.startAnswering();
         SpeculativeReads.install();
         BoundedQueryHandler.install();
         return daemon;
@@ -87,7 +90,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
         startRememberingPeersDisks();
         RunStatus.publish(gate);
         RetiredSiteFilter.install();
-        HintPacing.install();
+        HintPolicy.install();
         Overrides.handleDiskErrorsWith(errors);
         super.runStartupChecks();
         if (SystemKeyspace.getLocalHostId() == null) {

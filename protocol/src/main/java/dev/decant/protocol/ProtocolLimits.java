@@ -72,6 +72,15 @@ public interface ProtocolLimits {
         return 8192;
     }
 
+    default int keysPerPush() {
+        return 2048;
+    }
+
+    /** A push spends most of its time on the way to other sites. */
+    default int pushesAtOnce() {
+        return 4;
+    }
+
     /** The keys that one listing gathers before it visits them, so as not to visit them once for each replica. */
     default int rememberedKeys() {
         return 250_000;

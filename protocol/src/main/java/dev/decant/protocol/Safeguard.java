@@ -55,7 +55,7 @@ public enum Safeguard {
     CREATION_CONFIRMS_MIRRORING,
     /** A deletion outranks every order of its table. {@code TableCommands} */
     DELETION_OUTRANKS,
-    /** The repair's cursor passes a key only once every site has it. {@code KeyRepair} */
+    /** The repair's cursor passes a key only once every site has it. {@code LogRepair} */
     SETTLE_BEFORE_CURSOR,
     /** The sites are said to agree only as far as every node's change log has been read. {@code NodeLogCursor} */
     EVERY_LOG,

@@ -7,6 +7,7 @@ import dev.decant.server.api.BackgroundRoutes;
 import dev.decant.server.api.BatchRoutes;
 import dev.decant.server.api.BodyParser;
 import dev.decant.server.api.DocumentRoutes;
+import dev.decant.server.api.ImportThrottle;
 import dev.decant.server.api.MoveRoutes;
 import dev.decant.server.api.NodeRoutes;
 import dev.decant.server.api.OpsRoutes;
@@ -47,7 +48,7 @@ final class ApiServer implements ProcessRole {
                 new BodyParser(loop, Executors.newSingleThreadExecutor(new DefaultThreadFactory("parser", true)));
         return List.of(
                 new DocumentRoutes(role.documents(), parser),
-                new OpsRoutes(loop, role.documents(), parser),
+                new OpsRoutes(loop, role.documents(), parser, new ImportThrottle(loop, role.repairs()::hasBacklog)),
                 new ScanRoutes(role.documents()),
                 new TableRoutes(role.tables()),
                 new MoveRoutes(role.moves()),

@@ -47,7 +47,7 @@ class RollbackTest {
             new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), LIMITS));
 
     @Test
-    void theChangedKeysOfAShardShareAStatementWhereverTheLogsHaveThem() {
+    void theChangedKeysShareTheirCallsWhereverTheLogsHaveThem() {
         ask(server -> server.tables().create("t", "hot", 16, Optional.empty(), "test"));
         MoveRequest request = new MoveRequest(
                 Optional.of("cold"), Optional.of(SHARDS), Order.Terms.retaining(Duration.ofDays(1)), Optional.empty());
@@ -68,7 +68,7 @@ class RollbackTest {
                 ask(server -> server.moves().cancel("t", move, false, "test")).id();
 
         assertThat(ask(server -> server.moves().status("t", rollback)).state()).isEqualTo("promoted");
-        assertThat(settles.size()).isBetween(SHARDS, SHARDS + PAGES);
+        assertThat(settles.size()).isBetween(1, PAGES + 1);
     }
 
     private <T> T ask(Function<ServerRole, CompletableFuture<T>> call) {

@@ -105,18 +105,18 @@ class SettlingTest {
     }
 
     @Test
-    void aMoveCarriesAStrandedWriteWhileItsLoadStillRuns() {
+    void aStrandedWriteDoesNotWaitForItsTablesLoad() {
         create(1);
         world.store()
                 .setFaultInjector(call -> Optional.of(CallOutcome.PARKED).filter(it -> call.verb() == Call.Verb.LOAD));
-        // Too briefly for a mover to notice, so the repair's next round is half a minute away.
+        // Too briefly for a mover to notice.
         world.store().replication().cutOff(WEST, true, true);
         put(0, "key");
         world.runFor(Duration.ofMillis(100));
         world.store().replication().loseHints();
         world.store().replication().cutOff(WEST, false, false);
-        world.runFor(Duration.ofSeconds(5));
         assertThat(isInEast(0, "key")).isFalse();
+        world.runFor(Duration.ofSeconds(5));
 
         startMove();
         world.runFor(Duration.ofSeconds(10));
@@ -124,18 +124,17 @@ class SettlingTest {
     }
 
     @Test
-    void theRepairAfterACutBeginsWithNoBurst() {
+    void theRepairAfterACutOffersNodesThatHaveNoRoomOnlySoMuch() {
         create(1);
-        cutAndLoseHints(() -> IntStream.range(0, 6_000).forEach(key -> put(0, "key" + key)));
+        cutAndLoseHints(() -> IntStream.range(0, 12_000).forEach(key -> put(0, "key" + key)));
+        List<Object> offered = new ArrayList<>();
+        world.store()
+                .setFaultInjector(call -> Optional.of(CallOutcome.PARKED)
+                        .filter(parked -> isPush(call) && offered.addAll(call.payload())));
 
-        long before = count(RepairCounts::keys);
-        for (int seconds = 0; before < 6_000; seconds++) {
-            assertThat(seconds).isLessThan(120);
-            world.runFor(Duration.ofSeconds(1));
-            // 64 at the steady pace, 128 at the urgent one, and a statement of each that has just begun.
-            assertThat(count(RepairCounts::keys) - before).isLessThanOrEqualTo(400);
-            before = count(RepairCounts::keys);
-        }
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(offered).hasSize(BUSY.pushesAtOnce() * BUSY.keysPerPush());
     }
 
     @Test
@@ -149,6 +148,29 @@ class SettlingTest {
 
         world.runFor(Duration.ofSeconds(15));
         assertThat(IntStream.range(0, 20)).allMatch(key -> isInEast(0, "last" + key));
+    }
+
+    @Test
+    void aRepairThatCannotKeepUpSaysSoInItsOwnSiteUntilItHas() {
+        create(1);
+
+        world.store().replication().cutOff(WEST, true, true);
+        IntStream.range(0, 2 * BUSY.pushesAtOnce() * BUSY.keysPerPush()).forEach(key -> put(0, "key" + key));
+        world.runFor(Duration.ofMinutes(2));
+        assertThat(hasBacklog(WEST)).isFalse();
+
+        world.store().setFaultInjector(call -> Optional.of(CallOutcome.PARKED).filter(parked -> isPush(call)));
+        world.store().replication().cutOff(WEST, false, false);
+        world.runFor(Duration.ofSeconds(30));
+        world.store().releaseParked();
+        world.runFor(Duration.ofSeconds(2));
+        assertThat(hasBacklog(WEST)).isTrue();
+        assertThat(hasBacklog(EAST)).isFalse();
+
+        world.store().setFaultInjector(call -> Optional.empty());
+        world.store().releaseParked();
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(hasBacklog(WEST)).isFalse();
     }
 
     @Test
@@ -308,6 +330,14 @@ class SettlingTest {
     private boolean isInEast(int table, String key) {
         return ask(EAST, server -> server.documents().get(TableRef.named("t" + table), Key.of(key)))
                 .isPresent();
+    }
+
+    private static boolean isPush(Call call) {
+        return call.verb() == Call.Verb.SETTLE && !call.payload().isEmpty();
+    }
+
+    private boolean hasBacklog(int site) {
+        return ask(site, server -> server.repairs().hasBacklog());
     }
 
     private Instant agreedUpTo() {

@@ -64,7 +64,7 @@ final class RpcCodec {
     static @Nullable Object read(Type type, ByteBuffer in) throws ReflectiveOperationException {
         if (type == void.class || type == ReusableBuffer.class) {
             return null;
-        } else if (type == long.class) {
+        } else if (type == long.class || type == Long.class) {
             return in.getLong();
         } else if (type == int.class) {
             return in.getInt();

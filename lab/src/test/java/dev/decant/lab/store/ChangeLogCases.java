@@ -7,18 +7,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.lab.faults.DataFolderFaults;
+import dev.decant.lab.load.RetryingCalls;
 import dev.decant.protocol.port.ChangeLog.Change;
 import dev.decant.protocol.port.ChangeLog.Mark;
 import dev.decant.protocol.port.ChangeLog.Source;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.ShardId;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -157,7 +158,7 @@ abstract class ChangeLogCases extends ChangeLogContract {
     }
 
     @Test
-    void settlingRowsThatAllSitesHaveSendsNoDocumentBetweenThem() {
+    void aPushSendsOnlyTheDocumentThatTheOtherSiteLacks() {
         Random random = new Random(1);
         List<Row> documents = IntStream.range(0, 100)
                 .mapToObj(n -> {
@@ -166,20 +167,41 @@ abstract class ChangeLogCases extends ChangeLogContract {
                     return Row.document(Key.of("key-" + n), new Version(1, n), document);
                 })
                 .toList();
-        List<Long> hashes = documents.stream().map(row -> row.key().hash()).toList();
-        Storage origin = Samples.storage("hot", 1);
-        write(0, origin, documents);
-        ShardId shard = new ShardId("hot", origin.id(), 0);
-        store.call(0, ports -> ports.rows().settle(shard, hashes));
+        Storage target = Samples.storage("hot", 1);
+        write(0, target, documents);
+        assertThat(push(target, documents)).isEmpty();
 
         // The least of several, since the first write may still be on its way to a third replica.
         LongStream sent = LongStream.range(0, 5).map(again -> {
+            Storage origin = Samples.storage("hot", 1);
+            Row later = Row.document(documents.get(0).key(), new Version(2 + again, 0), new byte[1]);
+            write(0, origin, List.of(later));
+            load(origin, target);
             long before = cluster.crossSiteBytes();
-            store.call(0, ports -> ports.rows().settle(shard, hashes));
+            assertThat(push(target, documents)).isEmpty();
             return cluster.crossSiteBytes() - before;
         });
 
         assertThat(sent.min().orElseThrow()).isLessThan(documents.size() * DOCUMENT_BYTES / 10);
+    }
+
+    /** Whichever replica pushes first, and whichever two are asked. */
+    @Test
+    void aPushCarriesTheRowsThatOneReplicaLacks() throws IOException {
+        Storage origin = Samples.storage("hot", 1);
+        write(0, origin, rows);
+        stop(a);
+        // A load leaves no hints, and its writer forgets it when killed.
+        load(origin, storage);
+        cluster.kill(b.name());
+        cluster.kill(c.name());
+        start(a, b, c);
+
+        rows.forEach(row -> assertThat(RetryingCalls.await(
+                        Duration.ofMinutes(1), () -> push(storage, List.of(row)).isEmpty()))
+                .isTrue());
+
+        store.whileCut(() -> assertThat(Samples.scan(store, 1, storage)).containsExactlyInAnyOrderElementsOf(rows));
     }
 
     private List<Change> changesOf(ClusterProcess node, Map<String, Mark> marks) {

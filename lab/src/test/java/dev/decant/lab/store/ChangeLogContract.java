@@ -9,6 +9,7 @@ import dev.decant.protocol.port.ChangeLog.Change;
 import dev.decant.protocol.port.ChangeLog.Excerpt;
 import dev.decant.protocol.port.ChangeLog.Mark;
 import dev.decant.protocol.port.ChangeLog.Source;
+import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.ShardId;
@@ -18,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** What {@link ChangeLog} promises, of any store. */
@@ -116,6 +117,37 @@ abstract class ChangeLogContract {
 
         assertCoveredByAQuorum(1, there, loaded);
         subject.whileCut(() -> assertThat(Samples.scan(subject, 1, storage)).containsAll(loaded));
+    }
+
+    /** A load reaches no other site by itself. */
+    @Test
+    void aPushBringsTheOtherSiteWhatItLacksAndKeepsWhatIsLaterThere() {
+        Storage origin = storage("cold", 2);
+        write(0, origin, List.of(row("older there", 2, 1), row("later there", 2, 1), row("same", 1, 1)));
+        write(0, origin, rows);
+        write(1, storage, List.of(row("older there", 1, 1), row("later there", 3, 1), row("same", 1, 1)));
+        load(origin, storage);
+        List<Row> here = Samples.scan(subject, 0, storage);
+        Map<String, Mark> there = marks(1);
+
+        assertThat(push(storage, here)).isEmpty();
+
+        assertThat(changes(1, there, Optional.of(storage.id())))
+                .filteredOn(change -> rows.stream().anyMatch(row -> covers(List.of(change), row)))
+                .isNotEmpty()
+                .allMatch(change -> change.source() == Source.REMOTE_WRITE);
+        subject.whileCut(() -> assertThat(Samples.scan(subject, 1, storage))
+                .containsAll(here.stream()
+                        .filter(row -> !row.key().text().equals("later there"))
+                        .toList())
+                .contains(row("later there", 3, 1)));
+    }
+
+    @Test
+    void aPushAcrossACutNamesEveryShardAsFailed() {
+        write(0, storage, rows);
+
+        subject.whileCut(() -> assertThat(push(storage, rows)).hasSize(storage.shards()));
     }
 
     @Test
@@ -230,12 +262,13 @@ abstract class ChangeLogContract {
     }
 
     private void settle(List<Row> wanted) {
-        IntStream.range(0, storage.shards()).forEach(shard -> {
-            List<Long> hashes = wanted.stream()
-                    .map(row -> row.key().hash())
-                    .filter(hash -> storage.shardOf(hash) == shard)
-                    .toList();
-            subject.call(0, ports -> ports.rows().settle(new ShardId("hot", storage.id(), shard), hashes));
-        });
+        assertThat(push(storage, wanted)).isEmpty();
+    }
+
+    Map<ShardId, String> push(Storage of, List<Row> wanted) {
+        Map<ShardId, List<Long>> hashes = wanted.stream()
+                .map(row -> row.key().hash())
+                .collect(Collectors.groupingBy(hash -> ShardId.of(of, hash)));
+        return subject.call(0, ports -> ports.changeLog().push("hot", hashes, WorkPriority.REPAIR));
     }
 }

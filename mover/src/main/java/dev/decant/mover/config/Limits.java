@@ -199,12 +199,12 @@ public interface Limits extends ProtocolLimits {
     }
 
     default long urgentRepairBytesPerSecond() {
-        return 16 << 20;
+        return 4 << 20;
     }
 
-    /** How often the change logs are followed. In a longer round more keys share a statement, and more are repeats. */
+    /** How often the change logs are followed. A move settles what has come since, and rows are still in memory. */
     default Duration repairRound() {
-        return Duration.ofSeconds(60);
+        return Duration.ofSeconds(10);
     }
 
     /** A write is in three logs, and each mover that reads one of them settles it. So few movers share a ring. */

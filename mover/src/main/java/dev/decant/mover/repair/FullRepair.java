@@ -10,7 +10,6 @@ import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
-import dev.decant.protocol.support.ConcurrencyLimiter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,17 +24,17 @@ final class FullRepair {
     /** A table of more is large, and pays by its bytes. */
     private static final int MOST_SHARDS_PAID = 256;
 
+    /** Small tables cost statements rather than bytes. */
+    private static final long BYTES_PER_STATEMENT = 4 << 10;
+
     private final RepairContext context;
-    private final Pacer pace;
+    private final Pacer pacer;
     private final PassRunner passes;
 
-    /** One table in the pace's queue at a time, so that changed keys get most of the rate. */
-    private final ConcurrencyLimiter paying = new ConcurrencyLimiter(() -> 1);
-
-    FullRepair(RepairContext context, Pacer pace) {
+    FullRepair(RepairContext context, Pacer pacer) {
         this.context = context;
-        this.pace = pace;
-        this.passes = new PassRunner(context.ports(), context.settings(), context.membership(), pace);
+        this.pacer = pacer;
+        this.passes = new PassRunner(context.ports(), context.settings(), context.membership(), pacer);
     }
 
     /**
@@ -122,7 +121,7 @@ final class FullRepair {
     }
 
     private CompletableFuture<Void> payFor(int statements) {
-        return paying.pass(() -> pace.awaitTurn(statements * RepairContext.BYTES_PER_STATEMENT));
+        return pacer.awaitTurn(statements * BYTES_PER_STATEMENT);
     }
 
     private static RangePass pass(String id, TableFacts facts, Storage storage, HashRange range) {

@@ -132,13 +132,12 @@ final class NodeLogCursor {
                 .orElse(new Progress(position, endedMicros, Optional.empty(), Optional.empty()));
     }
 
-    /** @param failure why keys are pending */
-    Progress progress(String site, Optional<String> failure) {
+    /** @param obstacle why keys are pending */
+    Progress progress(String site, Optional<String> obstacle) {
         String who = "node " + node + " in " + site;
         Optional<String> waitingFor = isSilent
                 ? Optional.of(who + ", whose change log does not answer")
-                : failure.map(reason -> "the other sites to take the writes of " + site + ": " + reason)
-                        .or(() -> gap.map(it -> "a full repair of " + who + ", whose change log has a gap"));
+                : obstacle.or(() -> gap.map(it -> "a full repair of " + who + ", whose change log has a gap"));
         return new Progress(settled.cursor(), settled.agreedMicros(), settled.gap(), waitingFor);
     }
 }

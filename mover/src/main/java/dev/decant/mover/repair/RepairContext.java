@@ -8,9 +8,6 @@ import dev.decant.protocol.port.Ports;
 
 /** What the parts of one mover's repairs share. */
 record RepairContext(Ports ports, Settings settings, Catalog catalog, MoverMembership membership, RepairCounts counts) {
-    /** A pace counts bytes, and would let any number of small statements through, though each is a read on many nodes. */
-    static final long BYTES_PER_STATEMENT = 4 << 10;
-
     Limits limits() {
         return settings.limits();
     }

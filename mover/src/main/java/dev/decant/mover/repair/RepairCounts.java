@@ -3,24 +3,14 @@ package dev.decant.mover.repair;
 /** What one mover's continuous repair has done, for metrics. */
 public final class RepairCounts {
     long keys;
-    long statements;
-    long bytes;
+
     long gapRepairs;
     long periodicRepairs;
     long fullRepairBytes;
 
-    /** Changed keys that were read in every site. */
+    /** Changed keys that were pushed to every site. */
     public long keys() {
         return keys;
-    }
-
-    public long statements() {
-        return statements;
-    }
-
-    /** Of those keys' rows. Only their digests cross between sites that agree. */
-    public long bytes() {
-        return bytes;
     }
 
     /** Full repairs that were begun or resumed because a change log had a gap. */

@@ -137,6 +137,14 @@ public final class RepairRequests {
                 .thenApply(all -> RepairWatermark.ofAll(all.values().stream()));
     }
 
+    /** Whether this site's writes, to any placement, are far ahead of their repair. */
+    public CompletableFuture<Boolean> hasBacklog() {
+        return RepairWatermark.load(ports, settings, List.of(settings.site()))
+                .thenApply(parts -> parts.values().stream()
+                        .flatMap(part -> part.waitingFor().stream())
+                        .anyMatch(reason -> reason.contains(RepairWatermark.BACKLOG)));
+    }
+
     static MetadataRow lineOf(Open repair, State state) {
         return new MetadataRow(
                 repair.id(),

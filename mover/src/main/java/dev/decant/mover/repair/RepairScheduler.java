@@ -4,7 +4,6 @@ import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.membership.MoverMembership;
 import dev.decant.mover.pacing.BackgroundControl;
-import dev.decant.mover.pacing.Pace;
 import dev.decant.mover.pacing.Pacer;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.port.MetadataPartition;
@@ -31,7 +30,6 @@ public final class RepairScheduler {
     private final RepairContext context;
     private final Ports ports;
     private final Settings settings;
-    private final Pace urgentPace;
     private final FullRepair slow;
     private final FullRepair urgent;
     private final RequestedRepairRunner requested;
@@ -49,8 +47,6 @@ public final class RepairScheduler {
         this.context = new RepairContext(ports, settings, catalog, membership, new RepairCounts());
         this.ports = ports;
         this.settings = settings;
-        this.urgentPace =
-                new Pace(ports.loop(), 16, () -> background.isHeld() ? 0 : limits.urgentRepairBytesPerSecond());
         this.slow = new FullRepair(
                 context,
                 new Pacer(
@@ -131,9 +127,7 @@ public final class RepairScheduler {
         return Async.bestEffort(ports.changeLog().nodes(placement).thenAccept(nodes -> {
             for (int first = 0; first < nodes.size(); first += most) {
                 List<String> some = List.copyOf(nodes.subList(first, Math.min(nodes.size(), first + most)));
-                all.put(
-                        "logs of " + placement + " " + some,
-                        () -> new LogRepair(context, placement, some, urgentPace, urgent));
+                all.put("logs of " + placement + " " + some, () -> new LogRepair(context, placement, some, urgent));
             }
         }));
     }

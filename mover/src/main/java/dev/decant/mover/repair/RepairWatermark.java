@@ -27,6 +27,9 @@ public record RepairWatermark(long micros, Optional<String> waitingFor) {
     public static final MetadataPartition PARTITION = MetadataPartition.everywhere("site-agreement");
     public static final RepairWatermark UNKNOWN = new RepairWatermark(0, Optional.empty());
 
+    /** Servers slow imports while their site's reason has these words, so they are part of the format. */
+    static final String BACKLOG = "a backlog of writes";
+
     public Optional<Instant> upTo() {
         return micros == 0 ? Optional.empty() : Optional.of(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
     }

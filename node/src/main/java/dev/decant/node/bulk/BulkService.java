@@ -4,6 +4,7 @@ import dev.decant.bulk.BulkNode;
 import dev.decant.bulk.NodeConnections;
 import dev.decant.bulk.NodeStatus;
 import dev.decant.bulk.RangeOwnership;
+import dev.decant.bulk.ShardOwners;
 import dev.decant.bulk.wire.CallPriority;
 import dev.decant.bulk.wire.ReusableBuffer;
 import dev.decant.bulk.wire.RpcAddress;
@@ -11,6 +12,7 @@ import dev.decant.bulk.wire.RpcClient;
 import dev.decant.bulk.wire.RpcCredentials;
 import dev.decant.bulk.wire.RpcServer;
 import dev.decant.node.admission.BackgroundBudget;
+import dev.decant.node.repair.RowPusher;
 import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.BulkTransfer.Disk;
 import dev.decant.protocol.port.BulkTransfer.Footprint;
@@ -24,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.config.EncryptionOptions;
@@ -191,6 +194,33 @@ public final class BulkService implements BulkNode {
     public List<ChangePage> changes(String keyspace, String storageId, Mark from, int limit) {
         return changes.read(RowTable.of(keyspace).store(), storageId, from, limit).stream()
                 .toList();
+    }
+
+    @Override
+    public List<ShardOwners> owners(String keyspace, List<ShardKeys> shards) {
+        RowTable table = RowTable.of(keyspace);
+        return shards.stream()
+                .map(shard -> site.holders(table, table.partition(shard).getToken()))
+                .toList();
+    }
+
+    @Override
+    public List<List<Stamp>> versions(String keyspace, List<ShardKeys> shards) {
+        return asReplica(keyspace, shards, pusher -> pusher.versions(shards));
+    }
+
+    @Override
+    public List<List<Stamp>> push(String keyspace, List<ShardKeys> shards) {
+        return asReplica(keyspace, shards, pusher -> pusher.push(shards));
+    }
+
+    private <T> T asReplica(String keyspace, List<ShardKeys> shards, Function<RowPusher, T> work) {
+        T answer = work.apply(new RowPusher(RowTable.of(keyspace), CallPriority.current()));
+        // Afterwards, since a node drops a shard's rows only once it knows that it no longer holds the shard.
+        if (!owners(keyspace, shards).stream().allMatch(it -> it.replicas().contains(site.self()))) {
+            throw new Unavailable("it is not a replica of all the shards that it was asked about");
+        }
+        return answer;
     }
 
     @Override

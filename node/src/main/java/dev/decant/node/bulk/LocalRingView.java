@@ -93,7 +93,7 @@ record LocalRingView(int port) {
                 .endpoints());
     }
 
-    private ShardOwners holders(RowTable table, Token token) {
+    ShardOwners holders(RowTable table, Token token) {
         Keyspace keyspace = table.store().keyspace;
         // Read first: a node that joins between the two reads then shows in both, never in neither.
         List<RpcAddress> joining = addresses(StorageService.instance

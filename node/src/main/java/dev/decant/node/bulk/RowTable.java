@@ -1,6 +1,7 @@
 package dev.decant.node.bulk;
 
 import dev.decant.bulk.BulkNode.Option;
+import dev.decant.bulk.BulkNode.ShardKeys;
 import dev.decant.bulk.LoggedChange;
 import dev.decant.bulk.RangeLists;
 import dev.decant.node.admission.BackgroundBudget;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.apache.cassandra.db.Clustering;
 import org.apache.cassandra.db.ClusteringBound;
 import org.apache.cassandra.db.ClusteringPrefix;
@@ -24,6 +26,7 @@ import org.apache.cassandra.db.LivenessInfo;
 import org.apache.cassandra.db.ReadExecutionController;
 import org.apache.cassandra.db.SinglePartitionReadCommand;
 import org.apache.cassandra.db.Slice;
+import org.apache.cassandra.db.Slices;
 import org.apache.cassandra.db.marshal.ByteBufferAccessor;
 import org.apache.cassandra.db.marshal.CompositeType;
 import org.apache.cassandra.db.partitions.PartitionUpdate;
@@ -38,6 +41,8 @@ import org.apache.cassandra.schema.CompressionParams;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.utils.ByteBufferUtil;
 import org.apache.cassandra.utils.FBUtilities;
+import org.apache.cassandra.utils.JVMStabilityInspector;
+import org.apache.cassandra.io.sstable.CorruptSSTableException;
 import org.apache.cassandra.utils.btree.BTree;
 
 /** A placement's table on this node: {@code (storage, shard), hash, key -> cell}. Only this class knows the columns. */
@@ -50,7 +55,7 @@ public record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
 
     /** Is shown rows in order. The buffers are good only during the call. */
     @FunctionalInterface
-    interface Visitor {
+    public interface Visitor {
         void row(long hash, ByteBuffer key, long micros, ByteBuffer cell);
 
         default boolean hasEnough() {
@@ -66,7 +71,7 @@ public record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
         return new RowTable(store, store.metadata().getColumn(ByteBufferUtil.bytes("cell")));
     }
 
-    static boolean isOne(TableMetadata table) {
+    public static boolean isOne(TableMetadata table) {
         return table.name.equals(NAME)
                 && table.partitionKeyColumns().size() == 2
                 && table.clusteringColumns().size() == 2;
@@ -118,7 +123,15 @@ public record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
     }
 
     public DecoratedKey partition(Storage storage, int shard) {
-        ByteBuffer id = ByteBuffer.wrap(HexFormat.of().parseHex(storage.id()));
+        return partition(storage.id(), shard);
+    }
+
+    public DecoratedKey partition(ShardKeys keys) {
+        return partition(keys.storageId(), keys.shard());
+    }
+
+    private DecoratedKey partition(String storageId, int shard) {
+        ByteBuffer id = ByteBuffer.wrap(HexFormat.of().parseHex(storageId));
         return store.decorateKey(CompositeType.build(ByteBufferAccessor.instance, id, ByteBufferUtil.bytes(shard)));
     }
 
@@ -172,12 +185,28 @@ public record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
         return range.to();
     }
 
+    /** Shows the visitor the rows with these hashes, in one read. */
+    public void lookUp(ShardKeys keys, Visitor visitor) {
+        Slices.Builder slices = new Slices.Builder(store.getComparator());
+        keys.hashes().forEach(hash -> slices.add(slice(new HashRange(hash, hash + 1))));
+        read(partition(keys), slices.build(), Long.MAX_VALUE, visitor);
+    }
+
     private long read(DecoratedKey partition, HashRange range, Visitor visitor) {
-        Slice slice = Slice.make(
+        return read(partition, Slices.with(store.getComparator(), slice(range)), BackgroundBudget.PIECE_BYTES, visitor)
+                .orElse(range.to());
+    }
+
+    private Slice slice(HashRange range) {
+        return Slice.make(
                 ClusteringBound.create(store.getComparator(), true, true, range.from()),
                 ClusteringBound.create(store.getComparator(), false, false, range.to()));
+    }
+
+    /** Gives the hash at which it stopped, if that was before the end. */
+    private OptionalLong read(DecoratedKey partition, Slices slices, long mostBytes, Visitor visitor) {
         SinglePartitionReadCommand command =
-                SinglePartitionReadCommand.create(store.metadata(), FBUtilities.nowInSeconds(), partition, slice);
+                SinglePartitionReadCommand.create(store.metadata(), FBUtilities.nowInSeconds(), partition, slices);
         try (ReadExecutionController controller = command.executionController();
                 UnfilteredRowIterator rows = command.queryMemtableAndDisk(store, controller)) {
             long previous = -1;
@@ -194,15 +223,18 @@ public record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
                     continue;
                 }
                 long hash = hash(row.clustering());
-                if (hash != previous && (bytes >= BackgroundBudget.PIECE_BYTES || visitor.hasEnough())) {
-                    return hash;
+                if (hash != previous && (bytes >= mostBytes || visitor.hasEnough())) {
+                    return OptionalLong.of(hash);
                 }
                 visitor.row(hash, row.clustering().bufferAt(1), cell.timestamp(), cell.buffer());
                 previous = hash;
                 bytes += cell.valueSize();
             }
+        } catch (CorruptSSTableException damage) {
+            JVMStabilityInspector.inspectThrowable(damage);
+            throw damage;
         }
-        return range.to();
+        return OptionalLong.empty();
     }
 
     private static <V> long hash(ClusteringPrefix<V> clustering) {

@@ -13,6 +13,7 @@ import org.apache.cassandra.db.SinglePartitionReadCommand;
 import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.exceptions.RequestFailureReason;
 import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.net.ConnectionType;
 import org.apache.cassandra.net.Message;
 import org.apache.cassandra.net.MessagingService;
 import org.apache.cassandra.net.NoPayload;
@@ -24,6 +25,7 @@ import org.apache.cassandra.schema.SchemaPushVerbHandler;
 import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.utils.ByteBufferUtil;
 import org.apache.cassandra.utils.FBUtilities;
+import org.jspecify.annotations.Nullable;
 
 /** Questions to another node of the ring. No answer in time counts as no. */
 public final class PeerRequests {
@@ -64,24 +66,34 @@ public final class PeerRequests {
                 }));
     }
 
+    private static CompletableFuture<Optional<Message<?>>> ask(InetAddressAndPort peer, Message<?> question) {
+        return ask(peer, question, null);
+    }
+
     /** Empty if no answer comes in time. */
-    static CompletableFuture<Optional<Message<?>>> ask(InetAddressAndPort peer, Message<?> question) {
+    static CompletableFuture<Optional<Message<?>>> ask(
+            InetAddressAndPort peer, Message<?> question, @Nullable ConnectionType connection) {
         // Cassandra's stop waits, for up to a minute, for a moment at which no question is open.
         if (StorageService.instance.isShutdown()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         CompletableFuture<Optional<Message<?>>> result = new CompletableFuture<>();
-        MessagingService.instance().sendWithCallback(question, peer, new RequestCallbackWithFailure<Object>() {
-            @Override
-            public void onResponse(Message<Object> answer) {
-                result.complete(Optional.of(answer));
-            }
+        MessagingService.instance()
+                .sendWithCallback(
+                        question,
+                        peer,
+                        new RequestCallbackWithFailure<Object>() {
+                            @Override
+                            public void onResponse(Message<Object> answer) {
+                                result.complete(Optional.of(answer));
+                            }
 
-            @Override
-            public void onFailure(InetAddressAndPort from, RequestFailureReason reason) {
-                result.complete(Optional.empty());
-            }
-        });
+                            @Override
+                            public void onFailure(InetAddressAndPort from, RequestFailureReason reason) {
+                                result.complete(Optional.empty());
+                            }
+                        },
+                        connection);
         return result;
     }
 }

@@ -18,8 +18,8 @@ import java.util.function.Function;
 /**
  * How far the repair has followed each of this site's change logs. Moves start from here to compare the sites.
  *
- * <p>A cursor says: for each local write that the node took before this mark, the key was afterwards read at a quorum
- * of every site. A write's last replica logs it no sooner than it is on a quorum, so an acknowledged write is in every
+ * <p>A cursor says: for each local write that the node took before this mark, the key was afterwards pushed to
+ * every site. A write's last replica logs it no sooner than it is on a quorum, so an acknowledged write is in every
  * site once it is behind the cursors of all its replicas. That stays true, so any cursor that was ever stored is safe.
  * It says nothing of a storage that had not yet been live when it took the write, nor of one that is being purged.
  */

@@ -1,5 +1,8 @@
 package dev.decant.protocol.move;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import dev.decant.protocol.ProcessIdentity;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.Safeguard;
@@ -11,12 +14,15 @@ import dev.decant.protocol.move.BaselineStore.Baseline;
 import dev.decant.protocol.port.ChangeLog.Source;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.ShardId;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
-import dev.decant.protocol.support.PeriodicTask;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -123,7 +129,7 @@ final class MirrorSynchronizer {
     /** The marks come after the load, or all that it loaded would count as changed. */
     private CompletableFuture<Baseline> loadAndMark(Storage from, Optional<Baseline> wayHere) {
         CompletableFuture<CopyTotals> loaded = task.order().rank().made(to)
-                ? settlingMeanwhile(from, load(from))
+                ? load(from)
                 : CompletableFuture.completedFuture(wayHere.map(Baseline::tally).orElse(CopyTotals.NONE));
         return loaded.thenCompose(tally -> {
             ChangeReader source = readerOf(from, tally);
@@ -145,40 +151,6 @@ final class MirrorSynchronizer {
         // These writes reach every site, so each site copies only its share.
         List<String> sites = settings.sites();
         return run(label, RangePass.Kind.COPY, from, HashRange.slice(sites.indexOf(settings.site()), sites.size()));
-    }
-
-    /**
-     * Writes that only this site has should not wait for a long load, nor for the repair's next round. Nothing rests on
-     * this: the verification settles them again, and also what the logs cannot list.
-     */
-    private CompletableFuture<CopyTotals> settlingMeanwhile(Storage from, CompletableFuture<CopyTotals> load) {
-        if (settings.sites().size() > 1) {
-            Async.sleep(ports.loop(), limits.lately()).thenRun(() -> {
-                if (!load.isDone() && task.isWanted()) {
-                    settleListed(from).exceptionally(failure -> {
-                        PeriodicTask.reportIfBug(ports, task.subject(), failure);
-                        settlingMeanwhile(from, load);
-                        return null;
-                    });
-                }
-            });
-        }
-        return load;
-    }
-
-    private CompletableFuture<?> settleListed(Storage storage) {
-        ChangeReader reader = readerOf(storage, CopyTotals.NONE);
-        return reader.repairCursors()
-                .thenCompose(cursors -> reader.mark()
-                        .thenCompose(until -> reader.list(
-                                cursors,
-                                until,
-                                Source.LOCAL_WRITE::equals,
-                                // Full pages are a backlog, which would be read twice. The repair takes its newest keys
-                                // first.
-                                hashes -> hashes.size() < limits.pageChanges()
-                                        ? copier.settle(storage, hashes)
-                                        : Async.done())));
     }
 
     /** The verification skips shards that it has no marks for, and then proves nothing about the way back. */
@@ -262,7 +234,9 @@ final class MirrorSynchronizer {
         return visit(
                         round,
                         source -> source == Source.LOCAL_WRITE,
-                        hashes -> copier.settle(storage, hashes),
+                        hashes -> ports.changeLog().covers(storage.placement())
+                                ? push(storage, hashes, round.isLast ? WorkPriority.HANDOVER : WorkPriority.REPAIR)
+                                : copier.settle(storage, hashes),
                         range -> run(round.labelOf(range), RangePass.Kind.SETTLE, storage, range))
                 .handle((settled, failure) -> {
                     task.mayWaitFor(copier::obstacle);
@@ -274,6 +248,22 @@ final class MirrorSynchronizer {
                             ? new Unavailable(what + " (" + cause.getMessage() + ")")
                             : new CompletionException(cause);
                 });
+    }
+
+    private CompletableFuture<Void> push(Storage storage, List<Long> hashes, WorkPriority priority) {
+        List<Map<ShardId, List<Long>>> pushes = new ArrayList<>();
+        for (int first = 0; first < hashes.size(); first += limits.keysPerPush()) {
+            pushes.add(hashes.subList(first, Math.min(hashes.size(), first + limits.keysPerPush())).stream()
+                    .collect(groupingBy(hash -> ShardId.of(storage, hash), LinkedHashMap::new, toList())));
+        }
+        return Async.forEach(
+                pushes,
+                limits.pushesAtOnce(),
+                keys -> ports.changeLog()
+                        .push(storage.placement(), keys, priority)
+                        .thenAccept(failed -> failed.values().forEach(why -> {
+                            throw new Unavailable(why);
+                        })));
     }
 
     private CompletableFuture<Void> visit(

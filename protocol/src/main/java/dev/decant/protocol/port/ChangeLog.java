@@ -61,4 +61,14 @@ public interface ChangeLog {
      */
     CompletableFuture<Optional<Excerpt>> read(
             String placement, String node, Optional<String> storage, Mark from, int limit);
+
+    /**
+     * Gives every other site's quorum the rows with these hashes that this site's quorum had at the call, unless it has
+     * them or later versions. Only rows that a site lacks cross to it, and nothing comes back. The nodes do it within
+     * their budgets for background work, so it may take long.
+     *
+     * @return the reason for each shard for which that may not have happened. The future itself never fails
+     */
+    CompletableFuture<Map<ShardId, String>> push(
+            String placement, Map<ShardId, List<Long>> hashes, WorkPriority priority);
 }

@@ -8,10 +8,10 @@ public enum WorkPriority implements Coded {
     OVERDUE(1),
     /** For a table that clients write to two storages. It alone goes on during a hold. */
     HANDOVER(2),
-    /** Compacting, and giving back the space of purged storages. */
-    COMPACTION(3),
     /** Hints, and the repair of what changed. */
     REPAIR(4),
+    /** Compacting, and giving back the space of purged storages. */
+    COMPACTION(3),
     /** Comparing a target that is full. The longer that waits, the more of clients' writes must be carried one by one. */
     VERIFY(7),
     /** Filling a move's target. */

@@ -35,6 +35,10 @@ record BatchOp(Kind kind, TableRef table, Key key, RawJson document, Version ver
         RESTORE
     }
 
+    boolean isWrite() {
+        return problem == null && kind != Kind.GET;
+    }
+
     /** Throws only for what spoils the whole batch. Touches nothing of the loop's, so any thread may call it. */
     static List<BatchOp> parseAll(ApiCall call) {
         return InputValidation.orInvalid(

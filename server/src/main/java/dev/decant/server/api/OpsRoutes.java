@@ -11,7 +11,8 @@ import dev.decant.server.http.Routes;
 import java.util.concurrent.CompletableFuture;
 
 /** {@code POST /v1/batch}: many gets, puts and deletes in one request. */
-public record OpsRoutes(ProtocolLoop loop, Documents documents, BodyParser parser) implements RouteGroup {
+public record OpsRoutes(ProtocolLoop loop, Documents documents, BodyParser parser, ImportThrottle imports)
+        implements RouteGroup {
     private static final int BODY_BYTES = 16 << 20;
 
     @Override
@@ -25,6 +26,8 @@ public record OpsRoutes(ProtocolLoop loop, Documents documents, BodyParser parse
 
     private CompletableFuture<Reply> batch(ApiCall call) {
         return parser.parse(call.body(), body -> BatchOp.parseAll(call))
-                .thenCompose(ops -> new BatchOpExecutor(loop, documents, call, ops).run());
+                .thenCompose(ops -> imports.admit(
+                                ops.stream().filter(BatchOp::isWrite).count())
+                        .thenCompose(admitted -> new BatchOpExecutor(loop, documents, call, ops).run()));
     }
 }

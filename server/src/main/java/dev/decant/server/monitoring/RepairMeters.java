@@ -13,9 +13,7 @@ public final class RepairMeters {
     public static void register(RepairCounts counts, MeterRegistry meters) {
         String full = "Full repairs that this mover began or took over";
         List.of(
-                        counter(counts, "keys", "Changed keys that were read in every site", RepairCounts::keys),
-                        counter(counts, "statements", "The statements that read those keys", RepairCounts::statements),
-                        counter(counts, "bytes", "The size of those keys' rows", RepairCounts::bytes),
+                        counter(counts, "keys", "Changed keys that were pushed to every site", RepairCounts::keys),
                         counter(counts, "full.passes", full, RepairCounts::gapRepairs)
                                 .tag("cause", "gap"),
                         counter(counts, "full.passes", full, RepairCounts::periodicRepairs)

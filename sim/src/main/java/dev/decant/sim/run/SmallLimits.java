@@ -74,6 +74,11 @@ record SmallLimits(
     }
 
     @Override
+    public int keysPerPush() {
+        return pageRows;
+    }
+
+    @Override
     public int rememberedKeys() {
         return 2 * pageRows;
     }

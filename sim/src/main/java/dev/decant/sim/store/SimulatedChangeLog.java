@@ -1,9 +1,13 @@
 package dev.decant.sim.store;
 
 import dev.decant.protocol.port.ChangeLog;
+import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.ShardId;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
 import dev.decant.sim.store.Call.Verb;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,6 +61,37 @@ record SimulatedChangeLog(StoreConnection session) implements ChangeLog {
                 && storage.map(shard.storage()::equals).orElse(true);
         return ask(
                 Verb.CHANGES, placement, node, (logs, number) -> logs.read(session.site, number, wanted, from, limit));
+    }
+
+    /** Each storage's keys fare by themselves, as those of each set of replicas do. */
+    @Override
+    public CompletableFuture<Map<ShardId, String>> push(
+            String placement, Map<ShardId, List<Long>> hashes, WorkPriority priority) {
+        Map<Storage, List<ShardId>> shards = new LinkedHashMap<>();
+        hashes.forEach((shard, ofShard) -> {
+            Storage storage = session.store.storageOf(shard);
+            if (!covers(placement)
+                    || ofShard.stream()
+                            .anyMatch(hash -> !ShardId.of(storage, hash).equals(shard))) {
+                throw new IllegalArgumentException("cannot push " + ofShard + " of " + shard);
+            }
+            shards.computeIfAbsent(storage, first -> new ArrayList<>()).add(shard);
+        });
+        Map<ShardId, String> failed = new LinkedHashMap<>();
+        return Async.map(
+                        List.copyOf(shards.entrySet()),
+                        some -> session.push(
+                                        some.getKey(),
+                                        some.getValue().stream()
+                                                .map(hashes::get)
+                                                .flatMap(List::stream)
+                                                .toList())
+                                .exceptionally(failure -> {
+                                    some.getValue()
+                                            .forEach(shard -> failed.put(shard, String.valueOf(failure.getMessage())));
+                                    return null;
+                                }))
+                .thenApply(ended -> failed);
     }
 
     private <T> CompletableFuture<T> ask(

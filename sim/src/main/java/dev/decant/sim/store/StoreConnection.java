@@ -192,6 +192,44 @@ public final class StoreConnection {
         });
     }
 
+    /**
+     * Does the least that the contract allows: it reads one quorum of this site, repairs nothing here, and a step later
+     * writes to one quorum of each other site what that lacks. If it fails, some of those writes may have landed.
+     */
+    CompletableFuture<Void> push(Storage storage, List<Long> hashes) {
+        Call call = new Call(machine, Call.Verb.SETTLE, storage, hashes);
+        Ring ring = ring(storage);
+        Partition<Key, Row> partition = partition(storage);
+        return send(call, ring, exchange -> {
+            int replicas = quorums(call, ring, partition.home());
+            if (replicas == 0 || exchange.outcome() == CallOutcome.GHOST) {
+                exchange.fail("timed out");
+                return;
+            }
+            int here = replicas & Replicas.ofSite(site);
+            List<Partition.Cell<Key, Row>> cells = new ArrayList<>();
+            hashes.forEach(hash -> cells.addAll(partition
+                    .read(
+                            here,
+                            SimulatedRowStore.edge(hash),
+                            true,
+                            SimulatedRowStore.edge(hash + 1),
+                            Integer.MAX_VALUE,
+                            site)
+                    .cells()));
+            exchange.next(() -> {
+                boolean fails = exchange.outcome() == CallOutcome.SCATTERED;
+                int reached = replicas & ~here & (fails ? store.random.nextInt(1 << Replicas.MOST) : -1);
+                cells.forEach(cell -> partition.put(reached, cell, site));
+                if (fails) {
+                    exchange.fail("timed out");
+                } else {
+                    exchange.answer(null);
+                }
+            });
+        });
+    }
+
     private <K, V, T> void finishRead(
             CallInFlight<T> exchange, int replicas, Partition.Found<K, V> found, Function<List<V>, T> shape) {
         T result = shape.apply(Store.values(found.cells()));

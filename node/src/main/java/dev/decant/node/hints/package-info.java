@@ -1,2 +1,0 @@
-/** Replays hints as fast as their receiver takes them without making anything else wait. */
-package dev.decant.node.hints;

@@ -1,0 +1,65 @@
+package dev.decant.node.repair;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.decant.bulk.BulkNode.ShardKeys;
+import dev.decant.bulk.BulkNode.Stamp;
+import dev.decant.node.admission.BackgroundBudget;
+import dev.decant.node.bulk.RowTable;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Version;
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * The versions of this node's rows among some keys of a shard. They are on its disk, since a write enters the memtable only
+ * after its commit log entry has been synced.
+ *
+ * @param largest the size of the largest of those rows
+ */
+record HeldVersions(ShardKeys keys, List<Stamp> stamps, long bytes, int largest) {
+    /** Looking for a row costs about as much as reading this many bytes. */
+    private static final int LOOK_UP_BYTES = 4 << 10;
+
+    /** Reads within the budget, until there are no more shards or their rows come to so many bytes. */
+    static List<HeldVersions> read(RowTable table, Iterator<ShardKeys> shards, long mostBytes, WorkPriority priority) {
+        List<HeldVersions> all = new ArrayList<>();
+        long unpaid = BackgroundBudget.PIECE_BYTES;
+        for (long bytes = 0; shards.hasNext() && bytes < mostBytes; ) {
+            if (unpaid >= BackgroundBudget.PIECE_BYTES) {
+                BackgroundBudget.NODE.admit(priority, 0);
+                unpaid = 0;
+            }
+            HeldVersions held = read(table, shards.next());
+            all.add(held);
+            bytes += held.bytes;
+            unpaid += held.bytes + (long) LOOK_UP_BYTES * held.keys.hashes().size();
+        }
+        return all;
+    }
+
+    private static HeldVersions read(RowTable table, ShardKeys keys) {
+        List<Stamp> stamps = new ArrayList<>();
+        IntSummaryStatistics sizes = new IntSummaryStatistics();
+        table.lookUp(keys, (hash, key, micros, cell) -> {
+            long tag = cell.remaining() < Long.BYTES ? 0 : cell.getLong(cell.position());
+            stamps.add(new Stamp(new Key(hash, UTF_8.decode(key.duplicate()).toString()), new Version(micros, tag)));
+            sizes.accept(cell.remaining());
+        });
+        return new HeldVersions(keys, stamps, sizes.getSum(), Math.max(1, sizes.getMax()));
+    }
+
+    long digest() {
+        Hasher digest = Hashing.murmur3_128().newHasher();
+        stamps.forEach(it -> digest.putLong(it.key().hash())
+                .putUnencodedChars(it.key().text())
+                .putLong(it.version().micros())
+                .putLong(it.version().tag()));
+        return digest.hash().asLong();
+    }
+}

@@ -1,0 +1,124 @@
+package dev.decant.node.repair;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import dev.decant.bulk.BulkNode.ShardKeys;
+import dev.decant.bulk.BulkNode.Stamp;
+import dev.decant.bulk.wire.RpcThreads;
+import dev.decant.node.admission.BackgroundBudget;
+import dev.decant.node.bulk.RowTable;
+import dev.decant.protocol.port.WorkPriority;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.apache.cassandra.db.Keyspace;
+import org.apache.cassandra.db.Mutation;
+import org.apache.cassandra.db.partitions.PartitionUpdate;
+import org.apache.cassandra.utils.ByteBufferUtil;
+
+/** Serves one call that brings this node's rows to the other sites. It asks what they lack, and sends only that. */
+public final class RowPusher {
+    /** Of rows that one question is about, so that it is answered in time, and of rows that are on their way. */
+    private static final int BYTES_AT_ONCE = 2 << 20;
+
+    /** What a write costs the site that takes it, which no budget there can see: for its messages and sync, and for each byte. */
+    private static final long WRITE_NANOS = 300_000;
+
+    private static final int COPIES = 3;
+
+    private final RowTable table;
+    private final Keyspace keyspace;
+    private final WorkPriority priority;
+    private final List<Runnable> writes = new ArrayList<>();
+    private long bytesOnTheirWay;
+
+    public RowPusher(RowTable table, WorkPriority priority) {
+        this.table = table;
+        this.keyspace = table.store().keyspace;
+        this.priority = priority;
+    }
+
+    /** See {@link dev.decant.bulk.BulkNode#versions}. */
+    public List<List<Stamp>> versions(List<ShardKeys> shards) {
+        shards.forEach(this::replicasOf);
+        return stampsOf(HeldVersions.read(table, shards.iterator(), Long.MAX_VALUE, priority));
+    }
+
+    /** See {@link dev.decant.bulk.BulkNode#push}. */
+    public List<List<Stamp>> push(List<ShardKeys> shards) {
+        shards.forEach(this::replicasOf);
+        List<HeldVersions> pushed = new ArrayList<>();
+        for (Iterator<ShardKeys> rest = shards.iterator(); rest.hasNext(); ) {
+            List<HeldVersions> some = HeldVersions.read(table, rest, BYTES_AT_ONCE, priority);
+            compareAndSend(some);
+            pushed.addAll(some);
+        }
+        awaitWrites();
+        return stampsOf(pushed);
+    }
+
+    private void compareAndSend(List<HeldVersions> shards) {
+        Map<RemoteReplicas, List<HeldVersions>> asked = new HashMap<>();
+        shards.stream()
+                .filter(held -> !held.stamps().isEmpty())
+                .forEach(held -> replicasOf(held.keys())
+                        .forEach(replicas -> asked.computeIfAbsent(replicas, first -> new ArrayList<>())
+                                .add(held)));
+        Map<RemoteReplicas, CompletableFuture<List<List<List<Long>>>>> answers = new HashMap<>();
+        asked.forEach((replicas, some) -> answers.put(
+                replicas, replicas.ask(replica -> VersionQuery.ask(replica, keyspace.getName(), some, priority))));
+        answers.forEach((replicas, answer) -> {
+            List<HeldVersions> some = requireNonNull(asked.get(replicas));
+            List<List<List<Long>>> ofQuorum = RpcThreads.await(answer);
+            for (int i = 0; i < some.size(); i++) {
+                SortedSet<Long> lacking = new TreeSet<>();
+                for (List<List<Long>> ofReplica : ofQuorum) {
+                    lacking.addAll(ofReplica.get(i));
+                }
+                HeldVersions held = some.get(i);
+                Lists.partition(List.copyOf(lacking), Math.max(1, BackgroundBudget.PIECE_BYTES / held.largest()))
+                        .forEach(hashes -> send(held.keys().only(hashes), replicas));
+            }
+        });
+    }
+
+    /** The rows are read again, as few were lacking or they would not fit in memory. They can only have become later. */
+    private void send(ShardKeys keys, RemoteReplicas replicas) {
+        PartitionUpdate.Builder update = new PartitionUpdate.Builder(
+                table.store().metadata(),
+                table.partition(keys),
+                table.store().metadata().regularAndStaticColumns(),
+                keys.hashes().size());
+        table.lookUp(
+                keys,
+                (hash, key, micros, cell) ->
+                        update.add(table.row(hash, ByteBufferUtil.clone(key), micros, ByteBufferUtil.clone(cell))));
+        PartitionUpdate rows = update.build();
+        BackgroundBudget.NODE.admit(priority, (long) COPIES * rows.dataSize(), WRITE_NANOS);
+        writes.add(replicas.write(keyspace, new Mutation(rows)));
+        bytesOnTheirWay += rows.dataSize();
+        if (bytesOnTheirWay >= BYTES_AT_ONCE) {
+            awaitWrites();
+        }
+    }
+
+    private void awaitWrites() {
+        writes.forEach(Runnable::run);
+        writes.clear();
+        bytesOnTheirWay = 0;
+    }
+
+    private List<RemoteReplicas> replicasOf(ShardKeys shard) {
+        return RemoteReplicas.of(keyspace, table.partition(shard).getToken());
+    }
+
+    private static List<List<Stamp>> stampsOf(List<HeldVersions> shards) {
+        return shards.stream().map(HeldVersions::stamps).toList();
+    }
+}
