@@ -13,8 +13,8 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import java.util.List;
-import java.util.Optional;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**

@@ -43,7 +43,8 @@ public final class Stages {
 
     /** These answers only count toward a quorum and wake its thread, which is less work than handing them over. */
     private static boolean runsInPlace(Message<?> answer, Runnable task) {
-        boolean isLight = answer.verb() == Verb.READ_RSP || answer.verb() == Verb.MUTATION_RSP;
+        boolean isLight =
+                answer.verb() == Verb.READ_RSP || answer.verb() == Verb.MUTATION_RSP || answer.verb() == Verb.HINT_RSP;
         if (isLight) {
             Stage.IMMEDIATE.execute(task);
         }

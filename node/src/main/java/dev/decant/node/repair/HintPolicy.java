@@ -20,22 +20,44 @@ import org.apache.cassandra.service.StorageService;
 /** Which hints this node keeps, and how fast it sends them. */
 public final class HintPolicy {
     /** A replica has about twenty peers however large its ring is, and none of their budgets can see what they do to it. */
-    private static final int HINTS_A_SECOND_TO_A_PEER = 250;
+    private static final int HINTS_A_SECOND_TO_A_PEER = 500;
 
-    /** A hint is a message and a write by itself, at both ends. */
-    private static final long HINT_NANOS = 200_000;
+    /** A hint of this size counts twice. */
+    private static final int HINT_BYTES = 4 << 10;
+
+    /** So many go together, and share their packets and their sync. */
+    private static final int HINTS_AT_ONCE = 32;
+
+    /** What a hint costs outside the thread that replays it. */
+    private static final long HINT_NANOS = 50_000;
+
+    /** Each peer's hints are replayed on a thread that does nothing else. */
+    private static final ThreadLocal<HintPolicy> OF_PEER = ThreadLocal.withInitial(HintPolicy::new);
+
+    private long unpaidHints;
+    private long unpaidBytes;
 
     private HintPolicy() {}
 
     public static void install() {
         Overrides.liftHintThrottle();
-        // On the thread that replays this peer's hints, which does nothing else. A hint that expires in a hold is sent
-        // again.
-        MessageHooks.beforeSending(Verb.HINT_REQ, (hint, peer) -> {
-            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1) / HINTS_A_SECOND_TO_A_PEER);
-            BackgroundBudget.NODE.admit(
-                    WorkPriority.REPAIR, hint.serializedSize(MessagingService.current_version), HINT_NANOS);
-        });
+        MessageHooks.beforeSending(
+                Verb.HINT_REQ,
+                (hint, peer) -> OF_PEER.get().awaitTurn(hint.serializedSize(MessagingService.current_version)));
+    }
+
+    /** A hint that expires in a hold is sent again. */
+    private void awaitTurn(int bytes) {
+        unpaidBytes += bytes;
+        long hints = ++unpaidHints + unpaidBytes / HINT_BYTES;
+        if (hints >= HINTS_AT_ONCE || BackgroundBudget.NODE.isHeld()) {
+            // A hint of the greatest size must not expire while it waits.
+            LockSupport.parkNanos(
+                    TimeUnit.SECONDS.toNanos(Math.min(hints, HINTS_A_SECOND_TO_A_PEER)) / HINTS_A_SECOND_TO_A_PEER);
+            BackgroundBudget.NODE.admit(WorkPriority.REPAIR, unpaidBytes, hints * HINT_NANOS);
+            unpaidHints = 0;
+            unpaidBytes = 0;
+        }
     }
 
     /**

@@ -4,10 +4,12 @@ import com.google.common.util.concurrent.MoreExecutors;
 import dev.decant.node.bulk.WriteHook;
 import dev.decant.node.internals.Envelope;
 import dev.decant.node.internals.GroupCommit;
+import dev.decant.node.internals.IncomingWrites;
 import dev.decant.node.internals.MessageHooks;
 import dev.decant.protocol.port.ChangeLog.Source;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,7 +23,7 @@ import org.apache.cassandra.net.Message;
 import org.apache.cassandra.net.Verb;
 import org.apache.cassandra.service.StorageService;
 
-/** A write waits in three batches: to leave its coordinator, to be applied on a replica, and to be acknowledged. */
+/** A write, or its hint, waits in three batches: to leave its coordinator, to be applied on a replica, and to be acknowledged. */
 public final class CrossSiteWrites {
     private static final Duration SEND_DELAY = Duration.ofMillis(25);
     private static final Duration APPLY_DELAY = Duration.ofMillis(25);
@@ -30,8 +32,13 @@ public final class CrossSiteWrites {
 
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
+    private static final Set<Verb> WRITES = EnumSet.of(Verb.MUTATION_REQ, Verb.HINT_REQ);
+    private static final Set<Verb> ACKS = EnumSet.of(Verb.MUTATION_RSP, Verb.HINT_RSP);
+
+    private record Write(Message<?> message, Mutation mutation) {}
+
     /** The writes of the batch that this thread is applying, as they come through the inbound filters. */
-    private static final ThreadLocal<List<Message<?>>> ADMITTED = new ThreadLocal<>();
+    private static final ThreadLocal<List<Write>> ADMITTED = new ThreadLocal<>();
 
     private final Set<InetAddressAndPort> otherSites;
 
@@ -52,20 +59,19 @@ public final class CrossSiteWrites {
 
     /** Call it before any filter that may drop a write is added, so that those run first. */
     public void install() {
-        MessageHooks.filterInbound(
-                message -> ADMITTED.get() == null || !ADMITTED.get().add(message));
+        MessageHooks.filterInbound(message -> ADMITTED.get() == null || !joinsBatch(message));
         MessageHooks.filterOutbound((message, to) -> !holds(message, to));
         StorageService.instance.addPreShutdownHook(this::stop);
     }
 
     /** Whether the task that handles this message has been taken over. Cassandra bounds the bytes of those that wait. */
     public boolean takes(Message<?> message, Runnable task) {
-        return message.verb() == Verb.MUTATION_REQ && otherSites.contains(message.respondTo()) && incoming.offer(task);
+        return WRITES.contains(message.verb()) && otherSites.contains(message.respondTo()) && incoming.offer(task);
     }
 
     private boolean holds(Message<?> message, InetAddressAndPort to) {
-        boolean isWrite = message.verb() == Verb.MUTATION_REQ;
-        if (!(isWrite || message.verb() == Verb.MUTATION_RSP) || !otherSites.contains(to)) {
+        boolean isWrite = WRITES.contains(message.verb());
+        if (!(isWrite || ACKS.contains(message.verb())) || !otherSites.contains(to)) {
             return false;
         }
         Envelope envelope = new Envelope(message, to);
@@ -86,20 +92,19 @@ public final class CrossSiteWrites {
 
     /** If it fails, none is acknowledged, and their coordinators keep hints. */
     private static void apply(List<Runnable> tasks) {
-        List<Message<?>> writes = admit(tasks);
+        List<Write> writes = admit(tasks);
         Envelope.sendTogether(writes.stream()
-                .flatMap(write -> Envelope.forwardsOf(write).stream())
+                .flatMap(write -> Envelope.forwardsOf(write.message).stream())
                 .toList());
         WriteHook.logAs(
                 Source.REMOTE_WRITE,
-                () -> GroupCommit.apply(
-                        writes.stream().map(write -> (Mutation) write.payload).toList()));
-        writes.forEach(write -> new Envelope(write.emptyResponse(), write.respondTo()).send());
+                () -> GroupCommit.apply(writes.stream().map(Write::mutation).toList()));
+        writes.forEach(write -> new Envelope(write.message.emptyResponse(), write.message.respondTo()).send());
     }
 
     /** Cassandra's tasks drop what has expired, and pass the rest through the filters. */
-    private static List<Message<?>> admit(List<Runnable> tasks) {
-        List<Message<?>> writes = new ArrayList<>();
+    private static List<Write> admit(List<Runnable> tasks) {
+        List<Write> writes = new ArrayList<>();
         ADMITTED.set(writes);
         try {
             tasks.forEach(Stage.IMMEDIATE::execute);
@@ -107,6 +112,12 @@ public final class CrossSiteWrites {
             ADMITTED.remove();
         }
         return writes;
+    }
+
+    private static boolean joinsBatch(Message<?> message) {
+        return IncomingWrites.mutationOf(message)
+                .map(mutation -> ADMITTED.get().add(new Write(message, mutation)))
+                .orElse(false);
     }
 
     /** Cassandra is about to close its connections and flush for the last time. Later writes take its own path. */
