@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -183,6 +184,31 @@ abstract class ChangeLogCases extends ChangeLogContract {
         });
 
         assertThat(sent.min().orElseThrow()).isLessThan(documents.size() * DOCUMENT_BYTES / 10);
+    }
+
+    /** No mover runs here, and this ring keeps its hints in a cut, as it holds the catalog. */
+    @Test
+    void hintsBringEveryReplicaOfTheOtherSiteWhatItMissedAndAreThenDeleted() {
+        Map<String, Mark> there = marks(1);
+        Supplier<Boolean> hasHints = () -> Stream.of(a, b, c)
+                .anyMatch(node ->
+                        !new DataFolderFaults(node).files("hints/.*hints").isEmpty());
+
+        store.whileCut(() -> {
+            // Until the nodes take the other site for down, and no longer send it anything.
+            RetryingCalls.sleep(Duration.ofSeconds(20));
+            write(0, storage, rows);
+            assertThat(RetryingCalls.await(Duration.ofMinutes(1), hasHints::get))
+                    .isTrue();
+        });
+
+        assertThat(RetryingCalls.await(Duration.ofMinutes(3), () -> !hasHints.get()))
+                .isTrue();
+        there.forEach((node, mark) -> {
+            List<Change> changes = read(1, node, mark).orElseThrow();
+            assertThat(rows).allMatch(row -> covers(changes, row));
+            assertThat(changes).allMatch(change -> change.source() == Source.REMOTE_WRITE);
+        });
     }
 
     /** Whichever replica pushes first, and whichever two are asked. */

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What {@link ChangeLog} promises, of any store. */
@@ -141,6 +142,18 @@ abstract class ChangeLogContract {
                         .filter(row -> !row.key().text().equals("later there"))
                         .toList())
                 .contains(row("later there", 3, 1)));
+    }
+
+    /** The most that one question between sites can be about. */
+    @Test
+    void aPushOfManyLongKeysInManyShardsSucceedsAtOnce() {
+        Storage wide = storage("hot", 65_536);
+        List<Row> many = IntStream.range(0, 2_048)
+                .mapToObj(n -> row("k".repeat(1_000) + n, 1, n))
+                .toList();
+        IntStream.range(0, many.size() / 64).forEach(part -> write(0, wide, many.subList(64 * part, 64 * (part + 1))));
+
+        assertThat(push(wide, many)).isEmpty();
     }
 
     @Test

@@ -199,7 +199,7 @@ public interface Limits extends ProtocolLimits {
     }
 
     default long urgentRepairBytesPerSecond() {
-        return 4 << 20;
+        return 16 << 20;
     }
 
     /** How often the change logs are followed. A move settles what has come since, and rows are still in memory. */

@@ -51,9 +51,10 @@ public final class RepairScheduler {
                 context,
                 new Pacer(
                         ports, limits, background, WorkPriority.ROUTINE, () -> 0, limits::routineRepairBytesPerSecond));
+        // It can last for days, so it shares the budget with moves instead of going before them.
         this.urgent = new FullRepair(
                 context,
-                new Pacer(ports, limits, background, WorkPriority.REPAIR, () -> 0, limits::urgentRepairBytesPerSecond));
+                new Pacer(ports, limits, background, WorkPriority.MOVE, () -> 0, limits::urgentRepairBytesPerSecond));
         this.requested = new RequestedRepairRunner(context, urgent);
         this.sharing = new PeriodicTask(ports, limits::lately, this::share);
         this.probing = new PeriodicTask(ports, limits::lately, this::probe);

@@ -2,7 +2,6 @@ package dev.decant.node.repair;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.decant.bulk.BulkNode.ShardKeys;
 import dev.decant.bulk.BulkNode.Stamp;
@@ -12,9 +11,11 @@ import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Version;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The versions of this node's rows among some keys of a shard. They are on its disk, since a write enters the memtable only
@@ -26,17 +27,24 @@ record HeldVersions(ShardKeys keys, List<Stamp> stamps, long bytes, int largest)
     /** Looking for a row costs about as much as reading this many bytes. */
     private static final int LOOK_UP_BYTES = 4 << 10;
 
-    /** Reads within the budget, until there are no more shards or their rows come to so many bytes. */
-    static List<HeldVersions> read(RowTable table, Iterator<ShardKeys> shards, long mostBytes, WorkPriority priority) {
+    static List<HeldVersions> readAll(RowTable table, List<ShardKeys> shards, WorkPriority priority) {
+        return read(table, shards.iterator(), Integer.MAX_VALUE, Long.MAX_VALUE, priority);
+    }
+
+    /** Reads within the budget, until there are no more shards, or one more could bring too many keys, or it has so many bytes. */
+    static List<HeldVersions> read(
+            RowTable table, Iterator<ShardKeys> shards, int mostKeys, long mostBytes, WorkPriority priority) {
         List<HeldVersions> all = new ArrayList<>();
         long unpaid = BackgroundBudget.PIECE_BYTES;
-        for (long bytes = 0; shards.hasNext() && bytes < mostBytes; ) {
+        long keys = 0;
+        for (long bytes = 0; shards.hasNext() && keys + ShardKeys.MOST <= mostKeys && bytes < mostBytes; ) {
             if (unpaid >= BackgroundBudget.PIECE_BYTES) {
                 BackgroundBudget.NODE.admit(priority, 0);
                 unpaid = 0;
             }
             HeldVersions held = read(table, shards.next());
             all.add(held);
+            keys += held.keys.hashes().size();
             bytes += held.bytes;
             unpaid += held.bytes + (long) LOOK_UP_BYTES * held.keys.hashes().size();
         }
@@ -54,12 +62,20 @@ record HeldVersions(ShardKeys keys, List<Stamp> stamps, long bytes, int largest)
         return new HeldVersions(keys, stamps, sizes.getSum(), Math.max(1, sizes.getMax()));
     }
 
-    long digest() {
-        Hasher digest = Hashing.murmur3_128().newHasher();
-        stamps.forEach(it -> digest.putLong(it.key().hash())
-                .putUnencodedChars(it.key().text())
-                .putLong(it.version().micros())
-                .putLong(it.version().tag()));
-        return digest.hash().asLong();
+    /** One for each hash. Equal on two nodes just when they hold the same versions of the same keys. */
+    List<Long> fingerprints() {
+        Map<Long, Long> byHash = new HashMap<>();
+        stamps.forEach(it -> byHash.merge(it.key().hash(), fingerprint(it), Long::sum));
+        return keys.hashes().stream().map(hash -> byHash.getOrDefault(hash, 0L)).toList();
+    }
+
+    private static long fingerprint(Stamp stamp) {
+        return Hashing.murmur3_128()
+                .newHasher()
+                .putUnencodedChars(stamp.key().text())
+                .putLong(stamp.version().micros())
+                .putLong(stamp.version().tag())
+                .hash()
+                .asLong();
     }
 }

@@ -22,7 +22,7 @@ import org.apache.cassandra.db.Mutation;
 import org.apache.cassandra.db.partitions.PartitionUpdate;
 import org.apache.cassandra.utils.ByteBufferUtil;
 
-/** Serves one call that brings this node's rows to the other sites. It asks what they lack, and sends only that. */
+/** Serves one call that brings this node's rows to the other sites. It asks where they differ, and sends only that. */
 public final class RowPusher {
     /** Of rows that one question is about, so that it is answered in time, and of rows that are on their way. */
     private static final int BYTES_AT_ONCE = 2 << 20;
@@ -47,7 +47,7 @@ public final class RowPusher {
     /** See {@link dev.decant.bulk.BulkNode#versions}. */
     public List<List<Stamp>> versions(List<ShardKeys> shards) {
         shards.forEach(this::replicasOf);
-        return stampsOf(HeldVersions.read(table, shards.iterator(), Long.MAX_VALUE, priority));
+        return stampsOf(HeldVersions.readAll(table, shards, priority));
     }
 
     /** See {@link dev.decant.bulk.BulkNode#push}. */
@@ -55,7 +55,7 @@ public final class RowPusher {
         shards.forEach(this::replicasOf);
         List<HeldVersions> pushed = new ArrayList<>();
         for (Iterator<ShardKeys> rest = shards.iterator(); rest.hasNext(); ) {
-            List<HeldVersions> some = HeldVersions.read(table, rest, BYTES_AT_ONCE, priority);
+            List<HeldVersions> some = HeldVersions.read(table, rest, VersionQuery.MOST_KEYS, BYTES_AT_ONCE, priority);
             compareAndSend(some);
             pushed.addAll(some);
         }
@@ -100,6 +100,9 @@ public final class RowPusher {
                 (hash, key, micros, cell) ->
                         update.add(table.row(hash, ByteBufferUtil.clone(key), micros, ByteBufferUtil.clone(cell))));
         PartitionUpdate rows = update.build();
+        if (rows.isEmpty()) {
+            return;
+        }
         BackgroundBudget.NODE.admit(priority, (long) COPIES * rows.dataSize(), WRITE_NANOS);
         writes.add(replicas.write(keyspace, new Mutation(rows)));
         bytesOnTheirWay += rows.dataSize();

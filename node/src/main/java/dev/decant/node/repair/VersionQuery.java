@@ -6,16 +6,14 @@ import com.google.common.io.ByteArrayDataInput;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import dev.decant.bulk.BulkNode.ShardKeys;
-import dev.decant.bulk.BulkNode.Stamp;
 import dev.decant.bulk.wire.RpcThreads;
 import dev.decant.node.bulk.RowTable;
 import dev.decant.node.internals.EchoQuery;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Coded;
-import dev.decant.protocol.row.Key;
-import dev.decant.protocol.row.Version;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -26,14 +24,17 @@ import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.locator.InetAddressAndPort;
 
 /**
- * Asks a replica in another site which of this node's rows it lacks. The question has each shard's hashes and a digest of their
- * versions. The answer lists the replica's own versions, but only for the shards whose digest differs.
+ * Asks a replica in another site in which of this node's rows it differs. The question has a fingerprint for each hash, and the
+ * answer a bit.
  */
 public final class VersionQuery {
+    /** Cassandra drops a connection on which a message's parameters take over 32 KiB. A key takes up to 37 bytes. */
+    static final int MOST_KEYS = 800;
+
     private static final EchoQuery ECHO = new EchoQuery("decant.versions", EchoQuery.Lane.BULKY);
     private static final int STORAGE_ID_BYTES = 16;
 
-    private record Question(WorkPriority priority, String keyspace, List<ShardKeys> shards, List<Long> digests) {}
+    private record Question(WorkPriority priority, String keyspace, List<ShardKeys> shards, List<Long> fingerprints) {}
 
     private VersionQuery() {}
 
@@ -56,7 +57,7 @@ public final class VersionQuery {
         });
     }
 
-    /** For each shard, the hashes that the replica lacks. Empty if no answer comes in time. */
+    /** For each shard, the hashes of the rows that the replica lacks, or has in another version. Empty if no answer comes in time. */
     static CompletableFuture<Optional<List<List<Long>>>> ask(
             InetAddressAndPort replica, String keyspace, List<HeldVersions> shards, WorkPriority priority) {
         ByteArrayDataOutput out = ByteStreams.newDataOutput();
@@ -68,7 +69,7 @@ public final class VersionQuery {
             out.writeInt(held.keys().shard());
             out.writeByte(held.keys().hashes().size());
             held.keys().hashes().forEach(out::writeLong);
-            out.writeLong(held.digest());
+            held.fingerprints().forEach(out::writeLong);
         }
         return ECHO.ask(replica, out.toByteArray()).thenApply(answer -> answer.map(bytes -> readAnswer(bytes, shards)));
     }
@@ -85,47 +86,36 @@ public final class VersionQuery {
                     .mapToObj(next -> in.readLong())
                     .toList();
             question.shards.add(new ShardKeys(HexFormat.of().formatHex(id), shard, hashes));
-            question.digests.add(in.readLong());
+            hashes.forEach(hash -> question.fingerprints.add(in.readLong()));
         }
         return question;
     }
 
     private static byte[] answer(Question question) {
-        List<HeldVersions> shards = HeldVersions.read(
-                RowTable.of(question.keyspace), question.shards.iterator(), Long.MAX_VALUE, question.priority);
-        ByteArrayDataOutput out = ByteStreams.newDataOutput();
-        for (int i = 0; i < shards.size(); i++) {
-            boolean differs = shards.get(i).digest() != question.digests.get(i);
-            out.writeBoolean(differs);
-            if (differs) {
-                out.writeInt(shards.get(i).stamps().size());
-                shards.get(i).stamps().forEach(stamp -> write(stamp, out));
-            }
+        List<Long> own =
+                HeldVersions.readAll(RowTable.of(question.keyspace), question.shards, question.priority).stream()
+                        .flatMap(held -> held.fingerprints().stream())
+                        .toList();
+        BitSet same = new BitSet();
+        for (int i = 0; i < own.size(); i++) {
+            same.set(i, own.get(i).equals(question.fingerprints.get(i)));
         }
-        return out.toByteArray();
-    }
-
-    private static void write(Stamp stamp, ByteArrayDataOutput out) {
-        out.writeLong(stamp.key().hash());
-        out.writeUTF(stamp.key().text());
-        out.writeLong(stamp.version().micros());
-        out.writeLong(stamp.version().tag());
+        return same.toByteArray();
     }
 
     private static List<List<Long>> readAnswer(byte[] bytes, List<HeldVersions> shards) {
-        ByteArrayDataInput in = ByteStreams.newDataInput(bytes);
-        List<List<Long>> lacking = new ArrayList<>();
+        BitSet same = BitSet.valueOf(bytes);
+        List<List<Long>> differing = new ArrayList<>();
+        int next = 0;
         for (HeldVersions held : shards) {
-            lacking.add(in.readBoolean() ? Stamp.hashesLackingIn(readStamps(in), held.stamps()) : List.of());
+            List<Long> ofShard = new ArrayList<>();
+            for (long hash : held.keys().hashes()) {
+                if (!same.get(next++)) {
+                    ofShard.add(hash);
+                }
+            }
+            differing.add(ofShard);
         }
-        return lacking;
-    }
-
-    private static List<Stamp> readStamps(ByteArrayDataInput in) {
-        List<Stamp> stamps = new ArrayList<>();
-        for (int left = in.readInt(); left > 0; left--) {
-            stamps.add(new Stamp(new Key(in.readLong(), in.readUTF()), new Version(in.readLong(), in.readLong())));
-        }
-        return stamps;
+        return differing;
     }
 }

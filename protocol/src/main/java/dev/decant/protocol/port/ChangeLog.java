@@ -64,7 +64,7 @@ public interface ChangeLog {
 
     /**
      * Gives every other site's quorum the rows with these hashes that this site's quorum had at the call, unless it has
-     * them or later versions. Only rows that a site lacks cross to it, and nothing comes back. The nodes do it within
+     * them or later versions. No row crosses to a site that has that version, and nothing comes back. The nodes do it within
      * their budgets for background work, so it may take long.
      *
      * @return the reason for each shard for which that may not have happened. The future itself never fails
