@@ -27,7 +27,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.apache.cassandra.concurrent.ScheduledExecutors;
 import org.apache.cassandra.config.CassandraRelevantProperties;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.SystemKeyspace;
@@ -37,12 +39,15 @@ import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.schema.Schema;
 import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.service.CassandraDaemon;
+import org.apache.cassandra.service.StorageService;
 import org.apache.cassandra.utils.FBUtilities;
 import org.jspecify.annotations.Nullable;
 
 /** Stock Cassandra inside this process. No JMX port is named, so none is opened. */
 final class EmbeddedCassandra extends CassandraDaemon {
     private static final long POLL_MILLIS = 50;
+    /** Two seconds in which it says goodbye, four in which its last requests may time out, and two to spare. */
+    private static final long LAST_MESSAGES_SECONDS = 8;
 
     private final NodeConfig config;
     private final DiskState disk;
@@ -72,6 +77,8 @@ final class EmbeddedCassandra extends CassandraDaemon {
         VersionQuery.startAnswering();
         SpeculativeReads.install();
         BoundedQueryHandler.install();
+        StorageService.instance.addPreShutdownHook(() -> ScheduledExecutors.scheduledFastTasks.schedule(
+                Overrides::abandonConnections, LAST_MESSAGES_SECONDS, TimeUnit.SECONDS));
         return daemon;
     }
 

@@ -1,5 +1,7 @@
 package dev.decant.node.internals;
 
+import io.netty.util.concurrent.Promise;
+import java.util.List;
 import java.util.UUID;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.ColumnFamilyStore;
@@ -11,6 +13,9 @@ import org.apache.cassandra.gms.VersionGenerator;
 import org.apache.cassandra.gms.VersionedValue;
 import org.apache.cassandra.io.FSErrorHandler;
 import org.apache.cassandra.io.util.FileUtils;
+import org.apache.cassandra.net.MessagingService;
+import org.apache.cassandra.net.OutboundConnection;
+import org.apache.cassandra.net.OutboundConnections;
 import org.apache.cassandra.service.CassandraDaemon;
 import org.apache.cassandra.service.StorageProxy;
 
@@ -33,6 +38,18 @@ public final class Overrides {
     /** Cassandra allows it a moment later, just before it replays the commit log. */
     public static void allowKeyspacesToOpen() {
         Keyspace.setInitialized();
+    }
+
+    /**
+     * A node that stops tries to deliver its last messages, and waits up to a minute for a peer that is silent. This ends
+     * that wait. What was not sent is lost, as in a kill, and its writes have become hints.
+     */
+    public static void abandonConnections() {
+        for (OutboundConnections peer : MessagingService.instance().channelManagers.values()) {
+            for (OutboundConnection connection : List.of(peer.urgent, peer.small, peer.large)) {
+                ((Promise<Void>) connection.close(/* flushQueue= */ false)).trySuccess(null);
+            }
+        }
     }
 
     public static void liftLimitOnHintsInProgress() {

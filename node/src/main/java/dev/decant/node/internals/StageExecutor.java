@@ -33,11 +33,16 @@ public final class StageExecutor extends ThreadPoolExecutorBase implements Local
     /** @param diverted sees the task of each message from another node, and is true if it has taken that task over */
     StageExecutor(String name, int concurrency, Predicate<Runnable> diverted) {
         // The pool only lends threads: the limit and the queue are here, so that a task run in place counts too.
-        super(1, IDLE_SECONDS, TimeUnit.SECONDS, new SynchronousQueue<>(), new NamedThreadFactory(name));
+        super(1, IDLE_SECONDS, TimeUnit.SECONDS, new SynchronousQueue<>(), threads(name));
         setCorePoolSize(0);
         setMaximumPoolSize(Integer.MAX_VALUE);
         this.concurrency = concurrency;
         this.diverted = diverted;
+    }
+
+    /** The pool fails as it ends if they have no group. */
+    private static NamedThreadFactory threads(String name) {
+        return new NamedThreadFactory(name, /* contextClassLoader= */ null, new ThreadGroup(name));
     }
 
     private enum Admission {
