@@ -12,6 +12,7 @@ import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.compaction.Compactor;
 import dev.decant.node.integrity.DiskErrorHandler;
 import dev.decant.node.integrity.SSTableVerifier;
+import dev.decant.node.internals.CommitLogInternals;
 import dev.decant.node.internals.GroupCommit;
 import dev.decant.node.internals.Overrides;
 import dev.decant.node.internals.PeerRequests;
@@ -86,6 +87,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
     @Override
     public void applyConfig() {
         super.applyConfig();
+        CommitLogInternals.preferDirectWrites();
         GroupCommit.install();
     }
 

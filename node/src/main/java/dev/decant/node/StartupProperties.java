@@ -28,6 +28,8 @@ final class StartupProperties {
         System.setProperty("cassandra.custom_query_handler_class", BoundedQueryHandler.class.getName());
         System.setProperty("cassandra-foreground", "true");
         System.setProperty("cassandra.start_native_transport", "false");
+        // It times only messages, which have seconds. To read the clock every 2 ms costs over 1% of a core.
+        System.setProperty("cassandra.approximate_time_precision_ms", "20");
         // Tokens are assigned beforehand and nothing bootstraps, so there is no change of the ring to wait out.
         System.setProperty("cassandra.ring_delay_ms", "0");
         // This would follow the delay to zero, and a peer heard before it has tokens would be dropped for good.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.node.bulk.RowTable;
 import dev.decant.node.bulk.WriteHook;
+import dev.decant.node.internals.CommitLogInternals;
 import dev.decant.node.internals.GroupCommit;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +48,7 @@ public final class StorageEngine {
         Path config = Files.writeString(dir.resolve("cassandra.yaml"), CONFIG);
         System.setProperty("cassandra.config", config.toUri().toString());
         DatabaseDescriptor.daemonInitialization();
+        CommitLogInternals.preferDirectWrites();
         GroupCommit.install();
         CommitLog.instance.start();
         Keyspace.setInitialized();

@@ -30,10 +30,6 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
         }
         List<String> options = new ArrayList<>(jvm.options());
         options.addAll(new Template("cassandra.args").text().lines().toList());
-        if (jvm.frugal()) {
-            // By default an idle node spends 1% of a core on waking every 2 ms to read the clock.
-            options.add("-Dcassandra.approximate_time_precision_ms=20");
-        }
         if (!jvm.frugal()) {
             // The whole heap is used before long. To fault it in a page at a time would be felt by clients.
             options.addAll(List.of("-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch"));

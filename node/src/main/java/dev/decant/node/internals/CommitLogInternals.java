@@ -1,6 +1,16 @@
 package dev.decant.node.internals;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.cassandra.config.Config.DiskAccessMode;
+import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.commitlog.CommitLog;
 import org.apache.cassandra.db.commitlog.CommitLogSegment;
 import org.apache.cassandra.utils.FBUtilities;
@@ -10,7 +20,35 @@ public final class CommitLogInternals {
     private static final Field SYNCED = FBUtilities.getProtectedField(CommitLogSegment.class, "lastSyncedOffset");
     private static final Field END = FBUtilities.getProtectedField(CommitLogSegment.class, "endOfBuffer");
 
+    /** Each sync writes at least one block. */
+    private static final int MAX_BLOCK_BYTES = 4096;
+
     private CommitLogInternals() {}
+
+    /**
+     * Has the commit log written past the page cache, if its file system can. Cassandra's own {@code auto} does not try
+     * that first, and then cannot start. Call it before anything uses the commit log.
+     */
+    public static void preferDirectWrites() {
+        if (takesDirectWrites(Path.of(DatabaseDescriptor.getCommitLogLocation()))) {
+            DatabaseDescriptor.setCommitLogWriteDiskAccessMode(DiskAccessMode.direct);
+        }
+    }
+
+    private static boolean takesDirectWrites(Path folder) {
+        Path probe = folder.resolve("direct-io-probe");
+        try {
+            try {
+                FileChannel.open(probe, CREATE, WRITE, ExtendedOpenOption.DIRECT)
+                        .close();
+                return Files.getFileStore(folder).getBlockSize() <= MAX_BLOCK_BYTES;
+            } finally {
+                Files.deleteIfExists(probe);
+            }
+        } catch (IOException | UnsupportedOperationException refused) {
+            return false;
+        }
+    }
 
     public static Iterable<CommitLogSegment> activeSegments(CommitLog log) {
         return log.segmentManager.getActiveSegments();

@@ -45,7 +45,8 @@ public final class Overrides {
      * that wait. What was not sent is lost, as in a kill, and its writes have become hints.
      */
     public static void abandonConnections() {
-        for (OutboundConnections peer : MessagingService.instance().channelManagers.values()) {
+        for (OutboundConnections peer :
+                MessagingService.instance().channelManagers.values()) {
             for (OutboundConnection connection : List.of(peer.urgent, peer.small, peer.large)) {
                 ((Promise<Void>) connection.close(/* flushQueue= */ false)).trySuccess(null);
             }
