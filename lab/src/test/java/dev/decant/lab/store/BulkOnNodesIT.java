@@ -487,13 +487,22 @@ class BulkOnNodesIT {
             return List.of(Samples.row("key-" + micros % 5_000, micros, 1));
         };
         Runnable write = () -> store.callUntilAnswered(0, ports -> ports.rows().write(storage, next.get()));
-        // One new row in each file, so that its span hides no missing write.
-        Runnable load = () -> {
+        // One new row in each load, so that its span hides no missing write.
+        Supplier<HashRange> newRow = () -> {
             List<Row> row = next.get();
-            long hash = row.get(0).key().hash();
             store.callUntilAnswered(0, ports -> ports.rows().write(origin, row));
-            store.callUntilAnswered(
-                    0, ports -> ports.bulk().load(origin, storage, new HashRange(hash, hash + 1), ALL_AT_ONCE));
+            return new HashRange(row.get(0).key().hash(), row.get(0).key().hash() + 1);
+        };
+        Runnable loadSmall = () -> {
+            HashRange range = newRow.get();
+            store.callUntilAnswered(0, ports -> ports.bulk().load(origin, storage, range, ALL_AT_ONCE));
+        };
+        RangeOwnership sources = layout(ref(origin));
+        ShardOwners targets = layout(ref).at(0).holders();
+        Runnable loadFile = () -> {
+            Load load = new Load(ref(origin), sources, ref, List.of(newRow.get()), targets, 0);
+            RpcAddress builder = targets.replicas().get((int) (clock.get() % 3));
+            until(() -> node(builder).load(load).rows() >= 0);
         };
         Runnable flush = () -> {
             until(() -> {
@@ -503,7 +512,7 @@ class BulkOnNodesIT {
             LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
         };
         AtomicBoolean stop = new AtomicBoolean();
-        List<CompletableFuture<Void>> traffic = Stream.of(write, write, write, write, load, flush)
+        List<CompletableFuture<Void>> traffic = Stream.of(write, write, write, write, loadSmall, loadFile, flush)
                 .map(step -> CompletableFuture.runAsync(
                         () -> {
                             while (!stop.get()) {

@@ -9,6 +9,9 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import dev.decant.bulk.BulkNode;
+import dev.decant.bulk.BulkNode.Load;
+import dev.decant.bulk.BulkNode.StorageRef;
+import dev.decant.bulk.ShardOwners;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.bulk.wire.RpcClient;
 import dev.decant.bulk.wire.RpcCredentials;
@@ -103,7 +106,13 @@ abstract class DamageCases extends SiteCases {
         Storage loaded = Samples.storage("hot", 1);
         long setAside = filesSetAside(c);
         kill(c);
-        store.callUntilAnswered(0, ports -> ports.bulk().load(storage, loaded, HashRange.ALL, 1L << 30));
+        // A mover would have so few rows loaded without a file.
+        StorageRef from = new StorageRef("decant_hot", storage);
+        StorageRef to = new StorageRef("decant_hot", loaded);
+        ask(a, bulk -> {
+            ShardOwners holders = bulk.locate(to, HashRange.ALL).at(0).holders();
+            return bulk.load(new Load(from, bulk.locate(from, HashRange.ALL), to, List.of(HashRange.ALL), holders, 0));
+        });
         String kept = ROWS + "tmp/.*Data.db";
         ClusterProcess writer = new DataFolderFaults(a).files(kept).isEmpty() ? b : a;
         assertThat(new DataFolderFaults(writer).files(kept)).isNotEmpty().allMatch(DamageCases::flipInTheMiddle);

@@ -36,16 +36,15 @@ final class CompactionPolicy {
     /** A purge writes one tombstone for each shard, and a rewrite should find them all. */
     private static final Duration ARRIVING = Duration.ofSeconds(2);
 
-    /** While purges keep coming, a shared file waits this long for its other storages to go too. */
-    private static final Duration GATHERING = Duration.ofSeconds(60);
+    /** A shared file waits this long for its other storages to go too, unless it is {@link #MOSTLY_PURGED}. */
+    private static final Duration GATHERING = Duration.ofSeconds(75);
 
-    /** After so long without a purge, no more are waited for. */
-    private static final Duration QUIET = Duration.ofSeconds(5);
+    private static final double MOSTLY_PURGED = 0.75;
 
     /** A shared file is rewritten once this share of it is purged, or belongs in files of its own. */
     private static final double MOST_MISPLACED = 0.25;
 
-    /** Less than that is freed last of all work, and less than this only by the file's next merge. */
+    /** Less than that is freed once purges have stopped, and less than this only by the file's next merge. */
     private static final double LEAST_TRIMMED = 1.0 / 32;
 
     /** Each kind has threads of its own, so that no long merge holds up the return of space. */
@@ -127,19 +126,23 @@ final class CompactionPolicy {
         return files.stream().anyMatch(file -> purged.hiddenBytes(file, Duration.ZERO) >= LEAST_TRIMMED * file.bytes());
     }
 
-    /** No file is in two of them. */
-    List<Pick> picks(List<SSTableSummary> idle) {
-        boolean isQuiet = System.nanoTime() - purged.lastSeenAt() >= QUIET.toNanos();
+    /**
+     * No file is in two of them.
+     *
+     * @param isQuiet whether no more purges are expected
+     */
+    List<Pick> picks(List<SSTableSummary> idle, boolean isQuiet) {
         List<Pick> picks = new ArrayList<>();
         List<SSTableSummary> hidden = new ArrayList<>();
         List<SSTableSummary> rest = new ArrayList<>();
         for (SSTableSummary file : idle) {
-            long dueBytes = purged.hiddenBytes(file, isQuiet || !file.isShared() ? ARRIVING : GATHERING);
-            if (dueBytes == file.bytes()) {
+            long hiddenBytes = purged.hiddenBytes(file, ARRIVING);
+            if (hiddenBytes == file.bytes()) {
                 hidden.add(file);
-            } else if (file.isShared() && dueBytes + bytesOfLargeStorages(file) >= MOST_MISPLACED * file.bytes()) {
+            } else if (hiddenBytes >= MOSTLY_PURGED * file.bytes()
+                    || misplacedBytes(file) >= MOST_MISPLACED * file.bytes()) {
                 picks.add(new Pick(Kind.SPLIT, List.of(file), 1));
-            } else if (isQuiet && dueBytes >= LEAST_TRIMMED * file.bytes()) {
+            } else if (isQuiet && hiddenBytes >= LEAST_TRIMMED * file.bytes()) {
                 picks.add(new Pick(Kind.TRIM, List.of(file), 1));
             } else {
                 rest.add(file);
@@ -159,11 +162,15 @@ final class CompactionPolicy {
         return picks;
     }
 
-    private long bytesOfLargeStorages(SSTableSummary file) {
-        return file.largeStorageBytes().entrySet().stream()
-                .filter(storage -> deservesOwnFile(storage.getKey(), storage.getValue()))
-                .mapToLong(Map.Entry::getValue)
-                .sum();
+    private long misplacedBytes(SSTableSummary file) {
+        if (!file.isShared()) {
+            return 0;
+        }
+        return purged.hiddenBytes(file, GATHERING)
+                + file.largeStorageBytes().entrySet().stream()
+                        .filter(storage -> deservesOwnFile(storage.getKey(), storage.getValue()))
+                        .mapToLong(Map.Entry::getValue)
+                        .sum();
     }
 
     /** Three quarters of the files are too small to be kept apart, so this always leaves fewer. */

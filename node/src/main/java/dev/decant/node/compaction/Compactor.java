@@ -56,10 +56,14 @@ public final class Compactor {
     private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(10);
     private static final int THREADS_A_KIND = 2;
 
+    /** A batch's purges come in waves, and each wave should not have the same files rewritten. */
+    private static final Duration QUIET = Duration.ofSeconds(30);
+
     // Cassandra deletes a compaction's inputs on a thread of its own, which asks no budget.
     private static final long NANOS_TO_DELETE_A_FILE = 1_000_000;
     private static final double NANOS_TO_DELETE_A_BYTE = 0.2;
 
+    private final Duration quiet;
     private final PurgedStorages purged = new PurgedStorages();
     private final Map<SSTableReader, SSTableSummary> summaries = new ConcurrentHashMap<>();
     private final Map<Kind, Semaphore> freeThreads = new EnumMap<>(Kind.class);
@@ -76,6 +80,12 @@ public final class Compactor {
     private volatile Round last = new Round(purged.lastSeenAt(), Set.of(), 0);
 
     public Compactor() {
+        this(QUIET);
+    }
+
+    /** @param quiet after how long without a purge no more are expected */
+    Compactor(Duration quiet) {
+        this.quiet = quiet;
         Stream.of(Kind.values()).forEach(kind -> freeThreads.put(kind, new Semaphore(THREADS_A_KIND)));
     }
 
@@ -192,7 +202,8 @@ public final class Compactor {
     private int startDue(RowTable table, List<SSTableSummary> files, Set<SSTableReader> idle) {
         CompactionPolicy policy = new CompactionPolicy(files, purged);
         List<Pick> picks = policy.picks(
-                files.stream().filter(file -> idle.contains(file.file())).toList());
+                files.stream().filter(file -> idle.contains(file.file())).toList(),
+                System.nanoTime() - purged.lastSeenAt() >= quiet.toNanos());
         for (Pick pick : picks) {
             List<SSTableReader> inputs =
                     pick.inputs().stream().map(SSTableSummary::file).toList();

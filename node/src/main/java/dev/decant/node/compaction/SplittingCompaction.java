@@ -105,7 +105,8 @@ final class SplittingCompaction {
         for (SSTableReader file : transaction.originals()) {
             SSTableSummary.forEachPartition(file, (key, start, end) -> {
                 // A tombstone that is newer than all of the file lies in another, or in the memtable and its log.
-                if (purged.tombstoneOf(table, key).markedForDeleteAt() <= file.getMaxTimestamp()) {
+                if (end - start <= RowTable.EMPTY_PARTITION_BYTES
+                        || purged.tombstoneOf(table, key).markedForDeleteAt() <= file.getMaxTimestamp()) {
                     outputs.computeIfAbsent(placeOf.apply(key), first -> new Sources())
                             .add(file, start, end);
                     expectedDiskBytes +=
@@ -195,7 +196,8 @@ final class SplittingCompaction {
 
     /** For a purged partition in a file that has some newer row, of any storage. */
     private UnfilteredRowIterator withoutHiddenRows(UnfilteredRowIterator partition) {
-        DeletionTime tombstone = purged.tombstoneOf(table, partition.partitionKey());
+        DeletionTime tombstone =
+                partition.hasNext() ? purged.tombstoneOf(table, partition.partitionKey()) : DeletionTime.LIVE;
         return tombstone.supersedes(partition.partitionLevelDeletion())
                 ? UnfilteredRowIterators.merge(List.of(
                         partition,

@@ -57,7 +57,7 @@ class CompactorTest {
     private static final int LARGE = 600;
     private static final int SMALL = 40;
     private static final AtomicInteger STORAGES = new AtomicInteger();
-    private static final Compactor COMPACTOR = new Compactor();
+    private static final Compactor COMPACTOR = new Compactor(Duration.ofSeconds(2));
 
     private RowTable table;
     private ColumnFamilyStore store;
