@@ -32,7 +32,7 @@ public final class StageExecutor extends ThreadPoolExecutorBase implements Local
 
     /** @param diverted sees the task of each message from another node, and is true if it has taken that task over */
     StageExecutor(String name, int concurrency, Predicate<Runnable> diverted) {
-        // The pool only lends threads: the limit and the queue are here, so that a task run in place counts too.
+        // The pool only lends threads. With a queue of its own it would start all that it may, and wake them in turn.
         super(1, IDLE_SECONDS, TimeUnit.SECONDS, new SynchronousQueue<>(), threads(name));
         setCorePoolSize(0);
         setMaximumPoolSize(Integer.MAX_VALUE);
@@ -86,17 +86,10 @@ public final class StageExecutor extends ThreadPoolExecutorBase implements Local
         });
     }
 
+    /** Never in place, where a coordinator would sync its own replica before it had sent the write to any other. */
     @Override
-    public void maybeExecuteImmediately(Runnable work) {
-        Runnable task = TASKS.toExecute(work);
-        Admission admission = admit(task);
-        if (admission != Admission.QUEUED) {
-            task.run();
-        }
-        Runnable next = admission == Admission.RUN ? next() : null;
-        if (next != null) {
-            startWorker(next);
-        }
+    public void maybeExecuteImmediately(Runnable task) {
+        execute(task);
     }
 
     @Override

@@ -10,17 +10,17 @@ import org.apache.cassandra.concurrent.ExecutionFailure;
 
 /** Collects items, and hands them over on its executor once the first has waited long enough or there are enough. */
 final class Batcher<T> {
-    static final int MAX_ITEMS = 128;
-
     private final ScheduledExecutorService executor;
     private final Duration delay;
+    private final int maxItems;
     private final Consumer<List<T>> consumer;
     private List<T> batch = new ArrayList<>();
     private boolean closed;
 
-    Batcher(ScheduledExecutorService executor, Duration delay, Consumer<List<T>> consumer) {
+    Batcher(ScheduledExecutorService executor, Duration delay, int maxItems, Consumer<List<T>> consumer) {
         this.executor = executor;
         this.delay = delay;
+        this.maxItems = maxItems;
         this.consumer = consumer;
     }
 
@@ -33,7 +33,7 @@ final class Batcher<T> {
         joined.add(item);
         if (joined.size() == 1) {
             executor.schedule(() -> consume(take(joined)), delay.toNanos(), TimeUnit.NANOSECONDS);
-        } else if (joined.size() == MAX_ITEMS) {
+        } else if (joined.size() == maxItems) {
             List<T> full = take(joined);
             executor.execute(() -> consume(full));
         }

@@ -1,6 +1,7 @@
 package dev.decant.node.replication;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import dev.decant.node.bulk.RowTable;
 import dev.decant.node.bulk.WriteHook;
 import dev.decant.node.internals.Envelope;
 import dev.decant.node.internals.GroupCommit;
@@ -9,7 +10,6 @@ import dev.decant.node.internals.MessageHooks;
 import dev.decant.protocol.port.ChangeLog.Source;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,15 +25,16 @@ import org.apache.cassandra.service.StorageService;
 
 /** A write, or its hint, waits in three batches: to leave its coordinator, to be applied on a replica, and to be acknowledged. */
 public final class CrossSiteWrites {
-    private static final Duration SEND_DELAY = Duration.ofMillis(25);
+    private static final Duration SEND_DELAY = Duration.ofMillis(100);
+    /** For about so long a site's replicas differ, and a read there has to ask all three. */
     private static final Duration APPLY_DELAY = Duration.ofMillis(25);
     /** An acknowledgement only spares the coordinator a hint, which it would write after four seconds. */
-    private static final Duration ACK_DELAY = Duration.ofMillis(200);
+    private static final Duration ACK_DELAY = Duration.ofSeconds(1);
+
+    private static final int MAX_WRITES = 128;
+    private static final int MAX_ACKS = 1024;
 
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
-
-    private static final Set<Verb> WRITES = EnumSet.of(Verb.MUTATION_REQ, Verb.HINT_REQ);
-    private static final Set<Verb> ACKS = EnumSet.of(Verb.MUTATION_RSP, Verb.HINT_RSP);
 
     private record Write(Message<?> message, Mutation mutation) {}
 
@@ -49,9 +50,9 @@ public final class CrossSiteWrites {
     private final ScheduledExecutorService appliers = Executors.newScheduledThreadPool(
             Math.max(2, Runtime.getRuntime().availableProcessors() / 2), new NamedThreadFactory("CrossSiteApply"));
 
-    private final Batcher<Envelope> outgoing = new Batcher<>(sender, SEND_DELAY, CrossSiteWrites::send);
-    private final Batcher<Runnable> incoming = new Batcher<>(appliers, APPLY_DELAY, CrossSiteWrites::apply);
-    private final Batcher<Envelope> acks = new Batcher<>(sender, ACK_DELAY, Envelope::sendTogether);
+    private final Batcher<Envelope> outgoing = new Batcher<>(sender, SEND_DELAY, MAX_WRITES, CrossSiteWrites::send);
+    private final Batcher<Runnable> incoming = new Batcher<>(appliers, APPLY_DELAY, MAX_WRITES, CrossSiteWrites::apply);
+    private final Batcher<Envelope> acks = new Batcher<>(sender, ACK_DELAY, MAX_ACKS, Envelope::sendTogether);
 
     public CrossSiteWrites(Set<InetAddressAndPort> otherSites) {
         this.otherSites = otherSites;
@@ -66,16 +67,27 @@ public final class CrossSiteWrites {
 
     /** Whether the task that handles this message has been taken over. Cassandra bounds the bytes of those that wait. */
     public boolean takes(Message<?> message, Runnable task) {
-        return WRITES.contains(message.verb()) && otherSites.contains(message.respondTo()) && incoming.offer(task);
+        return otherSites.contains(message.respondTo()) && mayWait(message) && incoming.offer(task);
     }
 
     private boolean holds(Message<?> message, InetAddressAndPort to) {
-        boolean isWrite = WRITES.contains(message.verb());
-        if (!(isWrite || ACKS.contains(message.verb())) || !otherSites.contains(to)) {
+        boolean isAck = message.verb() == Verb.MUTATION_RSP;
+        // The next hints wait for the answers to these, so those do not go with the acknowledgements.
+        if (!otherSites.contains(to) || !(isAck || message.verb() == Verb.HINT_RSP || mayWait(message))) {
             return false;
         }
         Envelope envelope = new Envelope(message, to);
-        return envelope.canShareAFrame() && (isWrite ? outgoing : acks).offer(envelope);
+        return envelope.canShareAFrame() && (isAck ? acks : outgoing).offer(envelope);
+    }
+
+    /** Hints and rows may. The catalog's writes may not, since each step of a move waits for them to cross. */
+    private static boolean mayWait(Message<?> message) {
+        return message.verb() == Verb.HINT_REQ
+                || (message.verb() == Verb.MUTATION_REQ && writesRows((Mutation) message.payload));
+    }
+
+    private static boolean writesRows(Mutation write) {
+        return write.getPartitionUpdates().stream().allMatch(update -> RowTable.isOne(update.metadata()));
     }
 
     /** Cassandra draws a replica of each site to forward each write. Here a batch goes to as few as it can. */

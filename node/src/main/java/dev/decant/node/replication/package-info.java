@@ -1,5 +1,5 @@
 /**
- * Carries writes between sites in batches. No client waits for another site, so a write can wait a few milliseconds for
+ * Carries writes between sites in batches. No client waits for another site, so a write can wait a tenth of a second for
  * others, and share their packets, their sync and their thread. The messages are Cassandra's own, and so are the
  * timeouts and the hints for those that are lost.
  */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,19 +16,11 @@ class StageExecutorTest {
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
 
     @Test
-    void aTaskThatRunsInPlaceCountsAndHandsItsPlaceOn() throws Exception {
-        CompletableFuture<Future<?>> waiting = new CompletableFuture<>();
+    void aCoordinatorDoesNotWaitForItsOwnReplica() throws Exception {
+        executor.maybeExecuteImmediately(() -> threads.add(Thread.currentThread()));
+        executor.submit(() -> {}).get(10, SECONDS);
 
-        executor.maybeExecuteImmediately(() -> {
-            threads.add(Thread.currentThread());
-            waiting.complete(executor.submit(() -> threads.add(Thread.currentThread())));
-            assertThat(executor.getPendingTaskCount()).isOne();
-            threads.add(Thread.currentThread());
-        });
-
-        waiting.get().get(10, SECONDS);
-        assertThat(threads).hasSize(3).startsWith(Thread.currentThread(), Thread.currentThread());
-        assertThat(threads.get(2)).isNotSameAs(Thread.currentThread());
+        assertThat(threads).hasSize(1).doesNotContain(Thread.currentThread());
     }
 
     @Test

@@ -13,16 +13,17 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BatcherTest {
+    private static final int MAX_ITEMS = 128;
+
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
     private final List<List<Integer>> batches = new CopyOnWriteArrayList<>();
 
     @Test
     void everyItemThatWasTakenIsHandedOverOnceInABoundedBatch() throws InterruptedException {
-        Batcher<Integer> batcher = new Batcher<>(executor, Duration.ofMillis(1), batches::add);
+        Batcher<Integer> batcher = new Batcher<>(executor, Duration.ofMillis(1), MAX_ITEMS, batches::add);
         CompletableFuture<Void> allOffered = new CompletableFuture<>();
         executor.execute(allOffered::join);
-        List<Integer> items =
-                IntStream.range(0, 2 * Batcher.MAX_ITEMS + 1).boxed().toList();
+        List<Integer> items = IntStream.range(0, 2 * MAX_ITEMS + 1).boxed().toList();
 
         assertThat(items).allMatch(batcher::offer);
         batcher.close();
@@ -31,7 +32,7 @@ class BatcherTest {
         executor.shutdown();
 
         assertThat(executor.awaitTermination(60, TimeUnit.SECONDS)).isTrue();
-        assertThat(batches).map(List::size).containsExactlyInAnyOrder(Batcher.MAX_ITEMS, Batcher.MAX_ITEMS, 1);
+        assertThat(batches).map(List::size).containsExactlyInAnyOrder(MAX_ITEMS, MAX_ITEMS, 1);
         assertThat(batches.stream().flatMap(List::stream)).containsExactlyInAnyOrderElementsOf(items);
     }
 }
