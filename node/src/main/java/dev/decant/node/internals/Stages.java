@@ -9,7 +9,6 @@ import org.apache.cassandra.concurrent.Stage;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.net.InboundMessageHandler;
 import org.apache.cassandra.net.Message;
-import org.apache.cassandra.net.Verb;
 import org.apache.cassandra.transport.Dispatcher;
 import org.apache.cassandra.utils.FBUtilities;
 
@@ -32,23 +31,13 @@ public final class Stages {
     public static void replaceExecutors(BiPredicate<Message<?>, Runnable> divertsWrite) {
         replace(Stage.READ, DatabaseDescriptor.getConcurrentReaders(), task -> false);
         replace(Stage.MUTATION, DatabaseDescriptor.getConcurrentWriters(), ifSmallMessage(divertsWrite));
-        replace(Stage.REQUEST_RESPONSE, FBUtilities.getAvailableProcessors(), ifSmallMessage(Stages::runsInPlace));
+        replace(Stage.REQUEST_RESPONSE, FBUtilities.getAvailableProcessors(), task -> false);
         replaceCqlExecutor(new StageExecutor(
                 "Native-Transport-Requests", DatabaseDescriptor.getNativeTransportMaxThreads(), task -> false));
     }
 
     private static void replace(Stage stage, int concurrency, Predicate<Runnable> diverted) {
         stage.unsafeSetExecutor(new StageExecutor(stage.jmxName, concurrency, diverted));
-    }
-
-    /** These answers only count toward a quorum and wake its thread, which is less work than handing them over. */
-    private static boolean runsInPlace(Message<?> answer, Runnable task) {
-        boolean isLight =
-                answer.verb() == Verb.READ_RSP || answer.verb() == Verb.MUTATION_RSP || answer.verb() == Verb.HINT_RSP;
-        if (isLight) {
-            Stage.IMMEDIATE.execute(task);
-        }
-        return isLight;
     }
 
     private static Predicate<Runnable> ifSmallMessage(BiPredicate<Message<?>, Runnable> diverts) {
