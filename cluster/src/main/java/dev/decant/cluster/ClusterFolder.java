@@ -39,6 +39,10 @@ public record ClusterFolder(Path root) {
         return root.resolve("lib");
     }
 
+    Path upgradedJars() {
+        return jars().resolve("upgraded");
+    }
+
     Path config(String process) {
         return root.resolve("conf").resolve(process);
     }

@@ -137,6 +137,23 @@ public final class ClusterShape {
         return this;
     }
 
+    /** As {@code decant cluster up} takes it, which cannot turn hints off. */
+    public List<String> toArguments() {
+        return List.of(
+                "--sites=" + sites,
+                "--nodes=" + nodes,
+                "--servers=" + servers,
+                "--movers=" + movers,
+                "--delay=" + delay.toMillis() + "ms",
+                "--lease=" + lease.toMillis() + "ms",
+                "--shared-ring=" + sharedRing,
+                "--catalog-ring=" + catalogRing,
+                "--secure=" + secure,
+                "--cql-only=" + cqlOnly,
+                "--node-heap=" + nodeHeapMiB,
+                "--frugal=" + frugal);
+    }
+
     boolean keepsHints() {
         return hints;
     }

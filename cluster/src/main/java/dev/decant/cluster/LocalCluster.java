@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +70,7 @@ public final class LocalCluster implements AutoCloseable {
     private static LocalClusterFiles writeFiles(ClusterFolder folder, ClusterShape shape) {
         try {
             makeRoom(folder);
-            LocalClusterFiles clusterFiles = new LocalClusterFiles(folder, shape);
+            LocalClusterFiles clusterFiles = new LocalClusterFiles(folder, shape, LoopbackAddresses.draw(new SecureRandom()), folder.jars());
             clusterFiles.write();
             return clusterFiles;
         } catch (IOException e) {
@@ -181,6 +182,21 @@ public final class LocalCluster implements AutoCloseable {
         } catch (IOException e) {
             throw new ClusterException("cannot write the cluster's files", e);
         }
+    }
+
+    /** For a cluster of this shape that another release brought up: each process runs this one from its next start. */
+    public void installThisRelease(ClusterShape shape) {
+        LoopbackAddresses addresses = LoopbackAddresses.around(processes().get(0).address());
+        try {
+            new LocalClusterFiles(folder, shape, addresses, folder.upgradedJars()).writeProcesses();
+        } catch (IOException e) {
+            throw new ClusterException("cannot write the cluster's files", e);
+        }
+    }
+
+    /** Whether its present run is on the jars of {@link #installThisRelease}. */
+    public boolean isUpgraded(ClusterProcess member) {
+        return child(member.name()).hasFileOpenIn(folder.upgradedJars());
     }
 
     /** Talks to the servers of one site. */

@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,13 +28,16 @@ final class LocalClusterFiles {
     private final ClusterShape shape;
     private final HeapSizing sizing;
     private final Topology topology;
+    private final Path jarFolder;
     private Credentials credentials;
 
-    LocalClusterFiles(ClusterFolder folder, ClusterShape shape) throws IOException {
+    LocalClusterFiles(ClusterFolder folder, ClusterShape shape, LoopbackAddresses addresses, Path jarFolder)
+            throws IOException {
+        this.jarFolder = jarFolder;
         this.folder = folder;
         this.shape = shape;
         this.sizing = new HeapSizing(shape, MachineResources.ofThisProcess());
-        this.topology = new AddressAssignment(shape, LoopbackAddresses.draw(new SecureRandom())).topology();
+        this.topology = new AddressAssignment(shape, addresses).topology();
         this.credentials = Credentials.keptIn(folder.secrets(), shape.secure());
     }
 
@@ -52,8 +54,8 @@ final class LocalClusterFiles {
         writeProcesses();
     }
 
-    private void writeProcesses() throws IOException {
-        List<Path> jars = ClassPaths.frozen(ClassPaths.ofDecant(), folder.jars());
+    void writeProcesses() throws IOException {
+        List<Path> jars = ClassPaths.frozen(ClassPaths.ofDecant(), jarFolder);
         writeNodes();
         writeLink(jars);
         for (ServiceProcess service : topology.services()) {
@@ -74,7 +76,7 @@ final class LocalClusterFiles {
     private void writeNodes() throws IOException {
         List<Path> jars = new ArrayList<>(ClassPaths.ofNode());
         jars.add(ClassPaths.ofCluster());
-        List<Path> classPath = ClassPaths.frozen(jars, folder.jars());
+        List<Path> classPath = ClassPaths.frozen(jars, jarFolder);
         for (Ring ring : topology.rings()) {
             for (Ring.Node node : ring.nodes()) {
                 LaunchOptions launch = rigged(node.name(), node.address(), classPath);

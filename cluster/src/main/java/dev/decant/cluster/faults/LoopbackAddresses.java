@@ -19,6 +19,10 @@ public record LoopbackAddresses(String prefix) {
         return new LoopbackAddresses("127." + random.nextInt(16, 255) + "." + random.nextInt(256));
     }
 
+    public static LoopbackAddresses around(String address) {
+        return new LoopbackAddresses(address.substring(0, address.lastIndexOf('.')));
+    }
+
     public String of(int site, int indexInSite) {
         return prefix + "." + (site * BLOCK + indexInSite + 1);
     }

@@ -21,9 +21,9 @@ public final class FaultCluster implements AutoCloseable {
     private final Set<Path> mounts = new HashSet<>();
     private final Thread closeOnExit = new Thread(this::dismantle);
 
-    FaultCluster(Path dir, ClusterShape shape) {
+    FaultCluster(LocalCluster cluster, ClusterShape shape) {
         this.shape = shape;
-        this.cluster = LocalCluster.up(dir, shape);
+        this.cluster = cluster;
         Runtime.getRuntime().addShutdownHook(closeOnExit);
         if (cluster.file().tls().isPresent()) {
             // Clients read their authorities once, so the next one must be on file before they start.
@@ -76,6 +76,24 @@ public final class FaultCluster implements AutoCloseable {
         members.forEach(member -> cluster.start(member.name()));
         members.forEach(member -> cluster.awaitReady(member.name()));
         members.forEach(member -> mayBeDead.remove(member.name()));
+    }
+
+    /** With SIGTERM, one process of each site at a time. */
+    public void restartInTurn(Role role, Runnable afterEachTurn) {
+        List<List<ClusterProcess>> bySite =
+                cluster.sites().stream().map(site -> cluster.processes(role, site)).toList();
+        for (int turn = 0; turn < bySite.get(0).size(); turn++) {
+            int index = turn;
+            List<ClusterProcess> members = bySite.stream().map(site -> site.get(index)).toList();
+            members.parallelStream().forEach(member -> cluster.terminate(member.name()));
+            revive(members);
+            afterEachTurn.run();
+        }
+    }
+
+    /** Each process runs this release from its next start. */
+    public void installThisRelease() {
+        cluster.installThisRelease(shape);
     }
 
     /** Restarts the node on a small file system of its own, which can be filled without harm to the machine. */

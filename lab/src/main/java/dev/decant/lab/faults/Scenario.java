@@ -15,6 +15,7 @@ import dev.decant.lab.faults.scenario.SilentNode;
 import dev.decant.lab.faults.scenario.SiteRetirement;
 import dev.decant.lab.faults.scenario.Soak;
 import dev.decant.lab.faults.scenario.StrandedWrites;
+import dev.decant.lab.faults.scenario.Upgrade;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -34,6 +35,7 @@ public enum Scenario {
     WOKEN_MOVER(ScenarioClusterShape.RINGS, PausedProcesses::wokenMover),
     PAUSED_NODE(ScenarioClusterShape.REPLICAS, SilentNode::run),
     ROLLING_RESTART(ScenarioClusterShape.RINGS, CrashScenarios::rollingRestart),
+    UPGRADE(ScenarioClusterShape.EARLIER_RELEASE, Upgrade::run),
     EMPTY_DISK(ScenarioClusterShape.REPLICAS, DiskScenarios::empty),
     OLD_DISK(ScenarioClusterShape.REPLICAS, DiskScenarios::old),
     FULL_DISK(ScenarioClusterShape.REPLICAS, DiskScenarios::full),

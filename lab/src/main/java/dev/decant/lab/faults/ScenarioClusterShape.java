@@ -16,7 +16,9 @@ public enum ScenarioClusterShape {
     /** Like {@link #REPLICAS}, with TLS and passwords on every connection. */
     SECURE,
     /** One ring, and a last site that the usual clients and checks leave out, so that it can be retired. */
-    SPARE_SITE;
+    SPARE_SITE,
+    /** Like {@link #REPLICAS}, but brought up by the {@link EarlierRelease}. */
+    EARLIER_RELEASE;
 
     ClusterShape shape(ScenarioLength form) {
         ClusterShape shape = new ClusterShape()
@@ -29,7 +31,7 @@ public enum ScenarioClusterShape {
             shape.lease(Duration.ofSeconds(4));
         }
         return switch (this) {
-            case REPLICAS, SECURE -> shape.nodes(3).sharedRing(true).secure(this == SECURE);
+            case REPLICAS, SECURE, EARLIER_RELEASE -> shape.nodes(3).sharedRing(true).secure(this == SECURE);
             case RINGS, RINGS_WITHOUT_HINTS -> shape.nodes(1).catalogRing(true).hints(this == RINGS);
             case SPARE_SITE ->
                 shape.sites(form.of(3, 4))

@@ -1,6 +1,8 @@
 package dev.decant.lab.faults;
 
 import dev.decant.cluster.ClusterException;
+import dev.decant.cluster.ClusterShape;
+import dev.decant.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -53,8 +55,12 @@ public record ScenarioRunner(
         Scenario next = take(lane, waiting);
         while (next != null) {
             ScenarioClusterShape layout = next.layout;
-            try (FaultCluster faultCluster = new FaultCluster(
-                    dir.resolve("cluster-" + lane), layout.shape(form).cqlOnly(cqlOnly))) {
+            if (layout == ScenarioClusterShape.EARLIER_RELEASE && !EarlierRelease.isInHistory()) {
+                results.add(skipped(next, "it needs a checkout with commit " + EarlierRelease.COMMIT + " in its history"));
+                next = take(lane, waiting);
+                continue;
+            }
+            try (FaultCluster faultCluster = up(layout, dir.resolve("cluster-" + lane))) {
                 ScenarioResult result;
                 do {
                     result = runOne(next, faultCluster, progress);
@@ -73,19 +79,26 @@ public record ScenarioRunner(
         return results;
     }
 
+    private FaultCluster up(ScenarioClusterShape layout, Path folder) {
+        ClusterShape shape = layout.shape(form).cqlOnly(cqlOnly);
+        return new FaultCluster(
+                layout == ScenarioClusterShape.EARLIER_RELEASE
+                        ? EarlierRelease.up(dir, folder, shape)
+                        : LocalCluster.up(folder, shape),
+                shape);
+    }
+
+    private ScenarioResult skipped(Scenario scenario, String why) {
+        return new ScenarioResult(scenario, ScenarioResult.Status.SKIPPED, why, List.of(), 0, dir);
+    }
+
     private static Scenario take(int lane, Deque<Scenario> waiting) {
         return lane % 2 == 0 ? waiting.pollFirst() : waiting.pollLast();
     }
 
     private ScenarioResult runOne(Scenario scenario, FaultCluster faultCluster, Consumer<String> progress) {
         if (scenario.needsMount() && !DataFolderFaults.canMount(dir.resolve("mount-" + scenario))) {
-            return new ScenarioResult(
-                    scenario,
-                    ScenarioResult.Status.SKIPPED,
-                    "it needs the right to mount a small file system",
-                    List.of(),
-                    0,
-                    dir);
+            return skipped(scenario, "it needs the right to mount a small file system");
         }
         Lock machine = scenario == Scenario.OVERLOAD ? MACHINE.writeLock() : MACHINE.readLock();
         machine.lock();

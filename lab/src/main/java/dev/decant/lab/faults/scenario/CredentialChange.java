@@ -4,7 +4,6 @@ import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import dev.decant.cassandra.DriverNetwork;
 import dev.decant.cassandra.DriverSettings;
 import dev.decant.cassandra.RingConfig;
-import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.lab.faults.ScenarioRun;
@@ -25,27 +24,13 @@ public final class CredentialChange {
             }
             int promoted = run.operators().promoted();
             for (Role role : List.of(Role.STORAGE, Role.SERVER, Role.MOVER)) {
-                restartInTurn(run, role);
+                run.faultCluster().restartInTurn(role, () -> run.pass(3, 5));
             }
             run.expectServed("through step " + step, run.sample(), 0.999);
             run.await("moves to go on", () -> run.operators().promoted() > promoted);
             run.expect(
                     admits(site, before) == (step < 3),
                     "after step " + step + " the old secret " + (step < 3 ? "is refused" : "still works"));
-        }
-    }
-
-    /** One process of each site at a time. */
-    private static void restartInTurn(ScenarioRun run, Role role) {
-        LocalCluster cluster = run.cluster();
-        for (int turn = 0; turn < cluster.processes(role, run.lastSite()).size(); turn++) {
-            int index = turn;
-            List<ClusterProcess> members = run.sites().stream()
-                    .map(site -> cluster.processes(role, site).get(index))
-                    .toList();
-            members.parallelStream().forEach(member -> cluster.terminate(member.name()));
-            run.faultCluster().revive(members);
-            run.pass(3, 5);
         }
     }
 
