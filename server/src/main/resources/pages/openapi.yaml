@@ -810,6 +810,31 @@ paths:
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
+  /v1/traffic:
+    get:
+      tags: [Watching]
+      operationId: getTrafficHistory
+      summary: List the last ten minutes' traffic
+      description: A sample every few seconds, the oldest first. There are none for a time when this site had no mover.
+      x-role: reader
+      responses:
+        "200":
+          description: As this server's site has heard it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [samples]
+                properties:
+                  samples:
+                    type: array
+                    items:
+                      type: object
+                      required: [ageSeconds, traffic]
+                      properties: {ageSeconds: {type: number}, traffic: {$ref: "#/components/schemas/Traffic"}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
   /metrics:
     get:
       tags: [Watching]

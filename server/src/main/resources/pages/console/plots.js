@@ -1,5 +1,6 @@
 // The rate of moves beside clients' latency: the two numbers that a batch trades against each other.
 
+import { get } from "./api.js";
 import { h } from "./dom.js";
 import { duration, number } from "./format.js";
 import { card } from "./parts.js";
@@ -13,8 +14,8 @@ const SHORTEST_SECONDS = 60;
 const LONGEST_SECONDS = 600;
 const GAP_SECONDS = 10;
 
-/** What this tab has seen. Servers keep no history: that is Prometheus's job. */
-const samples = [];
+/** The site's own history up to when this tab began to watch, and then what the tab has seen. */
+let samples = [];
 
 /** The server gives a p99 of 0 for a time without requests. */
 const measured = (traffic) => ({
@@ -25,9 +26,18 @@ const measured = (traffic) => ({
 
 export function recordTraffic(traffic) {
   const now = Date.now();
+  if (!(now - samples.at(-1)?.at < 1000 * GAP_SECONDS)) fillIn(now);
   if (now - samples.at(-1)?.at < 500) return;
   samples.push({ at: now, traffic: measured(traffic) });
   while (now - samples[0].at > 1000 * LONGEST_SECONDS) samples.shift();
+}
+
+/** A tab in the background is hardly refreshed, so this is needed again when it returns. */
+async function fillIn(before) {
+  const history = await get("/v1/traffic").catch(() => null);
+  if (!history) return;
+  const earlier = history.samples.map((it) => ({ at: Date.now() - 1000 * it.ageSeconds, traffic: measured(it.traffic) }));
+  samples = [...earlier.filter(({ at }) => at < before), ...samples.filter(({ at }) => at >= before)];
 }
 
 export function trafficPlots({ traffic }) {

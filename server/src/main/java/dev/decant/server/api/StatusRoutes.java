@@ -17,6 +17,8 @@ import dev.decant.server.monitoring.SiteReports;
 import dev.decant.server.monitoring.SiteReports.Disk;
 import dev.decant.server.monitoring.SiteReports.Process;
 import dev.decant.server.monitoring.SiteReports.Report;
+import dev.decant.server.monitoring.SystemTraffic;
+import dev.decant.server.monitoring.TrafficHistory;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 public record StatusRoutes(
         ProtocolLoop loop, Settings settings, SiteReports reports, NodeMonitor nodes, RepairRequests repairs)
         implements RouteGroup {
-    /** An older report still shows its site, but no longer counts as traffic. */
-    private static final double RECENT_SECONDS = 15;
-
     record Site(
             String name,
             @Nullable Double newsAgeSeconds,
@@ -45,14 +44,14 @@ public record StatusRoutes(
             @Nullable Instant agreedUpTo,
             @Nullable String agreementWaitingFor) {}
 
-    record Traffic(double requestsPerSecond, double readP99Millis, double writeP99Millis, double moveMbPerSecond) {}
+    record History(List<TrafficHistory.Sample> samples) {}
 
     record Status(
             String server,
             String site,
             List<Site> sites,
             List<Placement> placements,
-            @Nullable Traffic traffic) {
+            @Nullable SystemTraffic traffic) {
         /** For a token with a prefix: what it takes to order and follow a move, and no figure or address. */
         Status outline() {
             return new Status(
@@ -71,6 +70,10 @@ public record StatusRoutes(
     @Override
     public void addTo(Routes routes) {
         routes.get("/v1/status", Role.READER, this::status).checkingPrefixItself();
+        routes.get(
+                "/v1/traffic",
+                Role.READER,
+                call -> reports.history().read().thenApply(samples -> Reply.json(200, new History(samples))));
     }
 
     private CompletableFuture<Reply> status(ApiCall call) {
@@ -124,17 +127,10 @@ public record StatusRoutes(
                 agreement.waitingFor().orElse(null));
     }
 
-    /** Every site copies the same bytes for itself, so moves advance at about the sites' mean, not at their sum. */
-    private static Traffic traffic(List<Site> sites) {
-        List<Site> recent = sites.stream()
-                .filter(site -> site.newsAgeSeconds() != null && site.newsAgeSeconds() < RECENT_SECONDS)
-                .toList();
-        List<Process> all =
-                recent.stream().flatMap(site -> site.processes().stream()).toList();
-        return new Traffic(
-                all.stream().mapToDouble(Process::requestsPerSecond).sum(),
-                all.stream().mapToDouble(Process::readP99Millis).max().orElse(0),
-                all.stream().mapToDouble(Process::writeP99Millis).max().orElse(0),
-                all.stream().mapToDouble(Process::moveMbPerSecond).sum() / recent.size());
+    private static SystemTraffic traffic(List<Site> sites) {
+        return SystemTraffic.of(sites.stream()
+                .filter(site -> site.newsAgeSeconds() != null && site.newsAgeSeconds() < SystemTraffic.RECENT.toSeconds())
+                .map(Site::processes)
+                .toList());
     }
 }

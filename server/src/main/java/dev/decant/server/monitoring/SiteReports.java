@@ -70,6 +70,10 @@ public final class SiteReports {
         return placements.get();
     }
 
+    public TrafficHistory history() {
+        return new TrafficHistory(ports);
+    }
+
     /** The latest report of each site that has ever been heard from, and is not retired. */
     public CompletableFuture<Map<String, Report>> read() {
         return ports.metadata().read(PARTITION, "", MOST_HEALTH_ROWS).thenApply(lines -> {
@@ -86,7 +90,11 @@ public final class SiteReports {
         boolean anotherDoes = processes.stream()
                 .anyMatch(it ->
                         it.ready() && "mover".equals(it.role()) && it.name().compareTo(settings.name()) < 0);
-        return anotherDoes ? Async.done() : disks().thenCompose(disks -> write(processes, disks));
+        return anotherDoes
+                ? Async.done()
+                : disks().thenCompose(disks -> write(processes, disks))
+                        .thenCompose(written -> read())
+                        .thenCompose(all -> history().add(all.values()));
     }
 
     /** Above the last report, so that one from a fast clock does not hide those after it. */
