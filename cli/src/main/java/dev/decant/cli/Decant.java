@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import javax.net.ssl.SSLSocketFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -93,12 +94,20 @@ public final class Decant {
             System.err.println("decant: an argument does not fit this locale's encoding. Try LC_ALL=C.UTF-8");
             System.exit(ExitCode.USAGE.code());
         }
+        prepareTls();
         int exit = commandLine(args)
                 .setOut(new PrintWriter(System.out, true, UTF_8))
                 .setErr(new PrintWriter(System.err, true, UTF_8))
                 .execute(args);
         stopHttpClients();
         System.exit(exit);
+    }
+
+    /** Every HttpClient needs it, even for plain HTTP, and it takes about as long as parsing the command does. */
+    private static void prepareTls() {
+        Thread thread = new Thread(SSLSocketFactory::getDefault, "prepare-tls");
+        thread.setDaemon(true);
+        thread.start();
     }
 
     /** The JVM waits 0.3 s at its exit for any thread in native code, and Java 17's HttpClient has no close(). */
