@@ -93,15 +93,16 @@ function signInPage(error) {
     refresh();
   }
   const token = h("input", { name: "token", type: "password", required: "", autofocus: "", pattern: "\\s*[!-~]+\\s*" });
-  return h(
+  const form = h(
     "form.sign-in",
     { onsubmit },
-    brand(),
+    h("h1", brand()),
     h("label", "Token", token),
     h("button.primary", "Sign in"),
     error && h("p.notice.bad", { role: "alert" }, error),
     h("p.hint", "Make one with ", h("code", "decant token create"), ". A local cluster has one in its cluster.json."),
   );
+  return h("main", form);
 }
 
 const brand = () => h("span.brand", h("img", { src: "icon.svg", alt: "" }), "Decant");

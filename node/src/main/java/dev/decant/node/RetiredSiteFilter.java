@@ -6,10 +6,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.cassandra.concurrent.ScheduledExecutors;
 import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.hints.HintsService;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.net.Verb;
 import org.apache.cassandra.schema.Schema;
+import org.apache.cassandra.service.StorageService;
 
 /**
  * Takes no read, write or schema from a retired site. An empty keyspace, {@code decant_retired_SITE}, says which those are,
@@ -38,6 +42,15 @@ final class RetiredSiteFilter {
     static void install() {
         MessageHooks.filterInbound(message -> HARMLESS.contains(message.verb()) || !isRetired(message.from()));
         MessageHooks.filterOutbound((message, to) -> !WITHHELD.contains(message.verb()) || !isRetired(to));
+        ScheduledExecutors.optionalTasks.scheduleWithFixedDelay(
+                RetiredSiteFilter::dropHints, 1, 1, TimeUnit.MINUTES);
+    }
+
+    /** Cassandra would keep hours of writes for a site that never returns. */
+    private static void dropHints() {
+        StorageService.instance.getTokenMetadata().getAllEndpoints().stream()
+                .filter(RetiredSiteFilter::isRetired)
+                .forEach(HintsService.instance::deleteAllHintsForEndpoint);
     }
 
     private static boolean isRetired(InetAddressAndPort peer) {

@@ -5,6 +5,7 @@ import dev.decant.mover.repair.RepairRequests;
 import dev.decant.operations.role.MoverRole;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.server.access.AuditLog;
 import dev.decant.server.access.Tokens;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 /** Core's mover, which also reports on its site. */
 final class MoverProcess implements ProcessRole {
     private final MoverRole role;
+    private final SiteRegistry sites;
     private final SiteReports reports;
     private final RepairRequests repairs;
     private final SiteGauges gauges;
@@ -35,6 +37,7 @@ final class MoverProcess implements ProcessRole {
         role.keepSettled(
                 () -> Stream.concat(Stream.of(Tokens.PARTITION), AuditLog.latestPartitions(ports.loop()).stream())
                         .toList());
+        sites = components.settings().siteRegistry();
         reports = components.reports();
         repairs = new RepairRequests(ports, components.settings(), new Catalog(ports, limits));
         gauges = new SiteGauges(ports.loop(), components.settings().site(), components.meters());
@@ -67,7 +70,7 @@ final class MoverProcess implements ProcessRole {
 
     @Override
     public boolean isReady() {
-        return reachesCatalog;
+        return reachesCatalog && !sites.isRetiredHere();
     }
 
     @Override
