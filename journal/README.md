@@ -127,6 +127,13 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 - [0292](0292-attacking-the-storage-nodes.md) Six more ways in which a bad disk spoilt answers or stopped a node, and all else that was tried.
 - [0293](0293-the-last-check.md) Everything once more after the last fixes. A loss of power on every machine destroyed the cluster, which is fixed; `cut`, two other scenarios and one seed failed.
 
+## Operations
+
+- [0480](0480-retiring-a-site.md) A site is retired once all the others have fenced it. The simulator found three stalls.
+- [0481](0481-an-upgrade-from-a-pinned-commit.md) An upgrade goes nodes first, and moves wait while the bulk protocols differ.
+- [0482](0482-an-archive-of-classes.md) A short command starts in 0.44 s, from an archive that the launcher builds in the background.
+- [0483](0483-what-an-operator-sees.md) A mover keeps ten minutes of traffic for the plots. The dashboard's queries ran on Prometheus.
+
 ## The shape of the code
 
 - [0300](0300-warnings-and-nulls.md) Every warning fails the build, and nulls are declared.

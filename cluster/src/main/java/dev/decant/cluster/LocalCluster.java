@@ -70,7 +70,8 @@ public final class LocalCluster implements AutoCloseable {
     private static LocalClusterFiles writeFiles(ClusterFolder folder, ClusterShape shape) {
         try {
             makeRoom(folder);
-            LocalClusterFiles clusterFiles = new LocalClusterFiles(folder, shape, LoopbackAddresses.draw(new SecureRandom()), folder.jars());
+            LocalClusterFiles clusterFiles =
+                    new LocalClusterFiles(folder, shape, LoopbackAddresses.draw(new SecureRandom()), folder.jars());
             clusterFiles.write();
             return clusterFiles;
         } catch (IOException e) {
@@ -186,7 +187,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** For a cluster of this shape that another release brought up: each process runs this one from its next start. */
     public void installThisRelease(ClusterShape shape) {
-        LoopbackAddresses addresses = LoopbackAddresses.around(processes().get(0).address());
+        LoopbackAddresses addresses =
+                LoopbackAddresses.around(processes().get(0).address());
         try {
             new LocalClusterFiles(folder, shape, addresses, folder.upgradedJars()).writeProcesses();
         } catch (IOException e) {

@@ -42,8 +42,7 @@ final class RetiredSiteFilter {
     static void install() {
         MessageHooks.filterInbound(message -> HARMLESS.contains(message.verb()) || !isRetired(message.from()));
         MessageHooks.filterOutbound((message, to) -> !WITHHELD.contains(message.verb()) || !isRetired(to));
-        ScheduledExecutors.optionalTasks.scheduleWithFixedDelay(
-                RetiredSiteFilter::dropHints, 1, 1, TimeUnit.MINUTES);
+        ScheduledExecutors.optionalTasks.scheduleWithFixedDelay(RetiredSiteFilter::dropHints, 1, 1, TimeUnit.MINUTES);
     }
 
     /** Cassandra would keep hours of writes for a site that never returns. */

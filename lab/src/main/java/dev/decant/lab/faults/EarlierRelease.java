@@ -38,7 +38,11 @@ final class EarlierRelease {
     static LocalCluster up(Path builds, Path dir, ClusterShape shape) {
         Path log = builds.resolve("release-" + COMMIT + ".log");
         List<String> command = new ArrayList<>(List.of(
-                "bash", "-c", UNPACK_AND_RUN, COMMIT, builds.resolve("release-" + COMMIT).toString()));
+                "bash",
+                "-c",
+                UNPACK_AND_RUN,
+                COMMIT,
+                builds.resolve("release-" + COMMIT).toString()));
         command.addAll(List.of("cluster", "up", "--dir", dir.toString()));
         command.addAll(shape.toArguments());
         try {

@@ -80,11 +80,13 @@ public final class FaultCluster implements AutoCloseable {
 
     /** With SIGTERM, one process of each site at a time. */
     public void restartInTurn(Role role, Runnable afterEachTurn) {
-        List<List<ClusterProcess>> bySite =
-                cluster.sites().stream().map(site -> cluster.processes(role, site)).toList();
+        List<List<ClusterProcess>> bySite = cluster.sites().stream()
+                .map(site -> cluster.processes(role, site))
+                .toList();
         for (int turn = 0; turn < bySite.get(0).size(); turn++) {
             int index = turn;
-            List<ClusterProcess> members = bySite.stream().map(site -> site.get(index)).toList();
+            List<ClusterProcess> members =
+                    bySite.stream().map(site -> site.get(index)).toList();
             members.parallelStream().forEach(member -> cluster.terminate(member.name()));
             revive(members);
             afterEachTurn.run();

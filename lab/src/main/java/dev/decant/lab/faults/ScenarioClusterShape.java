@@ -31,7 +31,8 @@ public enum ScenarioClusterShape {
             shape.lease(Duration.ofSeconds(4));
         }
         return switch (this) {
-            case REPLICAS, SECURE, EARLIER_RELEASE -> shape.nodes(3).sharedRing(true).secure(this == SECURE);
+            case REPLICAS, SECURE, EARLIER_RELEASE ->
+                shape.nodes(3).sharedRing(true).secure(this == SECURE);
             case RINGS, RINGS_WITHOUT_HINTS -> shape.nodes(1).catalogRing(true).hints(this == RINGS);
             case SPARE_SITE ->
                 shape.sites(form.of(3, 4))

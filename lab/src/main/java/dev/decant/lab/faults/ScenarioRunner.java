@@ -56,7 +56,8 @@ public record ScenarioRunner(
         while (next != null) {
             ScenarioClusterShape layout = next.layout;
             if (layout == ScenarioClusterShape.EARLIER_RELEASE && !EarlierRelease.isInHistory()) {
-                results.add(skipped(next, "it needs a checkout with commit " + EarlierRelease.COMMIT + " in its history"));
+                results.add(
+                        skipped(next, "it needs a checkout with commit " + EarlierRelease.COMMIT + " in its history"));
                 next = take(lane, waiting);
                 continue;
             }

@@ -241,7 +241,9 @@ abstract class OperationCases {
     @Test
     void theTrafficOfTheLastMinutesIsKept() {
         JsonNode samples = await(() -> api.get("/v1/traffic").expect(200).get("samples"), it -> it.size() > 1);
-        assertThat(samples.findValues("ageSeconds").stream().map(age -> -age.asDouble()).toList())
+        assertThat(samples.findValues("ageSeconds").stream()
+                        .map(age -> -age.asDouble())
+                        .toList())
                 .isSorted();
     }
 

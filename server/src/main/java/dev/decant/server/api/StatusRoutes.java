@@ -129,7 +129,8 @@ public record StatusRoutes(
 
     private static SystemTraffic traffic(List<Site> sites) {
         return SystemTraffic.of(sites.stream()
-                .filter(site -> site.newsAgeSeconds() != null && site.newsAgeSeconds() < SystemTraffic.RECENT.toSeconds())
+                .filter(site ->
+                        site.newsAgeSeconds() != null && site.newsAgeSeconds() < SystemTraffic.RECENT.toSeconds())
                 .map(Site::processes)
                 .toList());
     }

@@ -33,15 +33,17 @@ public record TrafficHistory(Ports ports) {
 
     /** The oldest first. */
     public CompletableFuture<List<Sample>> read() {
-        return ports.metadata().read(PARTITION, "", (int) (KEPT_MILLIS / SLOT_MILLIS)).thenApply(rows -> {
-            long now = ports.loop().wallMicros() / 1000;
-            return rows.stream()
-                    .flatMap(row -> Json.readStored(row.value(), Stored.class).stream())
-                    .filter(it -> it.atMillis() <= now && now - it.atMillis() < KEPT_MILLIS)
-                    .sorted(Comparator.comparingLong(Stored::atMillis))
-                    .map(it -> new Sample((now - it.atMillis()) / 1000.0, it.traffic()))
-                    .toList();
-        });
+        return ports.metadata()
+                .read(PARTITION, "", (int) (KEPT_MILLIS / SLOT_MILLIS))
+                .thenApply(rows -> {
+                    long now = ports.loop().wallMicros() / 1000;
+                    return rows.stream()
+                            .flatMap(row -> Json.readStored(row.value(), Stored.class).stream())
+                            .filter(it -> it.atMillis() <= now && now - it.atMillis() < KEPT_MILLIS)
+                            .sorted(Comparator.comparingLong(Stored::atMillis))
+                            .map(it -> new Sample((now - it.atMillis()) / 1000.0, it.traffic()))
+                            .toList();
+                });
     }
 
     private static byte[] encode(Stored sample) {
