@@ -26,7 +26,7 @@ It adds about 350 lines to `protocol/`. `Settings.sites()` now shrinks while a p
 | 1018 | The sides retired each other. One site heard the notice before it had fenced, and stopped. Its partner had fenced, could never hear, and waited for it | A stopped site passes the notice on: `a-retired-site-tells-its-side`. Ignoring the notice of a site that one has agreed to retire was rejected, since the processes of one site could then disagree on whether it has stopped |
 | 1021 | A retired site's creation had arrived without its index entries, so no mover drove it, and the name was taken for ever | A server that looks at such a table enters it again |
 
-After the fixes, 1,480 seeds with 55,480 moves passed.
+After the fixes, 1,480 seeds with 55,480 moves passed, and on a later commit 3,000 with 147,158.
 
 One stall is left on purpose. If three sites each order the next one's retirement at once, each ignores the order of the site that it is retiring, and all wait. `decant site list` says for whom, and a further order ends it. The simulator does not try that.
 
@@ -34,5 +34,6 @@ One stall is left on purpose. If three sites each order the next one's retiremen
 It now waits for each, and demands a refusal from each. The runbook says to wait likewise before the export.
 
 The long form, with four sites of three nodes and a disk lost meanwhile, passed: 101 moves, 24,250 requests with none failed, and all 624 writes of the cut-off site in its export.
+Without the nodes' filter the short form fails, as it should: the new schema reaches the retired site, which can then read nothing.
 By hand, `decant site retire` took 9 s for a cut-off site, and 9 s for a killed one with three rings and TLS. After that a new placement, `decant init`, and a node on an empty disk all worked.
 Cassandra kept the hints for the dead site, so nodes now drop them each minute, but for the one file that is still open, which goes after a restart.
