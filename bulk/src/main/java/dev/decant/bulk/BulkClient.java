@@ -1,5 +1,7 @@
 package dev.decant.bulk;
 
+import java.util.HashMap;
+import dev.decant.protocol.support.ConcurrencyLimiter;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import dev.decant.bulk.BulkNode.Load;
@@ -36,6 +38,9 @@ import java.util.function.Supplier;
 public final class BulkClient implements BulkTransfer, AutoCloseable {
     private static final int MAX_CALLS = 256;
 
+    /** Of one placement. No budget covers them, and a batch begins with hundreds, which clients would feel as one burst. */
+    private static final int MEASURED_AT_ONCE = 2;
+
     private final Executor loop;
     private final Function<String, Optional<BulkRingConfig>> placements;
     private final List<String> ringNames;
@@ -43,6 +48,7 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
     private final Map<RpcCredentials, RpcClient> dialers = new ConcurrentHashMap<>();
     private final Map<RpcClient, NodeConnections> connections = new ConcurrentHashMap<>();
     private final Map<BulkRingConfig, RingTopology> rings = new ConcurrentHashMap<>();
+    private final Map<String, ConcurrencyLimiter> measuring = new HashMap<>();
     private final ExecutorService calls = RpcThreads.pool(MAX_CALLS, RpcThreads.named("bulk"));
     private final ExecutorService pushes = RpcThreads.pool(MAX_CALLS / 4, RpcThreads.named("bulk-push"));
     private final ExecutorService handoverPushes = RpcThreads.pool(MAX_CALLS / 2, RpcThreads.named("bulk-push"));
@@ -127,9 +133,11 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
 
     @Override
     public CompletableFuture<Footprint> footprint(Storage storage) {
-        return call(() -> askReplicas(storage, HashRange.ALL, 1, BulkNode::measure).stream()
-                .map(BulkClient::agreed)
-                .reduce(Footprint.NONE, Footprint::plus));
+        return measuring
+                .computeIfAbsent(storage.placement(), first -> new ConcurrencyLimiter(() -> MEASURED_AT_ONCE))
+                .pass(() -> call(() -> askReplicas(storage, HashRange.ALL, 1, BulkNode::measure).stream()
+                        .map(BulkClient::agreed)
+                        .reduce(Footprint.NONE, Footprint::plus)));
     }
 
     /** One replica may lack rows, or hold them twice. But a read may go to any of them. */
