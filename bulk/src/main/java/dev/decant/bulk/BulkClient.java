@@ -1,7 +1,5 @@
 package dev.decant.bulk;
 
-import java.util.HashMap;
-import dev.decant.protocol.support.ConcurrencyLimiter;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import dev.decant.bulk.BulkNode.Load;
@@ -21,7 +19,9 @@ import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -39,8 +39,11 @@ public final class BackgroundBudget {
     /** Moves and compaction must end, however busy the node is. */
     private static final double LEAST_SHARE = 0.05;
 
-    /** The share is the free part of the machine to this power: 41% where requests take a fifth, and 6% where they take half. */
-    private static final double CAUTION = 4;
+    /**
+     * Where requests take this much of the machine, background work gets half of what they leave. Beyond it, twice the
+     * requests get about half the work beside them, so that every node adds about as much to the site's slowest requests.
+     */
+    private static final double FEW_REQUESTS = 0.05;
 
     private static final Duration SAMPLE_EVERY = Duration.ofMillis(500);
     private static final double WEIGHT_OF_A_SAMPLE = 0.1;
@@ -130,9 +133,10 @@ public final class BackgroundBudget {
     }
 
     private double share() {
+        double taken = Math.max(0, requests);
         return policy.sharePercent() > 0
                 ? policy.sharePercent() / 100.0
-                : Math.max(LEAST_SHARE, Math.pow(1 - Math.max(0, requests), CAUTION));
+                : Math.max(LEAST_SHARE, (1 - taken) * FEW_REQUESTS / (FEW_REQUESTS + taken));
     }
 
     private static int percent(double share) {

@@ -8,7 +8,7 @@ import java.util.Arrays;
 
 /**
  * The machine's own count of the cores that this process may use, whoever used them: much of a request's cost is the
- * kernel's. What the host stole is neither busy nor idle, since that is what drifts. All zero where there is no such count.
+ * kernel's. What the host stole counts as idle, since that is what drifts. All zero where there is no such count.
  */
 record CpuTicks(int cores, long busy, long idle) {
     static CpuTicks now() {
@@ -20,7 +20,7 @@ record CpuTicks(int cores, long busy, long idle) {
                     .orElse(BigInteger.ZERO);
             return Files.readAllLines(Path.of("/proc/stat")).stream()
                     .filter(line -> line.startsWith("cpu") && !line.startsWith("cpu "))
-                    .map(line -> line.split(" ", 9))
+                    .map(line -> line.split(" ", 10))
                     .filter(fields -> allowed.testBit(Integer.parseInt(fields[0].substring("cpu".length()))))
                     .map(CpuTicks::ofCore)
                     .reduce(new CpuTicks(0, 0, 0), CpuTicks::plus);
@@ -29,10 +29,10 @@ record CpuTicks(int cores, long busy, long idle) {
         }
     }
 
-    /** The fields are the core's name, user, nice, system, idle, iowait, irq and softirq. */
+    /** The fields are the core's name, user, nice, system, idle, iowait, irq, softirq and steal. */
     private static CpuTicks ofCore(String[] fields) {
-        long[] ticks = Arrays.stream(fields, 1, 8).mapToLong(Long::parseLong).toArray();
-        long idle = ticks[3] + ticks[4];
+        long[] ticks = Arrays.stream(fields, 1, 9).mapToLong(Long::parseLong).toArray();
+        long idle = ticks[3] + ticks[4] + ticks[7];
         return new CpuTicks(1, Arrays.stream(ticks).sum() - idle, idle);
     }
 
