@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What a run comes to. A figure that it gives no ground for is NaN, and null in JSON.
  *
  * @param number in MB/s. It counts only if no limit is broken
+ * @param p99RatioByLoad has no limit. It shows when one slow machine, held or not, has pulled the pooled ratio to 1
  * @param violations null unless every load came to its check
  */
 record RigFigures(
@@ -18,6 +19,7 @@ record RigFigures(
         List<Double> mbPerSecond,
         double slowestOverMedian,
         WorstRatios p99Ratio,
+        List<WorstRatios> p99RatioByLoad,
         double heldCpuRatio,
         double cpuMicrosPerRow,
         long requests,
@@ -31,7 +33,12 @@ record RigFigures(
     private static final double HELD_CPU_LIMIT = 1.1;
     private static final int DISK_WORK_LIMIT_SECONDS = 120;
 
-    record WorstRatios(double read, double write, double moving) {}
+    record WorstRatios(double read, double write, double moving) {
+        static WorstRatios of(Map<String, RoundRatio> reads, Map<String, RoundRatio> writes) {
+            return new WorstRatios(
+                    worst(reads, false), worst(writes, false), Math.max(worst(reads, true), worst(writes, true)));
+        }
+    }
 
     record OfBatch(
             boolean inTurns,
@@ -44,11 +51,11 @@ record RigFigures(
 
     record Answers(long requests, long failed, @Nullable Long violations) {}
 
-    static RigFigures of(String commit, BatchCount all, LatencyCount latencies, Answers answers) {
+    static RigFigures of(
+            String commit, BatchCount all, LatencyCount latencies, List<LatencyCount> byLoad, Answers answers) {
         Map<String, RoundRatio> reads = latencies.ratios(false);
         Map<String, RoundRatio> writes = latencies.ratios(true);
-        WorstRatios worst = new WorstRatios(
-                worst(reads, false), worst(writes, false), Math.max(worst(reads, true), worst(writes, true)));
+        WorstRatios worst = WorstRatios.of(reads, writes);
         List<OfBatch> batches = all.batches().stream()
                 .map(batch -> ofBatch(batch, all.machines()))
                 .toList();
@@ -62,6 +69,9 @@ record RigFigures(
                 speeds,
                 slowestOverMedian(speeds),
                 worst,
+                byLoad.stream()
+                        .map(load -> WorstRatios.of(load.ratios(false), load.ratios(true)))
+                        .toList(),
                 all.heldCpuRatio(),
                 all.cpuMicrosPerRow(),
                 answers.requests(),

@@ -50,11 +50,15 @@ final class RigReportCommand implements Callable<Integer> {
         LatencyCount count = new LatencyCount(batches);
         RunPlot plot = new RunPlot(batches);
         List<OptionalLong> verdicts = new ArrayList<>();
+        List<LatencyCount> byLoad = new ArrayList<>();
         for (Path file : latencies) {
+            LatencyCount ofLoad = new LatencyCount(batches);
+            byLoad.add(ofLoad);
             verdicts.add(LatencyLog.read(file, request -> {
                 requests++;
                 failed += request.failed() ? 1 : 0;
                 count.add(request);
+                ofLoad.add(request);
                 plot.add(request);
             }));
         }
@@ -62,7 +66,11 @@ final class RigReportCommand implements Callable<Integer> {
                 ? null
                 : verdicts.stream().mapToLong(OptionalLong::getAsLong).sum();
         RigFigures figures = RigFigures.of(
-                commit, new BatchCount(batches, machines), count, new RigFigures.Answers(requests, failed, violations));
+                commit,
+                new BatchCount(batches, machines),
+                count,
+                byLoad,
+                new RigFigures.Answers(requests, failed, violations));
         System.out.println(json(figures));
         if (plotFile != null) {
             Files.writeString(plotFile, plot.svg());

@@ -32,6 +32,19 @@ class RigFiguresTest {
     }
 
     @Test
+    void eachLoadHasItsOwnRatio() {
+        List<BatchTimeline> run = List.of(THREE_ROUNDS);
+        LatencyCount alwaysSlow = latencies(run, second -> 100);
+        LatencyCount disturbed = latencies(run, second -> second % 24 < 16 ? 20 : 10);
+        RigFigures figures =
+                RigFigures.of("", new BatchCount(run, List.of()), alwaysSlow, List.of(alwaysSlow, disturbed), CLEAN);
+
+        assertThat(figures.p99RatioByLoad())
+                .extracting(ratios -> Math.round(ratios.read()))
+                .containsExactly(1L, 2L);
+    }
+
+    @Test
     void driftCancelsOut() {
         RigFigures figures = count(List.of(THREE_ROUNDS), second -> second / 24 * 10, second -> 2);
 
@@ -72,7 +85,8 @@ class RigFiguresTest {
         LatencyCount latencies = latencies(List.of(THREE_ROUNDS), second -> 10);
         latencies.add(new Request(258, "moves", true, 16_000, false));
         latencies.add(new Request(245, "moves", true, 99_000, false));
-        RigFigures figures = RigFigures.of("", new BatchCount(List.of(THREE_ROUNDS), List.of()), latencies, CLEAN);
+        RigFigures figures =
+                RigFigures.of("", new BatchCount(List.of(THREE_ROUNDS), List.of()), latencies, List.of(), CLEAN);
 
         assertThat(figures.p99Ratio().moving()).isCloseTo(1.6, within(0.01));
     }
@@ -92,7 +106,11 @@ class RigFiguresTest {
     void whatWasNotMeasuredDoesNotPass() throws IOException {
         List<BatchTimeline> run = List.of(THREE_ROUNDS);
         RigFigures figures = RigFigures.of(
-                "", new BatchCount(run, List.of()), new LatencyCount(run), new RigFigures.Answers(0, 0, null));
+                "",
+                new BatchCount(run, List.of()),
+                new LatencyCount(run),
+                List.of(),
+                new RigFigures.Answers(0, 0, null));
 
         assertThat(figures.limitsBroken()).hasSize(5).allMatch(limit -> limit.endsWith("not measured"));
         assertThat(RigReportCommand.json(figures)).contains("\"heldCpuRatio\" : null", "\"number\" : 100,");
@@ -141,7 +159,7 @@ class RigFiguresTest {
             samples.add(new MachineCpu.Sample(second, true, busy));
         }
         BatchCount all = new BatchCount(batches, List.of(new MachineCpu("m", samples)));
-        return RigFigures.of("", all, latencies(batches, millis), CLEAN);
+        return RigFigures.of("", all, latencies(batches, millis), List.of(), CLEAN);
     }
 
     private static LatencyCount latencies(List<BatchTimeline> batches, LongUnaryOperator millis) {
