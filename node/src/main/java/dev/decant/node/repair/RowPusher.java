@@ -27,10 +27,11 @@ public final class RowPusher {
     /** Of rows that one question is about, so that it is answered in time, and of rows that are on their way. */
     private static final int BYTES_AT_ONCE = 2 << 20;
 
-    /** What a write costs the site that takes it, which no budget there can see: for its messages and sync, and for each byte. */
-    private static final long WRITE_NANOS = 300_000;
+    /** A larger message takes Cassandra's slow path, with a thread and a sync of its own on each replica. */
+    private static final int BYTES_PER_WRITE = 32 << 10;
 
-    private static final int COPIES = 3;
+    /** The site that takes a row has paid for it in advance. This much more spaces the rows out. */
+    private static final long NANOS_PER_ROW = 50_000;
 
     private final RowTable table;
     private final Keyspace keyspace;
@@ -82,7 +83,7 @@ public final class RowPusher {
                     lacking.addAll(ofReplica.get(i));
                 }
                 HeldVersions held = some.get(i);
-                Lists.partition(List.copyOf(lacking), Math.max(1, BackgroundBudget.PIECE_BYTES / held.largest()))
+                Lists.partition(List.copyOf(lacking), Math.max(1, BYTES_PER_WRITE / held.largest()))
                         .forEach(hashes -> send(held.keys().only(hashes), replicas));
             }
         });
@@ -103,7 +104,7 @@ public final class RowPusher {
         if (rows.isEmpty()) {
             return;
         }
-        BackgroundBudget.NODE.admit(priority, (long) COPIES * rows.dataSize(), WRITE_NANOS);
+        BackgroundBudget.NODE.admit(priority, rows.dataSize(), rows.rowCount() * NANOS_PER_ROW);
         writes.add(replicas.write(keyspace, new Mutation(rows)));
         bytesOnTheirWay += rows.dataSize();
         if (bytesOnTheirWay >= BYTES_AT_ONCE) {

@@ -1,5 +1,6 @@
 package dev.decant.node.repair;
 
+import dev.decant.node.admission.BackgroundBudget;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.io.ByteArrayDataInput;
@@ -33,6 +34,9 @@ public final class VersionQuery {
 
     private static final EchoQuery ECHO = new EchoQuery("decant.versions", EchoQuery.Lane.BULKY);
     private static final int STORAGE_ID_BYTES = 16;
+
+    /** The two replicas that are asked pay for three to log, sync, flush and compact it. */
+    private static final long NANOS_PER_ROW_TAKEN = 150_000;
 
     private record Question(WorkPriority priority, String keyspace, List<ShardKeys> shards, List<Long> fingerprints) {}
 
@@ -100,6 +104,8 @@ public final class VersionQuery {
         for (int i = 0; i < own.size(); i++) {
             same.set(i, own.get(i).equals(question.fingerprints.get(i)));
         }
+        // No other site's budget can see what its rows cost here, and after a cut all sites send at once.
+        BackgroundBudget.NODE.admit(question.priority, 0, (own.size() - same.cardinality()) * NANOS_PER_ROW_TAKEN);
         return same.toByteArray();
     }
 
