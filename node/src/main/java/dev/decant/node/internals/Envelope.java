@@ -11,6 +11,7 @@ import java.util.List;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.net.ForwardingInfo;
 import org.apache.cassandra.net.Message;
+import org.apache.cassandra.net.MessageFlag;
 import org.apache.cassandra.net.MessagingService;
 import org.apache.cassandra.net.OutboundConnection;
 import org.apache.cassandra.net.OutboundConnections;
@@ -58,6 +59,15 @@ public record Envelope(Message<?> message, InetAddressAndPort to) {
             }
         }
         return this;
+    }
+
+    /** Tells the replicas that someone waits for their answers, by a flag that Cassandra heeds only on reads. */
+    public Envelope awaited() {
+        return new Envelope(message.withFlag(MessageFlag.TRACK_REPAIRED_DATA), to);
+    }
+
+    public static boolean isAwaited(Message<?> write) {
+        return write.trackRepairedData();
     }
 
     /** Whether it would share a frame with others, on a connection that Cassandra has made already. */

@@ -1,5 +1,6 @@
 package dev.decant.node.repair;
 
+import dev.decant.node.replication.CrossSiteWrites;
 import dev.decant.protocol.port.Unavailable;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -116,8 +117,8 @@ record RemoteReplicas(String site, List<InetAddressAndPort> alive, int quorum) {
                 all);
         Dispatcher.RequestTime now = Dispatcher.RequestTime.forImmediateExecution();
         WriteResponseHandler<IMutation> answers = new WriteResponseHandler<>(plan, WriteType.SIMPLE, null, now);
-        StorageProxy.sendToHintedReplicas(
-                mutation, plan, answers, DatabaseDescriptor.getLocalDataCenter(), Stage.MUTATION, now);
+        CrossSiteWrites.awaiting(() -> StorageProxy.sendToHintedReplicas(
+                mutation, plan, answers, DatabaseDescriptor.getLocalDataCenter(), Stage.MUTATION, now));
         return () -> {
             try {
                 answers.get();

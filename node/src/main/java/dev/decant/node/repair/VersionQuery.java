@@ -1,6 +1,5 @@
 package dev.decant.node.repair;
 
-import dev.decant.node.admission.BackgroundBudget;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.io.ByteArrayDataInput;
@@ -8,6 +7,7 @@ import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import dev.decant.bulk.BulkNode.ShardKeys;
 import dev.decant.bulk.wire.RpcThreads;
+import dev.decant.node.admission.BackgroundBudget;
 import dev.decant.node.bulk.RowTable;
 import dev.decant.node.internals.EchoQuery;
 import dev.decant.protocol.port.Unavailable;

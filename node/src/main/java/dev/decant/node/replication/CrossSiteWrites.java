@@ -1,5 +1,9 @@
 package dev.decant.node.replication;
 
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
+
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.decant.node.bulk.RowTable;
 import dev.decant.node.bulk.WriteHook;
@@ -12,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -41,6 +46,8 @@ public final class CrossSiteWrites {
     /** The writes of the batch that this thread is applying, as they come through the inbound filters. */
     private static final ThreadLocal<List<Write>> ADMITTED = new ThreadLocal<>();
 
+    private static final ThreadLocal<Boolean> SENDER_WAITS = ThreadLocal.withInitial(() -> false);
+
     private final Set<InetAddressAndPort> otherSites;
 
     /** Apart, so that a slow disk does not hold up what the node sends. */
@@ -65,6 +72,16 @@ public final class CrossSiteWrites {
         StorageService.instance.addPreShutdownHook(this::stop);
     }
 
+    /** The writes that this thread sends meanwhile leave at once, and are acknowledged as soon as they are synced. */
+    public static void awaiting(Runnable sends) {
+        SENDER_WAITS.set(true);
+        try {
+            sends.run();
+        } finally {
+            SENDER_WAITS.remove();
+        }
+    }
+
     /** Whether the task that handles this message has been taken over. Cassandra bounds the bytes of those that wait. */
     public boolean takes(Message<?> message, Runnable task) {
         return otherSites.contains(message.respondTo()) && mayWait(message) && incoming.offer(task);
@@ -77,6 +94,10 @@ public final class CrossSiteWrites {
             return false;
         }
         Envelope envelope = new Envelope(message, to);
+        if (envelope.canShareAFrame() && SENDER_WAITS.get()) {
+            Envelope.sendTogether(List.of(envelope.awaited()));
+            return true;
+        }
         return envelope.canShareAFrame() && (isAck ? acks : outgoing).offer(envelope);
     }
 
@@ -111,7 +132,13 @@ public final class CrossSiteWrites {
         WriteHook.logAs(
                 Source.REMOTE_WRITE,
                 () -> GroupCommit.apply(writes.stream().map(Write::mutation).toList()));
-        writes.forEach(write -> new Envelope(write.message.emptyResponse(), write.message.respondTo()).send());
+        Map<Boolean, List<Envelope>> answers = writes.stream()
+                .map(Write::message)
+                .collect(partitioningBy(
+                        Envelope::isAwaited,
+                        mapping(write -> new Envelope(write.emptyResponse(), write.respondTo()), toList())));
+        Envelope.sendTogether(answers.getOrDefault(true, List.of()));
+        answers.getOrDefault(false, List.of()).forEach(Envelope::send);
     }
 
     /** Cassandra's tasks drop what has expired, and pass the rest through the filters. */

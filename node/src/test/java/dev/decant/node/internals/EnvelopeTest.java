@@ -47,6 +47,16 @@ class EnvelopeTest {
         assertThat(write.forwardedByAnyOf(List.of(node(1), node(2)))).isSameAs(write);
     }
 
+    @Test
+    void everyReplicaLearnsThatAWriteIsAwaited() {
+        Envelope write = writeToNodesOneTwoAndThree();
+
+        assertThat(Envelope.forwardsOf(write.message())).noneMatch(it -> Envelope.isAwaited(it.message()));
+        assertThat(Envelope.forwardsOf(write.awaited().message()))
+                .hasSize(2)
+                .allMatch(it -> Envelope.isAwaited(it.message()));
+    }
+
     private static Envelope writeToNodesOneTwoAndThree() {
         Message<?> write = Message.builder(Verb.ECHO_REQ, NoPayload.noPayload)
                 .from(node(9))
