@@ -127,6 +127,11 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 - [0292](0292-attacking-the-storage-nodes.md) Six more ways in which a bad disk spoilt answers or stopped a node, and all else that was tried.
 - [0293](0293-the-last-check.md) Everything once more after the last fixes. A loss of power on every machine destroyed the cluster, which is fixed; `cut`, two other scenarios and one seed failed.
 
+## The main job on separate machines
+
+- [0400](0400-one-budget-on-each-node.md) Each node admits its own background work by CPU, in place of throttles that steered by latency.
+- [0401](0401-what-a-core-of-background-work-costs.md) An extra core adds about 0.45 to the p99 ratio, however it is scheduled. Steering around it gained nothing.
+
 ## Operations
 
 - [0480](0480-retiring-a-site.md) A site is retired once all the others have fenced it. The simulator found three stalls.
