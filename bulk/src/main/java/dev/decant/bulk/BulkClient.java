@@ -7,6 +7,7 @@ import dev.decant.bulk.BulkNode.SmallLoad;
 import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.bulk.wire.BadChecksum;
 import dev.decant.bulk.wire.CallPriority;
+import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.bulk.wire.RpcClient;
 import dev.decant.bulk.wire.RpcCredentials;
 import dev.decant.bulk.wire.RpcThreads;
@@ -40,6 +41,9 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
 
     /** Of one placement. No budget covers them, and a batch begins with hundreds, which clients would feel as one burst. */
     private static final int MEASURED_AT_ONCE = 2;
+
+    /** A ring and a placement of this name hold no tables. Their nodes build the loaded files for all other rings. */
+    private static final String BUILDER = "builder";
 
     private final Executor loop;
     private final Function<String, Optional<BulkRingConfig>> placements;
@@ -89,10 +93,19 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
     public CompletableFuture<Chunk> load(Storage from, Storage to, HashRange range, long bytes, WorkPriority priority) {
         return call(priority, () -> {
             ChunkPlan chunk = ChunkPlan.ofLoad(locate(from, range), locate(to, range), range, bytes);
-            LoadPlan plan = new LoadPlan(chunk);
+            LoadPlan plan = new LoadPlan(chunk, dedicatedBuilders());
             Tally loaded = plan.isSmall() ? loadSmall(chunk) : loadFiles(plan);
             return new Chunk(chunk.range().to(), loaded.rows(), loaded.bytes());
         });
+    }
+
+    /** None while they are away, and then the replicas build. */
+    private List<RpcAddress> dedicatedBuilders() {
+        try {
+            return serves(BUILDER) ? ring(BUILDER).members() : List.of();
+        } catch (Unavailable away) {
+            return List.of();
+        }
     }
 
     private static Tally loadSmall(ChunkPlan chunk) {

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * Cuts a chunk into loads, of which each makes one file, and says which nodes would best build them. Sending a byte
  * costs about as much as parsing and compressing it, so the best node is the one that has the fewest sent.
  */
-record LoadPlan(ChunkPlan chunk) {
+record LoadPlan(ChunkPlan chunk, List<RpcAddress> dedicated) {
     /** A file has a cost of its own, on three nodes. Below this size that outweighs what building it locally saves. */
     private static final long LEAST_FILE_BYTES = 8 << 20;
 
@@ -62,8 +62,11 @@ record LoadPlan(ChunkPlan chunk) {
         }
     }
 
-    /** The replicas of either storage. */
+    /** The machines that do nothing else, or failing those the replicas of either storage. */
     List<RpcAddress> builders(Load load) {
+        if (!dedicated.isEmpty()) {
+            return dedicated;
+        }
         Stream<RpcAddress> ofSource = load.sources().cut(load.ranges()).stream()
                 .flatMap(piece -> chunk.source().holders(piece).replicas().stream());
         return Stream.concat(load.targets().replicas().stream(), ofSource)

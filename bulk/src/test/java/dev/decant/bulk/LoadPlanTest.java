@@ -83,7 +83,7 @@ class LoadPlanTest {
     }
 
     private static LoadPlan plan(ReplicaReader source, ReplicaReader target, long bytes) {
-        return new LoadPlan(new ChunkPlan(source, target, HashRange.ALL, bytes >> 10, bytes));
+        return new LoadPlan(new ChunkPlan(source, target, HashRange.ALL, bytes >> 10, bytes), List.of());
     }
 
     /** Each shard lies on three neighbours of the ring. */

@@ -1,5 +1,6 @@
 package dev.decant.node.bulk;
 
+import com.google.common.collect.Streams;
 import dev.decant.bulk.BulkNode.Option;
 import dev.decant.bulk.BulkNode.ShardKeys;
 import dev.decant.bulk.LoggedChange;
@@ -69,6 +70,15 @@ public record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
             throw new Unavailable("it has no table " + keyspace + ".rows");
         }
         return new RowTable(store, store.metadata().getColumn(ByteBufferUtil.bytes("cell")));
+    }
+
+    /** For staging a file that this node will not keep. */
+    static RowTable any() {
+        return Streams.stream(ColumnFamilyStore.all())
+                .filter(store -> isOne(store.metadata()))
+                .findFirst()
+                .map(store -> of(store.getKeyspaceName()))
+                .orElseThrow(() -> new Unavailable("it has no placement"));
     }
 
     public static boolean isOne(TableMetadata table) {

@@ -35,8 +35,7 @@ final class SSTableLoader {
         List<RpcAddress> replicas = load.targets().replicas();
         List<Option> compression =
                 nodes.askAny(replicas, node -> node.prepare(load.to(), load.ranges(), load.expectedBytes()));
-        // The file is staged in the target's table if this node holds the rows, and else in the source's.
-        RowTable table = RowTable.of((replicas.contains(site.self()) ? load.to() : load.from()).keyspace());
+        RowTable table = replicas.contains(site.self()) ? RowTable.of(load.to().keyspace()) : RowTable.any();
         Storage storage = load.to().storage();
         SortedMap<DecoratedKey, HashRange> byToken = new TreeMap<>();
         for (HashRange range : RangeLists.byShard(load.ranges(), storage)) {
