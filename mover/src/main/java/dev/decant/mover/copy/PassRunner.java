@@ -18,6 +18,7 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.protocol.support.PeriodicTask;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -273,7 +274,11 @@ public final class PassRunner implements Copier {
         return membership.owns(pass.job() + "/" + index);
     }
 
+    /** Far apart, since neighbours lie in one shard, and would keep only its replicas busy. */
     private static List<Integer> all(int slices) {
-        return IntStream.range(0, slices).boxed().toList();
+        return IntStream.range(0, slices)
+                .boxed()
+                .sorted(Comparator.comparing(Integer::reverse, Integer::compareUnsigned))
+                .toList();
     }
 }

@@ -105,7 +105,7 @@ final class RangeCopier {
                         reach,
                         priority == WorkPriority.MOVE ? WorkPriority.VERIFY : priority)
                 .handle((chunk, failure) ->
-                        failure == null ? settleDoubts(chunk) : withoutBulk(rest, priority, failure))
+                        failure == null ? settleDoubts(chunk, priority) : withoutBulk(rest, priority, failure))
                 .thenCompose(chunk -> chunk);
     }
 
@@ -119,15 +119,17 @@ final class RangeCopier {
         return next(rest, limits.pageBytes(), priority);
     }
 
-    private CompletableFuture<Chunk> settleDoubts(Chunk chunk) {
+    private CompletableFuture<Chunk> settleDoubts(Chunk chunk, WorkPriority priority) {
         if (!Safeguard.SWEEP_DOUBTS.holds()) {
             return CompletableFuture.completedFuture(chunk);
         }
         List<Long> hashes = chunk.lacking().stream().map(Key::hash).toList();
-        return Async.forEach(
+        CompletableFuture<Void> paid =
+                hashes.isEmpty() ? Async.done() : pacer.awaitRoom(priority, pass.to(), hashes.get(0), hashes.size(), 0);
+        return paid.thenCompose(admitted -> Async.forEach(
                         keys.group(hashes, pass.from(), pass.to()),
                         1,
-                        group -> keys.sweep(pass.from(), pass.to(), group))
+                        group -> keys.sweep(pass.from(), pass.to(), group)))
                 .thenCompose(carried -> Async.forEach(chunk.unproven(), DOUBTS_AT_ONCE, this::sweepAll))
                 .thenApply(swept -> chunk);
     }
