@@ -9,6 +9,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.DecoratedKey;
@@ -33,12 +34,18 @@ public final class WriteHook implements StorageHook {
     private static final ThreadLocal<Source> SOURCE = ThreadLocal.withInitial(() -> Source.LOCAL_WRITE);
 
     private static final List<ObjLongConsumer<String>> PURGE_LISTENERS = new CopyOnWriteArrayList<>();
+    private static final List<LongConsumer> LOAD_LISTENERS = new CopyOnWriteArrayList<>();
 
     private static volatile @Nullable ChangeRecorder recorder;
 
     /** The listener is given the storage's id and the timestamp of each tombstone, on the thread that writes it. */
     public static void onPurge(ObjLongConsumer<String> listener) {
         PURGE_LISTENERS.add(listener);
+    }
+
+    /** The listener is given the size of what a small load has put into a memtable. */
+    public static void onLoad(LongConsumer listener) {
+        LOAD_LISTENERS.add(listener);
     }
 
     static void reportTo(ChangeRecorder started) {
@@ -76,8 +83,12 @@ public final class WriteHook implements StorageHook {
     @Override
     public void reportWrite(TableId table, PartitionUpdate update) {
         if (RowTable.isOne(update.metadata())) {
-            BackgroundBudget.NODE.countRequest();
             requireNonNull(recorder).written(update, SOURCE.get());
+            if (SOURCE.get() == Source.FILE) {
+                LOAD_LISTENERS.forEach(listener -> listener.accept(update.dataSize()));
+            } else {
+                BackgroundBudget.NODE.countRequest();
+            }
             DeletionTime tombstone = update.partitionLevelDeletion();
             if (!tombstone.isLive()) {
                 String storageId = RowTable.storageId(update.partitionKey().getKey());

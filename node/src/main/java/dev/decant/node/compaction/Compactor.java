@@ -56,7 +56,7 @@ public final class Compactor {
     private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(10);
     private static final int THREADS_A_KIND = 2;
 
-    /** A batch's purges come in waves, and each wave should not have the same files rewritten. */
+    /** A batch's loads and purges come in waves, and not each wave should have files written for it. */
     private static final Duration QUIET = Duration.ofSeconds(30);
 
     // Cassandra deletes a compaction's inputs on a thread of its own, which asks no budget.
@@ -65,6 +65,7 @@ public final class Compactor {
 
     private final Duration quiet;
     private final PurgedStorages purged = new PurgedStorages();
+    private final LoadFlusher flusher = new LoadFlusher();
     private final Map<SSTableReader, SSTableSummary> summaries = new ConcurrentHashMap<>();
     private final Map<Kind, Semaphore> freeThreads = new EnumMap<>(Kind.class);
     private final Executor threads = Executors.newCachedThreadPool(RpcThreads.named("compactor"));
@@ -83,7 +84,7 @@ public final class Compactor {
         this(QUIET);
     }
 
-    /** @param quiet after how long without a purge no more are expected */
+    /** @param quiet after how long without a load or a purge no more are expected */
     Compactor(Duration quiet) {
         this.quiet = quiet;
         Stream.of(Kind.values()).forEach(kind -> freeThreads.put(kind, new Semaphore(THREADS_A_KIND)));
@@ -120,6 +121,7 @@ public final class Compactor {
     /** Only once every read of an index is checked, since reads come to rely on the summaries. */
     public void start() {
         WriteHook.onPurge((storageId, micros) -> purged.add(storageId));
+        WriteHook.onLoad(flusher::add);
         threads.execute(() -> {
             while (!StorageService.instance.isShutdown()) {
                 attempt(this::round, List.of());
@@ -132,7 +134,8 @@ public final class Compactor {
 
     /** How many compactions are under way or due. It is 0 only once the space of all purges is back, as far as it will be. */
     public int pending() {
-        return due() + CompactionManager.instance.getPendingTasks();
+        // In this order, since a flush ends by bringing a file.
+        return (flusher.owesFlush() ? 1 : 0) + due() + CompactionManager.instance.getPendingTasks();
     }
 
     /** What the last round has not seen may be work. */
@@ -145,6 +148,7 @@ public final class Compactor {
 
     private void round() {
         takeOverTables();
+        flusher.flushIfIdleFor(quiet);
         if (due() == 0) {
             return;
         }

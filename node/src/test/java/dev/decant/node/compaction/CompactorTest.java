@@ -7,7 +7,10 @@ import com.google.common.collect.Sets;
 import dev.decant.node.StorageEngine;
 import dev.decant.node.bulk.ChangeRecorder;
 import dev.decant.node.bulk.RowTable;
+import dev.decant.node.bulk.WriteHook;
 import dev.decant.node.changes.ChangeLogFolder;
+import dev.decant.node.internals.GroupCommit;
+import dev.decant.protocol.port.ChangeLog.Source;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import java.io.IOException;
@@ -26,6 +29,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.Mutation;
@@ -106,6 +110,25 @@ class CompactorTest {
                 .filter(method -> Modifier.isPublic(method.getModifiers()) && !Modifier.isStatic(method.getModifiers()))
                 .map(method -> method.getName() + List.of(method.getParameterTypes()))
                 .collect(Collectors.toSet());
+    }
+
+    @Test
+    void smallLoadsAreFlushedOnceTheyStopUnlessTheyAreFew() {
+        Runnable load = () -> {
+            Storage storage = storage(4);
+            LongStream.range(0, SMALL).forEach(hash -> model.get(storage).put(hash, 1L));
+            List<Mutation> rows = model.get(storage).keySet().stream()
+                    .map(hash -> new Mutation(update(table, storage, hash, 1)))
+                    .toList();
+            WriteHook.logAs(Source.FILE, () -> GroupCommit.apply(rows));
+        };
+        load.run();
+        awaitIdle();
+        assertThat(owners()).isEmpty();
+
+        LongStream.range(0, LoadFlusher.LEAST_BYTES / (SMALL * ROW_BYTES)).forEach(table -> load.run());
+        awaitIdle();
+        assertThat(owners()).containsExactly(SSTableSummary.SHARED);
     }
 
     @Test
