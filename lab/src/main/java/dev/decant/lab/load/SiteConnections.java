@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -184,7 +185,9 @@ public final class SiteConnections implements AutoCloseable {
                 ? request.send()
                 : request.putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
                         .send(Buffer.buffer(call.body()));
+        // The idle timeout ends with the head, and a server that loses its power after that closes no connection.
         return response.compose(head -> head.body()
+                .timeout(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
                 .map(body -> new HttpAnswer(
                         head.statusCode(),
                         Objects.requireNonNullElse(head.getHeader(HttpHeaders.ETAG), ""),
