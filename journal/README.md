@@ -131,6 +131,10 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 
 - [0400](0400-one-budget-on-each-node.md) Each node admits its own background work by CPU, in place of throttles that steered by latency.
 - [0401](0401-what-a-core-of-background-work-costs.md) An extra core adds about 0.45 to the p99 ratio, however it is scheduled. Steering around it gained nothing.
+- [0420](0420-threads-that-sleep.md) Workers that do not poll save up to a fifth of a node's CPU. It also says how the nodes' savings were measured.
+- [0421](0421-the-commit-log-past-the-page-cache.md) Direct writes to the commit log save a seventh. Filled segments and syncing in place saved nothing.
+- [0422](0422-fewer-packets-between-nodes.md) Rows cross between sites in batches, which saves a third. Facts do not wait.
+- [0423](0423-a-stop-that-took-a-minute.md) A node that stopped beside a silent peer took up to a minute, and now takes 10 s.
 
 ## Operations
 
