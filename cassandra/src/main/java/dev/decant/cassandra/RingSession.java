@@ -11,7 +11,6 @@ import com.datastax.oss.driver.api.core.metadata.Node;
 import dev.decant.bulk.BulkNode.RowRef;
 import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.wire.RpcAddress;
-import dev.decant.bulk.wire.RpcClient;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
@@ -67,11 +66,11 @@ final class RingSession {
     }
 
     private static @Nullable Direct direct(RingConfig ring, ProtocolLoop loop, DriverNetwork wiring) {
-        if (ring.bulk() == null) {
+        if (ring.bulk() == null || wiring.io() == null) {
             return null;
         }
-        ReplicaConnections connections = new ReplicaConnections(
-                loop, new RpcClient(ring.bulkCredentials().orElseThrow(), wiring.beforeBulkCall()));
+        ReplicaConnections connections =
+                new ReplicaConnections(wiring.io(), ring.bulkCredentials().orElseThrow(), wiring.beforeBulkCall());
         return new Direct(ring.bulk().port(), connections, new DirectReads(loop, connections));
     }
 

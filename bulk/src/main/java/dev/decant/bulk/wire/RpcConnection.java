@@ -34,6 +34,14 @@ final class RpcConnection implements AutoCloseable {
             this.code = code;
         }
 
+        static Signal of(int code) throws IOException {
+            try {
+                return Coded.of(Signal.class, code);
+            } catch (IllegalArgumentException unknown) {
+                throw new IOException(unknown.getMessage(), unknown);
+            }
+        }
+
         @Override
         public int code() {
             return code;
@@ -46,11 +54,15 @@ final class RpcConnection implements AutoCloseable {
         CALLEE
     }
 
+    static final int NONCE_BYTES = 32;
+
+    /** The size and the checksum. */
+    static final int FRAME_HEADER_BYTES = 2 * Integer.BYTES;
+
     /** Goes into the proof too, so that ends that would misread each other do not talk at all. */
     private static final String PROTOCOL = "decant bulk 4";
 
     private static final int MAX_FRAME_BYTES = 32 << 20;
-    private static final int NONCE_BYTES = 32;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Socket socket;
@@ -64,8 +76,7 @@ final class RpcConnection implements AutoCloseable {
         in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
         out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
 
-        byte[] mine = new byte[NONCE_BYTES];
-        RANDOM.nextBytes(mine);
+        byte[] mine = nonce();
         byte[] theirs = swap(mine);
         if (end == End.CALLER) {
             identify(swap(proof(secrets.get(0), end, theirs, mine)), secrets.subList(0, 1), End.CALLEE, mine, theirs);
@@ -77,6 +88,12 @@ final class RpcConnection implements AutoCloseable {
         }
     }
 
+    static byte[] nonce() {
+        byte[] nonce = new byte[NONCE_BYTES];
+        RANDOM.nextBytes(nonce);
+        return nonce;
+    }
+
     private byte[] swap(byte[] bytes) throws IOException {
         out.write(bytes);
         out.flush();
@@ -84,7 +101,7 @@ final class RpcConnection implements AutoCloseable {
     }
 
     /** The secret that the other end has proved. */
-    private static String identify(byte[] given, List<String> secrets, End prover, byte[] challenge, byte[] salt)
+    static String identify(byte[] given, List<String> secrets, End prover, byte[] challenge, byte[] salt)
             throws IOException {
         return secrets.stream()
                 .filter(secret -> MessageDigest.isEqual(given, proof(secret, prover, challenge, salt)))
@@ -92,7 +109,7 @@ final class RpcConnection implements AutoCloseable {
                 .orElseThrow(() -> new IOException("the two ends differ in their bulk secret, TLS or version"));
     }
 
-    private static byte[] proof(String secret, End prover, byte[] challenge, byte[] salt) {
+    static byte[] proof(String secret, End prover, byte[] challenge, byte[] salt) {
         try {
             Mac mac = Mac.getInstance("HmacSHA256");
             mac.init(new SecretKeySpec(secret.getBytes(UTF_8), mac.getAlgorithm()));
@@ -109,11 +126,7 @@ final class RpcConnection implements AutoCloseable {
     }
 
     Signal receiveSignal() throws IOException {
-        try {
-            return Coded.of(Signal.class, in.readUnsignedByte());
-        } catch (IllegalArgumentException unknown) {
-            throw new IOException(unknown.getMessage(), unknown);
-        }
+        return Signal.of(in.readUnsignedByte());
     }
 
     /** Sends the values as one frame. */
@@ -132,25 +145,33 @@ final class RpcConnection implements AutoCloseable {
 
     void send(ReusableBuffer buffer) throws IOException {
         out.writeInt(buffer.size());
-        out.writeInt(checksum(buffer));
+        out.writeInt(checksum(buffer.contents()));
         out.write(buffer.contents().array(), 0, buffer.size());
     }
 
     void receive(ReusableBuffer buffer) throws IOException {
-        int size = in.readInt();
+        int size = checkSize(in.readInt());
         int checksum = in.readInt();
+        in.readFully(buffer.clear().room(size).position(size).array(), 0, size);
+        verify(buffer.contents(), checksum);
+    }
+
+    static int checkSize(int size) throws IOException {
         if (size < 0 || size > MAX_FRAME_BYTES) {
             throw new IOException("a frame of " + size + " bytes");
         }
-        in.readFully(buffer.clear().room(size).position(size).array(), 0, size);
-        if (checksum(buffer) != checksum) {
+        return size;
+    }
+
+    static void verify(ByteBuffer frame, int checksum) throws IOException {
+        if (checksum(frame) != checksum) {
             throw new IOException("a frame was damaged on its way");
         }
     }
 
-    private static int checksum(ReusableBuffer buffer) {
+    static int checksum(ByteBuffer frame) {
         CRC32C crc = new CRC32C();
-        crc.update(buffer.contents());
+        crc.update(frame);
         return (int) crc.getValue();
     }
 
