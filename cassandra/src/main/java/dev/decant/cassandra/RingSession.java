@@ -12,6 +12,7 @@ import dev.decant.bulk.BulkNode.RowRef;
 import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.support.Trial;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
@@ -71,7 +72,8 @@ final class RingSession {
         }
         ReplicaConnections connections =
                 new ReplicaConnections(wiring.io(), ring.bulkCredentials().orElseThrow(), wiring.beforeBulkCall());
-        return new Direct(ring.bulk().port(), connections, new DirectReads(loop, connections));
+        ThreadedConnections threaded = new ThreadedConnections(loop, new dev.decant.bulk.wire.RpcClient(ring.bulkCredentials().orElseThrow(), wiring.beforeBulkCall()));
+        return new Direct(ring.bulk().port(), connections, new DirectReads(loop, (node, keys) -> (Trial.on("threads") ? threaded : connections).get(node, keys)));
     }
 
     private void connect() {
@@ -143,7 +145,7 @@ final class RingSession {
 
     /** One small row, straight from its replicas if they can give it. Otherwise by {@code coordinated}. */
     CompletableFuture<Optional<Row>> read(StorageRef in, Key key, DirectReads.Coordinated coordinated) {
-        if (direct == null || session == null) {
+        if (Trial.on("cql") || direct == null || session == null) {
             return coordinated.read(0);
         }
         int port = direct.port();
