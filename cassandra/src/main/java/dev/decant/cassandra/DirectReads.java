@@ -4,7 +4,6 @@ import dev.decant.bulk.BulkNode.LocalRow;
 import dev.decant.bulk.BulkNode.RowRef;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.protocol.port.ProtocolLoop;
-import dev.decant.protocol.support.Trial;
 import dev.decant.protocol.row.Row;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -71,10 +70,6 @@ final class DirectReads {
             RpcAddress address = holders.get(Math.floorMod(ref.key().hash() + i, holders.size()));
             read.unasked.add(replicas.computeIfAbsent(address, Replica::new));
         }
-        Trial.count("reads", 1);
-        if (Trial.on("same") && open.stream().anyMatch(other -> other.ref.equals(ref))) {
-            Trial.count("sameKey", 1);
-        }
         open.add(read);
         read.advance();
         watch();
@@ -84,7 +79,7 @@ final class DirectReads {
     private void watch() {
         if (!watching && !open.isEmpty()) {
             watching = true;
-            loop.after(Duration.ofNanos(1000L * Trial.get("tick", Trial.get("patience", 5000))), () -> {
+            loop.after(PATIENCE, () -> {
                 List.copyOf(open).forEach(Read::advance);
                 watching = false;
                 watch();
@@ -113,7 +108,7 @@ final class DirectReads {
         /** Asks as many more replicas as it takes for a quorum to agree soon. */
         void advance() {
             long now = loop.nanos();
-            while (expected(now) < ref.quorum() || (Trial.on("all") && !unasked.isEmpty() && answers.isEmpty())) {
+            while (expected(now) < ref.quorum()) {
                 Replica next = leastDelayed(now);
                 boolean isSpare = answers.size() + owing.size() >= ref.quorum();
                 // A spare that is late itself would not help, and would give a ring that is behind half as much again.
@@ -141,7 +136,7 @@ final class DirectReads {
         private @Nullable Replica leastDelayed(long now) {
             Replica best = null;
             for (Replica replica : unasked) {
-                if (now - replica.shunnedUntil >= 0 && (best == null || replica.cost(now) < best.cost(now))) {
+                if (now - replica.shunnedUntil >= 0 && (best == null || replica.delay(now) < best.delay(now))) {
                     best = replica;
                 }
             }
@@ -165,12 +160,7 @@ final class DirectReads {
         private void count(Optional<Row> answer) {
             answers.add(answer);
             mostAgreeing = Math.max(mostAgreeing, Collections.frequency(answers, answer));
-            if (mostAgreeing < ref.quorum() && answers.size() == 2) {
-                Trial.count("differ", 1);
-            }
-            if (mostAgreeing < ref.quorum() && answers.size() == 2 && Trial.on("nothird")) {
-                leaveToCassandra(0);
-            } else if (mostAgreeing < ref.quorum()) {
+            if (mostAgreeing < ref.quorum()) {
                 advance();
             } else {
                 close();
@@ -179,7 +169,6 @@ final class DirectReads {
         }
 
         private void leaveToCassandra(int bytes) {
-            Trial.count("left", 1);
             close();
             coordinated.read(bytes).whenComplete((row, failure) -> {
                 if (failure == null) {
@@ -218,57 +207,22 @@ final class DirectReads {
             return calls.isEmpty() ? 0 : now - calls.element();
         }
 
-        double usual;
-        long lastSent;
-        boolean timer;
-
-        long cost(long now) {
-            if (isLate(now)) {
-                return (1L << 40) + delay(now);
-            } else if (Trial.on("blind")) {
-                return 0;
-            } else if (Trial.on("join")) {
-                return waiting.isEmpty() ? 1 + delay(now) : 0;
-            } else if (Trial.on("subset")) {
-                int last = Integer.parseInt(address.host().substring(address.host().lastIndexOf('.') + 1));
-                return (last + ProcessHandle.current().pid()) % 3 == 0 ? 1 : 0;
-            } else if (Trial.on("ewma")) {
-                usual *= 0.999;
-                return delay(now) + (long) usual;
-            }
-            return delay(now);
-        }
-
         boolean isLate(long now) {
-            return delay(now) >= 1000L * Trial.get("patience", 5000);
+            return delay(now) >= PATIENCE.toNanos();
         }
 
         void enqueue(Read read) {
             waiting.add(read);
-            if (waiting.size() == 1 || Trial.on("conc") || waiting.size() == KEYS_PER_CALL) {
+            if (waiting.size() == 1 || waiting.size() == KEYS_PER_CALL) {
                 loop.execute(this::sendWhatIsDue);
             }
         }
 
         private void sendWhatIsDue() {
-            while (calls.size() < CALLS_PER_NODE && waiting.size() >= (calls.size() < Trial.get("conc", 1) ? 1 : KEYS_PER_CALL)) {
-                long early = lastSent + 1000L * Trial.get("gap", 0) - loop.nanos();
-                if (early > 0 && Trial.on("gap") && waiting.size() < KEYS_PER_CALL) {
-                    if (!timer) {
-                        timer = true;
-                        loop.after(Duration.ofNanos(early), () -> {
-                            timer = false;
-                            sendWhatIsDue();
-                        });
-                    }
-                    return;
-                }
-                lastSent = loop.nanos();
+            while (calls.size() < CALLS_PER_NODE && waiting.size() >= (calls.isEmpty() ? 1 : KEYS_PER_CALL)) {
                 List<Read> reads = take(KEYS_PER_CALL);
                 long sentAt = loop.nanos();
                 calls.add(sentAt);
-                Trial.count("calls", 1);
-                Trial.count("keys", reads.size());
                 caller.get(address, reads.stream().map(read -> read.ref).toList())
                         .whenComplete((rows, failure) -> ended(sentAt, reads, rows));
             }
@@ -284,7 +238,6 @@ final class DirectReads {
 
         private void ended(long sentAt, List<Read> reads, @Nullable List<LocalRow> rows) {
             calls.remove(sentAt);
-            usual += (Math.min(10e6, loop.nanos() - sentAt) - usual) / Trial.get("ewma", 16);
             if (rows == null) {
                 shunnedUntil = loop.nanos() + SHUN_NANOS;
                 reads.addAll(take(waiting.size()));

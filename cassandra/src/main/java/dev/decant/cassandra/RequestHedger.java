@@ -3,7 +3,6 @@ package dev.decant.cassandra;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.port.ProtocolLoop;
-import dev.decant.protocol.support.Trial;
 import dev.decant.protocol.port.Unavailable;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -103,11 +102,9 @@ final class RequestHedger<N, R> {
         long waited = now - attempt.sentAt;
         if (Math.min(waited, now - attempt.peer.answeredAt) > USUAL_ANSWERS_OF_SILENCE * usual(profile)) {
             attempt.peer.shun(now);
-            Trial.count("silent", 1);
             return true;
         }
-        if (!Trial.on("noslow") && waited > SLOW_PATIENCES * profile.patienceNanos && allowance >= CALLS_PER_SLOW_HEDGE) {
-            Trial.count("slow", 1);
+        if (waited > SLOW_PATIENCES * profile.patienceNanos && allowance >= CALLS_PER_SLOW_HEDGE) {
             allowance -= CALLS_PER_SLOW_HEDGE;
             return true;
         }
@@ -151,7 +148,7 @@ final class RequestHedger<N, R> {
         }
 
         long cost(long now) {
-            long load = owed + (now - sparedUntil < 0 && !Trial.on("nospare") ? SPARED_HANDICAP : 0L);
+            long load = owed + (now - sparedUntil < 0 ? SPARED_HANDICAP : 0L);
             return (now - shunnedUntil < 0 ? 1L << 40 : 0) + (load << 10) + preference;
         }
     }

@@ -11,8 +11,8 @@ import com.datastax.oss.driver.api.core.metadata.Node;
 import dev.decant.bulk.BulkNode.RowRef;
 import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.wire.RpcAddress;
+import dev.decant.bulk.wire.RpcClient;
 import dev.decant.protocol.port.ProtocolLoop;
-import dev.decant.protocol.support.Trial;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
@@ -67,13 +67,12 @@ final class RingSession {
     }
 
     private static @Nullable Direct direct(RingConfig ring, ProtocolLoop loop, DriverNetwork wiring) {
-        if (ring.bulk() == null || wiring.io() == null) {
+        if (ring.bulk() == null) {
             return null;
         }
-        ReplicaConnections connections =
-                new ReplicaConnections(wiring.io(), ring.bulkCredentials().orElseThrow(), wiring.beforeBulkCall());
-        ThreadedConnections threaded = new ThreadedConnections(loop, new dev.decant.bulk.wire.RpcClient(ring.bulkCredentials().orElseThrow(), wiring.beforeBulkCall()));
-        return new Direct(ring.bulk().port(), connections, new DirectReads(loop, (node, keys) -> (Trial.on("threads") ? threaded : connections).get(node, keys)));
+        ReplicaConnections connections = new ReplicaConnections(
+                loop, new RpcClient(ring.bulkCredentials().orElseThrow(), wiring.beforeBulkCall()));
+        return new Direct(ring.bulk().port(), connections, new DirectReads(loop, connections));
     }
 
     private void connect() {
@@ -145,7 +144,7 @@ final class RingSession {
 
     /** One small row, straight from its replicas if they can give it. Otherwise by {@code coordinated}. */
     CompletableFuture<Optional<Row>> read(StorageRef in, Key key, DirectReads.Coordinated coordinated) {
-        if (Trial.on("cql") || direct == null || session == null) {
+        if (direct == null || session == null) {
             return coordinated.read(0);
         }
         int port = direct.port();

@@ -34,14 +34,6 @@ final class RpcConnection implements AutoCloseable {
             this.code = code;
         }
 
-        static Signal of(int code) throws IOException {
-            try {
-                return Coded.of(Signal.class, code);
-            } catch (IllegalArgumentException unknown) {
-                throw new IOException(unknown.getMessage(), unknown);
-            }
-        }
-
         @Override
         public int code() {
             return code;
@@ -54,15 +46,11 @@ final class RpcConnection implements AutoCloseable {
         CALLEE
     }
 
-    static final int NONCE_BYTES = 32;
-
-    /** The size and the checksum. */
-    static final int FRAME_HEADER_BYTES = 2 * Integer.BYTES;
-
     /** Goes into the proof too, so that ends that would misread each other do not talk at all. */
     private static final String PROTOCOL = "decant bulk 4";
 
     private static final int MAX_FRAME_BYTES = 32 << 20;
+    private static final int NONCE_BYTES = 32;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Socket socket;
@@ -76,7 +64,8 @@ final class RpcConnection implements AutoCloseable {
         in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
         out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
 
-        byte[] mine = nonce();
+        byte[] mine = new byte[NONCE_BYTES];
+        RANDOM.nextBytes(mine);
         byte[] theirs = swap(mine);
         if (end == End.CALLER) {
             identify(swap(proof(secrets.get(0), end, theirs, mine)), secrets.subList(0, 1), End.CALLEE, mine, theirs);
@@ -88,12 +77,6 @@ final class RpcConnection implements AutoCloseable {
         }
     }
 
-    static byte[] nonce() {
-        byte[] nonce = new byte[NONCE_BYTES];
-        RANDOM.nextBytes(nonce);
-        return nonce;
-    }
-
     private byte[] swap(byte[] bytes) throws IOException {
         out.write(bytes);
         out.flush();
@@ -101,7 +84,7 @@ final class RpcConnection implements AutoCloseable {
     }
 
     /** The secret that the other end has proved. */
-    static String identify(byte[] given, List<String> secrets, End prover, byte[] challenge, byte[] salt)
+    private static String identify(byte[] given, List<String> secrets, End prover, byte[] challenge, byte[] salt)
             throws IOException {
         return secrets.stream()
                 .filter(secret -> MessageDigest.isEqual(given, proof(secret, prover, challenge, salt)))
@@ -109,7 +92,7 @@ final class RpcConnection implements AutoCloseable {
                 .orElseThrow(() -> new IOException("the two ends differ in their bulk secret, TLS or version"));
     }
 
-    static byte[] proof(String secret, End prover, byte[] challenge, byte[] salt) {
+    private static byte[] proof(String secret, End prover, byte[] challenge, byte[] salt) {
         try {
             Mac mac = Mac.getInstance("HmacSHA256");
             mac.init(new SecretKeySpec(secret.getBytes(UTF_8), mac.getAlgorithm()));
@@ -126,7 +109,11 @@ final class RpcConnection implements AutoCloseable {
     }
 
     Signal receiveSignal() throws IOException {
-        return Signal.of(in.readUnsignedByte());
+        try {
+            return Coded.of(Signal.class, in.readUnsignedByte());
+        } catch (IllegalArgumentException unknown) {
+            throw new IOException(unknown.getMessage(), unknown);
+        }
     }
 
     /** Sends the values as one frame. */
@@ -145,33 +132,25 @@ final class RpcConnection implements AutoCloseable {
 
     void send(ReusableBuffer buffer) throws IOException {
         out.writeInt(buffer.size());
-        out.writeInt(checksum(buffer.contents()));
+        out.writeInt(checksum(buffer));
         out.write(buffer.contents().array(), 0, buffer.size());
     }
 
     void receive(ReusableBuffer buffer) throws IOException {
-        int size = checkSize(in.readInt());
+        int size = in.readInt();
         int checksum = in.readInt();
-        in.readFully(buffer.clear().room(size).position(size).array(), 0, size);
-        verify(buffer.contents(), checksum);
-    }
-
-    static int checkSize(int size) throws IOException {
         if (size < 0 || size > MAX_FRAME_BYTES) {
             throw new IOException("a frame of " + size + " bytes");
         }
-        return size;
-    }
-
-    static void verify(ByteBuffer frame, int checksum) throws IOException {
-        if (checksum(frame) != checksum) {
+        in.readFully(buffer.clear().room(size).position(size).array(), 0, size);
+        if (checksum(buffer) != checksum) {
             throw new IOException("a frame was damaged on its way");
         }
     }
 
-    static int checksum(ByteBuffer frame) {
+    private static int checksum(ReusableBuffer buffer) {
         CRC32C crc = new CRC32C();
-        crc.update(frame);
+        crc.update(buffer.contents());
         return (int) crc.getValue();
     }
 

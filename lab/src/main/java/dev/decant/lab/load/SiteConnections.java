@@ -132,7 +132,7 @@ public final class SiteConnections implements AutoCloseable {
         Call call = new Call(method, path, body, new CompletableFuture<>());
         Optional<Server> named = only.map(url -> servers.get(servers().indexOf(url)));
         int othersToTry = only.isPresent() ? 0 : Math.min(3, servers.size() - 1);
-        loop.runOnContext(ignored -> connect(call, named.orElseGet(() -> dev.decant.protocol.support.Trial.on("oneserver") ? servers.get(0) : dev.decant.protocol.support.Trial.on("bykey") ? servers.get(Math.floorMod(path.hashCode(), servers.size())) : choose(BUSY)), othersToTry));
+        loop.runOnContext(ignored -> connect(call, named.orElseGet(() -> choose(BUSY)), othersToTry));
         return call.answer();
     }
 

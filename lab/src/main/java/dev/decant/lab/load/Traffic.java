@@ -140,12 +140,12 @@ public final class Traffic implements AutoCloseable {
 
         private Op op(RandomGenerator random, int table, double badPuts) {
             int keys = tables.get(table).keys();
-            int key = dev.decant.protocol.support.Trial.on("uniform") ? random.nextInt(keys) : Zipf.next(random, keys);
+            int key = Zipf.next(random, keys);
             double draw = random.nextDouble();
             if (draw < mix.deletes() && Table.deletableNear(key) < keys) {
                 return new Op(Verb.DELETE, table, Table.deletableNear(key));
             }
-            double writes = dev.decant.protocol.support.Trial.get("writes", (int) Math.round(1000 * (mix.deletes() + mix.puts()))) / 1000.0;
+            double writes = mix.deletes() + mix.puts();
             return new Op(draw < writes ? Verb.PUT : draw < writes + badPuts ? Verb.BAD_PUT : Verb.GET, table, key);
         }
 
