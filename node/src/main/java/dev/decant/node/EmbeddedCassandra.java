@@ -76,7 +76,6 @@ final class EmbeddedCassandra extends CassandraDaemon {
         Overrides.liftLimitOnHintsInProgress();
         HintPolicy.leaveCutsToTheRepair();
         VersionQuery.startAnswering();
-        SpeculativeReads.install();
         BoundedQueryHandler.install();
         StorageService.instance.addPreShutdownHook(() -> ScheduledExecutors.scheduledFastTasks.schedule(
                 Overrides::abandonConnections, LAST_MESSAGES_SECONDS, TimeUnit.SECONDS));

@@ -88,7 +88,7 @@ class InternalsTest {
     void aRefreshPutsCassandrasOwnSpeculationDelayBack() {
         ColumnFamilyStore table = Keyspace.open("system").getColumnFamilyStore(SystemKeyspace.LOCAL);
         table.metric.coordinatorReadLatency.update(Duration.ofMillis(1));
-        Overrides.setSpeculationDelay(table, Long.MAX_VALUE);
+        table.sampleReadLatencyMicros = Long.MAX_VALUE;
 
         Overrides.refreshSpeculationDelays();
 

@@ -4,7 +4,6 @@ import io.netty.util.concurrent.Promise;
 import java.util.List;
 import java.util.UUID;
 import org.apache.cassandra.config.DatabaseDescriptor;
-import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.gms.ApplicationState;
@@ -61,12 +60,7 @@ public final class Overrides {
         DatabaseDescriptor.setHintedHandoffThrottleInKiB(0);
     }
 
-    /** Holds until Cassandra puts its own figure back, which it does every few seconds. */
-    public static void setSpeculationDelay(ColumnFamilyStore table, long micros) {
-        table.sampleReadLatencyMicros = micros;
-    }
-
-    /** Has Cassandra work out its own figure for every table now. */
+    /** Has Cassandra work out now, for every table, how long a read waits before a spare replica is asked. */
     public static void refreshSpeculationDelays() {
         CassandraDaemon.SPECULATION_THRESHOLD_UPDATER.run();
     }
