@@ -94,6 +94,9 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(names = "--searching", description = "Add batches, scans and bad puts, and write more than 1 time in 6.")
     private boolean searching;
 
+    @Option(names = "--uniform", description = "Make all tables as busy, and all keys of a table.")
+    private boolean uniform;
+
     @Option(names = "--until-file", description = "End the traffic early, once this file exists.")
     private @Nullable Path untilFile;
 
@@ -159,9 +162,10 @@ public final class LoadCommand implements Callable<Integer> {
 
     private void sendTraffic(Load load, LatencyLog log) throws IOException, InterruptedException {
         List<Client> where = clientsOf(load);
+        RequestMix mix = (searching ? RequestMix.SEARCHING : RequestMix.PLAIN).withUniform(uniform);
         Stats total = new Stats();
         try (Writer out = Files.newBufferedWriter(windows);
-                Traffic traffic = load.start(where, searching ? RequestMix.SEARCHING : RequestMix.PLAIN, rates.get(0));
+                Traffic traffic = load.start(where, mix, rates.get(0));
                 Operators operators =
                         new Operators(load, 0, operate, List.of("hot", "cold"), Duration.ofMillis(200), 1)) {
             traffic.logTo(log);

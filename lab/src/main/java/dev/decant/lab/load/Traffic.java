@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Open-loop clients: in each site, requests fall due at random at a set rate, whether or not earlier ones were
- * answered. Tables are zipfian in the order of their list, and so are each table's keys.
+ * answered. Unless the mix is uniform, tables are zipfian in the order of their list, and so are each table's keys.
  */
 public final class Traffic implements AutoCloseable {
 
@@ -119,7 +119,7 @@ public final class Traffic implements AutoCloseable {
         }
 
         private void issue(RandomGenerator random, long due) {
-            int table = Zipf.next(random, tables.size());
+            int table = mix.draw(random, tables.size());
             double draw = random.nextDouble();
             Op op = draw < mix.batches() + mix.scanPages() ? null : op(random, table, mix.badPuts());
             Kind kind = op == null ? Kind.BULK : op.verb().writes() ? Kind.WRITE : Kind.READ;
@@ -140,7 +140,7 @@ public final class Traffic implements AutoCloseable {
 
         private Op op(RandomGenerator random, int table, double badPuts) {
             int keys = tables.get(table).keys();
-            int key = Zipf.next(random, keys);
+            int key = mix.draw(random, keys);
             double draw = random.nextDouble();
             if (draw < mix.deletes() && Table.deletableNear(key) < keys) {
                 return new Op(Verb.DELETE, table, Table.deletableNear(key));
@@ -153,7 +153,7 @@ public final class Traffic implements AutoCloseable {
         private List<Op> batch(RandomGenerator random, int table) {
             List<Op> ops = new ArrayList<>();
             for (int left = random.nextInt(2, LARGEST_BATCH + 1); left > 0; left--) {
-                ops.add(op(random, random.nextInt(4) == 0 ? Zipf.next(random, tables.size()) : table, 0));
+                ops.add(op(random, random.nextInt(4) == 0 ? mix.draw(random, tables.size()) : table, 0));
             }
             return ops;
         }
