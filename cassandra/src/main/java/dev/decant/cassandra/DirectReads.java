@@ -5,6 +5,7 @@ import dev.decant.bulk.BulkNode.RowRef;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.support.Async;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads small rows from their replicas, with no coordinator in between and many keys in a call.
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * quorum agrees the read is left to Cassandra, which alone repairs a difference.
  */
 final class DirectReads {
+    private static final Logger LOG = LoggerFactory.getLogger(DirectReads.class);
     private static final int KEYS_PER_CALL = 16;
     private static final int CALLS_PER_NODE = 4;
 
@@ -197,6 +201,7 @@ final class DirectReads {
         final Queue<Long> calls = new ArrayDeque<>();
 
         long shunnedUntil = loop.nanos();
+        boolean failing;
 
         Replica(RpcAddress address) {
             this.address = address;
@@ -224,7 +229,10 @@ final class DirectReads {
                 long sentAt = loop.nanos();
                 calls.add(sentAt);
                 caller.get(address, reads.stream().map(read -> read.ref).toList())
-                        .whenComplete((rows, failure) -> ended(sentAt, reads, rows));
+                        .whenComplete((rows, failure) -> {
+                            logChange(failure);
+                            ended(sentAt, reads, rows);
+                        });
             }
         }
 
@@ -234,6 +242,14 @@ final class DirectReads {
                 reads.add(oldest.next());
             }
             return reads;
+        }
+
+        /** Clients would not notice a wrong secret or a closed port, but the nodes would work harder for good. */
+        private void logChange(@Nullable Throwable failure) {
+            if (failure != null && !failing) {
+                LOG.warn("reading past a replica: {}", Async.cause(failure).getMessage());
+            }
+            failing = failure != null;
         }
 
         private void ended(long sentAt, List<Read> reads, @Nullable List<LocalRow> rows) {

@@ -19,6 +19,7 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,7 @@ final class RingSession {
     private static final Logger LOG = LoggerFactory.getLogger(RingSession.class);
     private static final Duration RECONNECT = Duration.ofMillis(500);
     private static final int PREPARE_ATTEMPTS = 3;
+    private static final Duration PREPARE_PATIENCE = Duration.ofMillis(20);
 
     private record Direct(int port, ReplicaConnections connections, DirectReads reads) {}
 
@@ -111,24 +113,29 @@ final class RingSession {
             if (opened == null) {
                 prepared.completeExceptionally(failure);
             } else {
-                prepare(cql, PREPARE_ATTEMPTS, prepared);
+                prepare(cql, prepared);
             }
         });
         return prepared;
     }
 
-    /** The driver takes the nodes in turn, so a second attempt gets past a paused one. */
-    private void prepare(String cql, int attempts, CompletableFuture<PreparedStatement> result) {
-        session.prepareAsync(cql)
-                .whenCompleteAsync(
-                        (prepared, failure) -> {
-                            if (prepared != null) {
-                                result.complete(prepared);
-                            } else if (attempts > 1) {
-                                prepare(cql, attempts - 1, result);
-                            } else {
-                                result.completeExceptionally(unavailable(failure));
-                            }
+    /**
+     * The driver takes the nodes in turn, so a later attempt gets past a paused one. Each has a space more than the last, or
+     * the driver would join it to the one that hangs.
+     */
+    private void prepare(String cql, CompletableFuture<PreparedStatement> result) {
+        List<CompletableFuture<?>> attempts = new ArrayList<>();
+        for (int i = 0; i < PREPARE_ATTEMPTS; i++) {
+            String text = cql + " ".repeat(i);
+            attempts.add(Async.sleep(loop, PREPARE_PATIENCE.multipliedBy(i))
+                    .thenCompose(due -> result.isDone() ? result : session.prepareAsync(text))
+                    .thenAcceptAsync(result::complete, loop));
+        }
+        CompletableFuture.allOf(attempts.toArray(CompletableFuture[]::new))
+                .exceptionallyAsync(
+                        failure -> {
+                            result.completeExceptionally(unavailable(failure));
+                            return null;
                         },
                         loop);
     }
