@@ -38,7 +38,7 @@ public interface BulkNode {
     @SuppressWarnings("ArrayRecordComponent") // never compared, and copying each cell would cost
     record LocalRow(long micros, byte[] cell, int withheldBytes) {
         /** Each connection keeps a buffer as large as its largest answer, and a node has some from every server. */
-        public static final int MAX_BYTES = 8 << 10;
+        public static final int MAX_BYTES = 16 << 10;
 
         public static final LocalRow ABSENT = new LocalRow(0, new byte[0], 0);
 

@@ -4,7 +4,6 @@ import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.protocol.internal.util.Bytes;
-import dev.decant.bulk.BulkNode.LocalRow;
 import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.RowStore;
@@ -61,17 +60,16 @@ final class CqlRowStore implements RowStore {
 
     @Override
     public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
-        return in(storage, table -> {
-            DirectReads.Coordinated coordinated = bytes -> {
-                if (bytes > 0) {
-                    table.room().record(storage, bytes);
-                }
-                return table.room().admit(storage, () -> select(table, storage, key));
-            };
-            return table.room().hasRowsOver(storage, LocalRow.MAX_BYTES)
-                    ? coordinated.read(0)
-                    : table.ring().read(new StorageRef(table.name(), storage), key, coordinated);
-        });
+        return in(storage, table -> read(table, storage, key));
+    }
+
+    /** The replicas come first even where rows are large: they tell the row's size, which a guess could miss a thousandfold. */
+    private static CompletableFuture<Optional<Row>> read(Table table, Storage storage, Key key) {
+        return table.ring()
+                .read(
+                        new StorageRef(table.name(), storage),
+                        key,
+                        bytes -> table.room().admit(storage, bytes, () -> select(table, storage, key)));
     }
 
     private static CompletableFuture<Optional<Row>> select(Table table, Storage storage, Key key) {

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 /**
  * Paces point reads of large documents, so that nodes seldom have to refuse them, and sends again those that they do.
  *
- * <p>Nobody knows a row's size before it is read, so each storage's recent rows stand in for it. Reads of small rows
+ * <p>Where no replica has told a row's size, the storage's recent rows stand in for it. Reads of small rows
  * never wait, and storages take turns, so one that is read heavily holds up no other.
  */
 final class ReadMemoryBudget {
@@ -33,7 +33,7 @@ final class ReadMemoryBudget {
             Storage storage,
             Supplier<CompletableFuture<Optional<Row>>> read,
             long since,
-            boolean refused,
+            int bytes,
             CompletableFuture<Optional<Row>> result) {}
 
     private final ProtocolLoop loop;
@@ -50,10 +50,15 @@ final class ReadMemoryBudget {
         this.answeredAt = loop.nanos();
     }
 
-    /** The callers bound how many wait. */
-    CompletableFuture<Optional<Row>> admit(Storage storage, Supplier<CompletableFuture<Optional<Row>>> read) {
-        Waiting call = new Waiting(storage, read, loop.nanos(), false, new CompletableFuture<>());
-        if (expected(storage) <= SMALL_BYTES) {
+    /**
+     * The callers bound how many wait.
+     *
+     * @param bytes the row's size, or 0 if that is not known
+     */
+    CompletableFuture<Optional<Row>> admit(
+            Storage storage, int bytes, Supplier<CompletableFuture<Optional<Row>>> read) {
+        Waiting call = new Waiting(storage, read, loop.nanos(), bytes, new CompletableFuture<>());
+        if (expected(call) <= SMALL_BYTES) {
             send(call, 0);
         } else {
             enqueue(call);
@@ -75,13 +80,10 @@ final class ReadMemoryBudget {
         }
     }
 
-    /** Whether any of its recent rows had more than so many bytes. */
-    boolean hasRowsOver(Storage storage, int bytes) {
-        return rowBytes.getOrDefault(storage.id(), 0) > bytes;
-    }
-
-    private int expected(Storage storage) {
-        return rowBytes.getOrDefault(storage.id(), UNKNOWN_BYTES);
+    private int expected(Waiting call) {
+        return call.bytes() > 0
+                ? call.bytes()
+                : rowBytes.getOrDefault(call.storage().id(), UNKNOWN_BYTES);
     }
 
     private void sendWhatFits() {
@@ -90,7 +92,7 @@ final class ReadMemoryBudget {
             if (hasWaitedTooLong(next)) {
                 next.result().completeExceptionally(new Unavailable("too many reads of large documents are waiting"));
             } else {
-                send(next, next.refused() ? LARGEST_BYTES : expected(next.storage()));
+                send(next, expected(next));
             }
         }
     }
@@ -122,8 +124,8 @@ final class ReadMemoryBudget {
             } else if (ReadRefusals.isRefusal(failure)) {
                 record(call.storage(), LARGEST_BYTES);
                 ReadRefusals.pause(loop)
-                        .thenRun(() ->
-                                enqueue(new Waiting(call.storage(), call.read(), call.since(), true, call.result())));
+                        .thenRun(() -> enqueue(
+                                new Waiting(call.storage(), call.read(), call.since(), LARGEST_BYTES, call.result())));
             } else {
                 call.result().completeExceptionally(failure);
             }
