@@ -70,10 +70,17 @@ class BackDoorsTest {
 
     /** Or the rule above could not fail. */
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "FIELD_WRITE")
     void thatPackageIsSeenToUseIt(BackDoor door) {
         assertThat(NODE.getPackage(INTERNALS).getClasses().stream().flatMap(it -> it.getAccessesFromSelf().stream()))
                 .anyMatch(door.isUsedBy);
+    }
+
+    /** No class of the node writes a field of Cassandra's, but this test does. */
+    @Test
+    void aWriteToAFieldIsSeen() {
+        assertThat(new ClassFileImporter().importClass(InternalsTest.class).getAccessesFromSelf())
+                .anyMatch(BackDoor.FIELD_WRITE.isUsedBy);
     }
 
     @Test
