@@ -24,24 +24,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call goes to the node that owes the fewest answers, so a paused node stops getting calls at once. What it has
  * swallowed is sent again only because it answers <em>nothing</em>: a busy node still answers something, so overload
- * does not double the load. A call that is merely slow is sent again only within a small allowance.
+ * does not double the load.
  *
  * <p>Even a busy node is silent while it collects garbage, and sending its whole queue again each time would keep a ring
  * behind for good. So a silence counts only once it is also long beside what answers are taking anyway.
- *
- * <p>A node that answers again has a backlog to work off, and is spared for twice as long as it was away.
  */
 final class RequestHedger<N, R> {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(5);
     private static final long SHUN_NANOS = Duration.ofSeconds(1).toNanos();
-    private static final long MAX_SPARED_NANOS = Duration.ofSeconds(30).toNanos();
-    /** A spared node still helps out, once each of the others owes this many answers more. */
-    private static final int SPARED_HANDICAP = 32;
-
     private static final int MAX_ATTEMPTS = 3;
-    private static final int SLOW_PATIENCES = 20;
-    private static final int CALLS_PER_SLOW_HEDGE = 50;
-    private static final int MAX_ALLOWANCE = 20 * CALLS_PER_SLOW_HEDGE;
 
     private static final int USUAL_ANSWERS_OF_SILENCE = 2;
     private static final double USUAL_STEP = 17 / 16.0;
@@ -58,7 +49,6 @@ final class RequestHedger<N, R> {
     private final Set<Attempt> watched = new LinkedHashSet<>();
 
     private boolean watching;
-    private int allowance = MAX_ALLOWANCE;
 
     /** @param isAnswer which failures are a healthy node's answer, so that no other is asked */
     RequestHedger(ProtocolLoop loop, Predicate<Throwable> isAnswer) {
@@ -67,7 +57,6 @@ final class RequestHedger<N, R> {
     }
 
     CompletableFuture<R> ask(Collection<N> nodes, StatementProfile profile, Function<N, CompletionStage<R>> send) {
-        allowance = Math.min(MAX_ALLOWANCE, allowance + 1);
         Call call = new Call(nodes, profile, send);
         if (!call.tryAnother()) {
             call.result.completeExceptionally(new Unavailable("the ring has no node in this site"));
@@ -104,10 +93,6 @@ final class RequestHedger<N, R> {
             attempt.peer.shun(now);
             return true;
         }
-        if (waited > SLOW_PATIENCES * profile.patienceNanos && allowance >= CALLS_PER_SLOW_HEDGE) {
-            allowance -= CALLS_PER_SLOW_HEDGE;
-            return true;
-        }
         return false;
     }
 
@@ -129,27 +114,18 @@ final class RequestHedger<N, R> {
         int owed;
         long answeredAt = loop.nanos();
         long shunnedUntil = answeredAt;
-        long sparedUntil = answeredAt;
-        boolean away;
-        long awaySince;
 
         void shun(long now) {
             shunnedUntil = now + SHUN_NANOS;
-            awaySince = away ? awaySince : now;
-            away = true;
         }
 
         void answered(long now) {
-            long spared = away ? Math.min(2 * (now - awaySince), MAX_SPARED_NANOS) : 0;
-            sparedUntil = now + Math.max(spared, sparedUntil - now);
             answeredAt = now;
             shunnedUntil = now;
-            away = false;
         }
 
         long cost(long now) {
-            long load = owed + (now - sparedUntil < 0 ? SPARED_HANDICAP : 0L);
-            return (now - shunnedUntil < 0 ? 1L << 40 : 0) + (load << 10) + preference;
+            return (now - shunnedUntil < 0 ? 1L << 40 : 0) + ((long) owed << 10) + preference;
         }
     }
 

@@ -40,7 +40,7 @@ class RequestHedgerTest {
     }
 
     @Test
-    void aNodeThatAnswersAgainIsSparedForAWhileAndThenUsed() {
+    void aNodeThatAnswersAgainIsUsedAgain() {
         askEachMillisecond(1);
         String favourite = sent.get(0);
         takes.put(favourite, Duration.ofMillis(500));
@@ -48,10 +48,6 @@ class RequestHedgerTest {
         takes.clear();
         loop.runFor(Duration.ofSeconds(1));
         sent.clear();
-        askEachMillisecond(1);
-        assertThat(sent).doesNotContain(favourite);
-
-        loop.runFor(Duration.ofSeconds(1));
         askEachMillisecond(1);
         assertThat(sent).endsWith(favourite);
     }
