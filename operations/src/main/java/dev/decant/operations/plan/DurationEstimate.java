@@ -9,7 +9,7 @@ public final class DurationEstimate {
     private static final double MOVES_PER_SECOND = 20;
     private static final double LEAST_SECONDS = 2;
 
-    /** A move reads its table twice, to copy and to sweep, and the cap covers both. */
+    /** A move goes over its table twice, to load and to compare, and the cap covers both. */
     private static final int PASSES = 2;
 
     private DurationEstimate() {}
