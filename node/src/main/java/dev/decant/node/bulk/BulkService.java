@@ -133,7 +133,7 @@ public final class BulkService implements BulkNode {
 
     @Override
     public ReadPosition read(StorageRef ref, List<HashRange> ranges, ReusableBuffer into) {
-        ReadPosition reached = reader.readLocal(ref, ranges, into);
+        ReadPosition reached = reader.readLocal(ref, ranges, into, BackgroundBudget.PIECE_BYTES);
         BackgroundBudget.NODE.admit(into.size());
         return reached;
     }

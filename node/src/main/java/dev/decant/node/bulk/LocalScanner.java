@@ -31,7 +31,6 @@ import org.apache.cassandra.utils.JVMStabilityInspector;
 /** What this node can tell about its own rows of one storage. */
 record LocalScanner(RowTable table, Storage storage) {
     private static final int SAMPLE_ROWS = 64;
-    private static final int PAGE_BYTES = BackgroundBudget.PIECE_BYTES;
 
     /** Fails unless this node is a replica of the ranges. */
     static <T> T ask(LocalRingView site, StorageRef ref, List<HashRange> ranges, Function<LocalScanner, T> question) {
@@ -51,7 +50,7 @@ record LocalScanner(RowTable table, Storage storage) {
         Counter counter = new Counter() {
             @Override
             public boolean hasEnough() {
-                return rows >= SAMPLE_ROWS || bytes >= PAGE_BYTES;
+                return rows >= SAMPLE_ROWS || bytes >= BackgroundBudget.PIECE_BYTES;
             }
         };
         long end = table.scan(storage, range, counter);
@@ -72,7 +71,7 @@ record LocalScanner(RowTable table, Storage storage) {
     }
 
     /** The rows' digests are kept for the comparison that follows the load. */
-    ReadPosition read(List<HashRange> ranges, ReusableBuffer page, DigestCache digests) {
+    ReadPosition read(List<HashRange> ranges, ReusableBuffer page, int pageBytes, DigestCache digests) {
         DigestCache.Watch watch = digests.watch(storage);
         DigestRecorder recorder = new DigestRecorder();
         RowTable.Visitor filler = new RowTable.Visitor() {
@@ -85,7 +84,7 @@ record LocalScanner(RowTable table, Storage storage) {
 
             @Override
             public boolean hasEnough() {
-                return page.size() >= PAGE_BYTES;
+                return page.size() >= pageBytes;
             }
         };
         int whole = 0;

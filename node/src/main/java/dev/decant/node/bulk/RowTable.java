@@ -51,6 +51,9 @@ public record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
     /** A partition that is no larger in a file holds only its tombstone. */
     public static final int EMPTY_PARTITION_BYTES = 48;
 
+    /** Each read of a scan seeks and decompresses anew. One that sends nothing may be longer than a piece, and clients do not feel it. */
+    static final int SCAN_BYTES = 1_000_000;
+
     private static final String NAME = "rows";
     private static final int STORAGE_ID_DIGITS = 32;
 
@@ -203,7 +206,7 @@ public record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
     }
 
     private long read(DecoratedKey partition, HashRange range, Visitor visitor) {
-        return read(partition, Slices.with(store.getComparator(), slice(range)), BackgroundBudget.PIECE_BYTES, visitor)
+        return read(partition, Slices.with(store.getComparator(), slice(range)), SCAN_BYTES, visitor)
                 .orElse(range.to());
     }
 

@@ -16,7 +16,7 @@ record SourceReader(LocalRingView site, NodeConnections nodes, DigestCache diges
             StorageRef ref, List<RpcAddress> replicas, int choice, List<HashRange> ranges, ReusableBuffer page) {
         boolean isLocal = replicas.contains(site.self());
         ReadPosition reached = isLocal
-                ? readLocal(ref, ranges, page.clear())
+                ? readLocal(ref, ranges, page.clear(), RowTable.SCAN_BYTES)
                 : nodes.askPreferring(
                         replicas.get(Math.floorMod(choice, replicas.size())),
                         replicas,
@@ -25,7 +25,7 @@ record SourceReader(LocalRingView site, NodeConnections nodes, DigestCache diges
         return reached;
     }
 
-    ReadPosition readLocal(StorageRef ref, List<HashRange> ranges, ReusableBuffer page) {
-        return LocalScanner.ask(site, ref, ranges, rows -> rows.read(ranges, page, digests));
+    ReadPosition readLocal(StorageRef ref, List<HashRange> ranges, ReusableBuffer page, int pageBytes) {
+        return LocalScanner.ask(site, ref, ranges, rows -> rows.read(ranges, page, pageBytes, digests));
     }
 }

@@ -178,7 +178,11 @@ class DigestCacheTest {
     private void read() {
         for (ReadPosition at = new ReadPosition(0, 0); at.ranges() == 0; ) {
             at = new LocalScanner(table, STORAGE)
-                    .read(List.of(HashRange.ALL.startingAt(at.end())), new ReusableBuffer(), recorder.digests());
+                    .read(
+                            List.of(HashRange.ALL.startingAt(at.end())),
+                            new ReusableBuffer(),
+                            100_000,
+                            recorder.digests());
         }
     }
 
