@@ -99,13 +99,8 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
         });
     }
 
-    /** None while they are away, and then the replicas build. */
     private List<RpcAddress> dedicatedBuilders() {
-        try {
-            return serves(BUILDER) ? ring(BUILDER).members() : List.of();
-        } catch (Unavailable away) {
-            return List.of();
-        }
+        return placements.apply(BUILDER).map(BulkRingConfig::contactPoints).orElse(List.of());
     }
 
     private static Tally loadSmall(ChunkPlan chunk) {

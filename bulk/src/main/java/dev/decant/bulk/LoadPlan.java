@@ -19,10 +19,15 @@ import java.util.stream.Stream;
 /**
  * Cuts a chunk into loads, of which each makes one file, and says which nodes would best build them. Sending a byte
  * costs about as much as parsing and compressing it, so the best node is the one that has the fewest sent.
+ *
+ * @param dedicated machines that serve no clients. They have the most bytes sent, but take a third of the work off those that do
  */
 record LoadPlan(ChunkPlan chunk, List<RpcAddress> dedicated) {
     /** A file has a cost of its own, on three nodes. Below this size that outweighs what building it locally saves. */
     private static final long LEAST_FILE_BYTES = 8 << 20;
+
+    /** No client waits for such a machine, so a replica builds only once it has a dozen times as much in hand. */
+    private static final double DEDICATED_COST = 0.25;
 
     /** Rows are about this many times as large as their file. */
     private static final double COMPRESSION = 2;
@@ -62,20 +67,21 @@ record LoadPlan(ChunkPlan chunk, List<RpcAddress> dedicated) {
         }
     }
 
-    /** The machines that do nothing else, or failing those the replicas of either storage. */
+    /** The replicas of either storage, and the machines that do nothing else. */
     List<RpcAddress> builders(Load load) {
-        if (!dedicated.isEmpty()) {
-            return dedicated;
-        }
         Stream<RpcAddress> ofSource = load.sources().cut(load.ranges()).stream()
                 .flatMap(piece -> chunk.source().holders(piece).replicas().stream());
-        return Stream.concat(load.targets().replicas().stream(), ofSource)
+        return Stream.of(load.targets().replicas().stream(), ofSource, dedicated.stream())
+                .flatMap(nodes -> nodes)
                 .distinct()
                 .toList();
     }
 
     /** The bytes that are sent if this node builds the file, in sizes of the file. Building counts as one more. */
     double cost(Load load, RpcAddress builder) {
+        if (dedicated.contains(builder)) {
+            return DEDICATED_COST;
+        }
         List<RpcAddress> targets = load.targets().replicas();
         int copiesSent = targets.size() - (targets.contains(builder) ? 1 : 0);
         return 1 + copiesSent + COMPRESSION * remoteShare(load.ranges(), builder);

@@ -66,6 +66,19 @@ class LoadPlanTest {
     }
 
     @Test
+    void aMachineWithoutClientsIsAskedFirstAndTheReplicasAfterIt() {
+        RpcAddress dedicated = new RpcAddress("builder", 1);
+        ChunkPlan chunk =
+                plan(storage("hot", 6, 16), storage("hot", 6, 256), 128 * MIB).chunk();
+        LoadPlan plan = new LoadPlan(chunk, List.of(dedicated));
+
+        assertThat(plan.loads()).hasSize(6).allSatisfy(load -> {
+            assertThat(cheapest(plan, load)).isEqualTo(dedicated);
+            assertThat(plan.builders(load)).containsAll(load.targets().replicas());
+        });
+    }
+
+    @Test
     void aBusyNodeIsAskedAfterADearerOne() {
         RpcAddress cheap = new RpcAddress("cheap", 1);
         RpcAddress dear = new RpcAddress("dear", 1);
