@@ -307,6 +307,24 @@ class BulkOnNodesIT {
     }
 
     @Test
+    void aNodeThatHoldsNeitherStorageCanBuildTheFile() {
+        List<Row> rows = incompressible(500);
+        Storage from = filled("hot", 1, rows);
+        ShardOwners holders = layout(ref(from)).at(0).holders();
+        Storage to = Stream.generate(() -> storage("cold", 1))
+                .filter(it -> layout(ref(it)).at(0).holders().equals(holders))
+                .findFirst()
+                .orElseThrow();
+        List<RpcAddress> others = new ArrayList<>(ring.bulkAddresses());
+        others.removeAll(holders.replicas());
+
+        node(others.get(0)).load(new Load(ref(from), layout(ref(from)), ref(to), List.of(HashRange.ALL), holders, 0));
+
+        assertThat(Samples.scan(store, 0, to)).isEqualTo(rows);
+        until(() -> copiesOfRows(to) == 3L * rows.size());
+    }
+
+    @Test
     void aLoadThatWouldFillTheDiskIsRefused() {
         StorageRef from = ref(storage("hot", 1));
         StorageRef to = ref(storage("hot", 1));
