@@ -18,6 +18,7 @@ import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -34,6 +36,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The {@link BulkTransfer} port, over the service in this site's storage nodes. Calls block on threads of their own. */
 public final class BulkClient implements BulkTransfer, AutoCloseable {
@@ -45,10 +48,14 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
     /** A ring and a placement of this name hold no tables. Their nodes build the loaded files for all other rings. */
     private static final String BUILDER = "builder";
 
+    /** Of a node's cores. With less, its budget is most of the machine. */
+    private static final int LEAST_CLIENTS_PERCENT = 4;
+
     private final Executor loop;
     private final Function<String, Optional<BulkRingConfig>> placements;
     private final List<String> ringNames;
     private final Runnable beforeCall;
+    private final Set<String> ringsWithClients = ConcurrentHashMap.newKeySet();
     private final Map<RpcCredentials, RpcClient> dialers = new ConcurrentHashMap<>();
     private final Map<RpcClient, NodeConnections> connections = new ConcurrentHashMap<>();
     private final Map<BulkRingConfig, RingTopology> rings = new ConcurrentHashMap<>();
@@ -93,14 +100,22 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
     public CompletableFuture<Chunk> load(Storage from, Storage to, HashRange range, long bytes, WorkPriority priority) {
         return call(priority, () -> {
             ChunkPlan chunk = ChunkPlan.ofLoad(locate(from, range), locate(to, range), range, bytes);
-            LoadPlan plan = new LoadPlan(chunk, dedicatedBuilders());
+            LoadPlan plan = new LoadPlan(chunk, dedicatedBuilders(from, to));
             Tally loaded = plan.isSmall() ? loadSmall(chunk) : loadFiles(plan);
             return new Chunk(chunk.range().to(), loaded.rows(), loaded.bytes());
         });
     }
 
-    private List<RpcAddress> dedicatedBuilders() {
-        return placements.apply(BUILDER).map(BulkRingConfig::contactPoints).orElse(List.of());
+    /** Where there are no clients to spare, the replicas build sooner and with fewer bytes sent. */
+    private List<RpcAddress> dedicatedBuilders(Storage from, Storage to) {
+        boolean hasClients = Stream.of(from, to)
+                .anyMatch(storage -> ringsWithClients.contains(
+                        PlacementName.parse(storage.placement()).ring()));
+        return placements
+                .apply(BUILDER)
+                .filter(ring -> hasClients)
+                .map(BulkRingConfig::contactPoints)
+                .orElse(List.of());
     }
 
     private static Tally loadSmall(ChunkPlan chunk) {
@@ -203,11 +218,18 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
     public CompletableFuture<List<NodeLoad>> follow(BackgroundPolicy policy) {
         return Async.map(
                         ringNames.stream().filter(this::serves).toList(),
-                        name -> call(() -> ring(name)
-                                        .askAll(node -> node.follow(policy))
-                                        .given())
-                                .exceptionally(away -> List.of()))
+                        name -> call(() -> follow(name, policy)).exceptionally(away -> List.of()))
                 .thenApply(rings -> rings.stream().flatMap(List::stream).toList());
+    }
+
+    private List<NodeLoad> follow(String ring, BackgroundPolicy policy) {
+        List<NodeLoad> loads = ring(ring).askAll(node -> node.follow(policy)).given();
+        if (loads.stream().anyMatch(load -> load.requests() >= LEAST_CLIENTS_PERCENT)) {
+            ringsWithClients.add(ring);
+        } else {
+            ringsWithClients.remove(ring);
+        }
+        return loads;
     }
 
     @Override

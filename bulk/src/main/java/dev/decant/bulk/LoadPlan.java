@@ -26,8 +26,8 @@ record LoadPlan(ChunkPlan chunk, List<RpcAddress> dedicated) {
     /** A file has a cost of its own, on three nodes. Below this size that outweighs what building it locally saves. */
     private static final long LEAST_FILE_BYTES = 8 << 20;
 
-    /** No client waits for such a machine, so a replica builds only once it has a dozen times as much in hand. */
-    private static final double DEDICATED_COST = 0.25;
+    /** Next to nothing, so that a replica builds only while they are away. Their calls in hand mostly wait for replicas. */
+    private static final double DEDICATED_COST = 0.001;
 
     /** Rows are about this many times as large as their file. */
     private static final double COMPRESSION = 2;
