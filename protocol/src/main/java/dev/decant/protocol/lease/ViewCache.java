@@ -11,7 +11,6 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,15 +19,7 @@ import java.util.function.BiConsumer;
 
 /** A server's views of the tables that it has used. Worth nothing without the {@link ServerLease}. */
 public final class ViewCache {
-    /**
-     * Further loads wait, and then share statements. Otherwise servers whose caches are all empty could swamp the catalog
-     * until their leases lapse, which empties the caches again.
-     */
-    private static final int ROUNDS_OF_LOADS_AT_ONCE = 2;
-
-    private record Load(String table, Entry entry) {}
-
-    /** One load of one table. It is entered before the load begins, so an announcement during the load makes it stale. */
+    /** One load of one table. It is entered when the load begins, so an announcement during the load makes it stale. */
     public static final class Entry {
         private final CompletableFuture<TableView> view = new CompletableFuture<>();
         private boolean stale;
@@ -51,9 +42,6 @@ public final class ViewCache {
 
     /** The tables that were cached until an announcement, and when that came, the earliest first. */
     private final Map<String, Long> announcedAt = new LinkedHashMap<>();
-
-    private List<Load> unsent = new ArrayList<>();
-    private int roundsInFlight;
 
     public ViewCache(Ports ports, Catalog catalog, ProtocolLimits limits) {
         this.loop = ports.loop();
@@ -144,27 +132,7 @@ public final class ViewCache {
         }
         Entry entry = new Entry();
         entries.put(table, entry);
-        unsent.add(new Load(table, entry));
-        loop.execute(this::sendLoads);
-        return entry;
-    }
-
-    private void sendLoads() {
-        if (unsent.isEmpty() || roundsInFlight == ROUNDS_OF_LOADS_AT_ONCE) {
-            return;
-        }
-        List<Load> round = unsent;
-        unsent = new ArrayList<>();
-        roundsInFlight++;
-        Async.map(round, load -> Async.bestEffort(fill(load.table(), load.entry())))
-                .thenRun(() -> {
-                    roundsInFlight--;
-                    sendLoads();
-                });
-    }
-
-    private CompletableFuture<?> fill(String table, Entry entry) {
-        return catalog.load(table).thenApply(TableFacts::view).whenComplete((view, failure) -> {
+        catalog.load(table).thenApply(TableFacts::view).whenComplete((view, failure) -> {
             // That a table is not there is never kept: it is usable as soon as its promotion can be read.
             if (failure != null || view.live().isEmpty()) {
                 forget(table, entry);
@@ -175,6 +143,7 @@ public final class ViewCache {
                 entry.view.complete(view);
             }
         });
+        return entry;
     }
 
     /** An entry outside the map hears no announcement, so it has to be stale for the requests that still hold it. */
