@@ -84,6 +84,7 @@ public final class MoverRole {
                 settings,
                 membership,
                 batchingDelay,
+                background::isHeld,
                 new MoveReconciler(
                         ports.loop(), settings, batchingDelay, catalogAccess, announcer, steps, watchdog, background));
 
