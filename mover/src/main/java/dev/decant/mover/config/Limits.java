@@ -74,17 +74,7 @@ public interface Limits extends ProtocolLimits {
         return 256;
     }
 
-    /** Small moves that one mover starts in a second. Their steps cost movers and servers CPU that no node's budget sees. */
-    default int moveStartsPerSecond() {
-        return 12;
-    }
-
-    /** How many may start at once after a quiet time, so that a batch of a few hundred does not wait. */
-    default int moveStartsAtOnce() {
-        return 128;
-    }
-
-    /** Like {@link #movesAtOnce}, for large tables, which queue apart. */
+    /** The same for large tables, which queue apart. */
     default int largeMovesAtOnce() {
         return 16;
     }

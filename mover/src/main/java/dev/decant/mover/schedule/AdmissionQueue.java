@@ -37,11 +37,8 @@ final class AdmissionQueue {
                 .thenComparing(Ticket::moveId));
         final Set<Ticket> underWay = new HashSet<>();
         final int width;
-        final boolean isPaced;
-        boolean awaitsStart;
 
-        Lane(int width, boolean isPaced) {
-            this.isPaced = isPaced;
+        Lane(int width) {
             this.width = width;
         }
     }
@@ -51,13 +48,11 @@ final class AdmissionQueue {
     private final Limits limits;
 
     private final StorageSizer sizer;
-    private final MoveStartRate starts;
     private final Consumer<String> wake;
     private final Map<String, Place> places = new HashMap<>();
     private final Map<QueueKey, Lane> lanes = new HashMap<>();
 
-    AdmissionQueue(Settings settings, StorageSizer sizer, MoveStartRate starts, Consumer<String> wake) {
-        this.starts = starts;
+    AdmissionQueue(Settings settings, StorageSizer sizer, Consumer<String> wake) {
         this.limits = settings.limits();
 
         this.sizer = sizer;
@@ -71,13 +66,12 @@ final class AdmissionQueue {
     CompletableFuture<Boolean> ask(String table, Order order) {
         return place(table, order).thenCompose(place -> {
             Lane lane = place.lane();
-            if (!lane.underWay.contains(place.ticket())) {
+            if (!lane.underWay.contains(place.ticket()) && lane.underWay.size() >= lane.width) {
                 lane.queued.add(place.ticket());
-                fill(lane);
+                return CompletableFuture.completedFuture(false);
             }
-            return lane.underWay.contains(place.ticket())
-                    ? sizer.space().thenApply(space -> requireRoom(place.ticket(), space))
-                    : CompletableFuture.completedFuture(false);
+            letIn(place);
+            return sizer.space().thenApply(space -> requireRoom(place.ticket(), space));
         });
     }
 
@@ -94,21 +88,7 @@ final class AdmissionQueue {
         Lane lane = place.lane();
         lane.queued.remove(place.ticket());
         lane.underWay.remove(place.ticket());
-        fill(lane);
-    }
-
-    private void fill(Lane lane) {
         while (lane.underWay.size() < lane.width && !lane.queued.isEmpty()) {
-            if (lane.isPaced && !starts.tryStart()) {
-                if (!lane.awaitsStart) {
-                    lane.awaitsStart = true;
-                    starts.next().thenRun(() -> {
-                        lane.awaitsStart = false;
-                        fill(lane);
-                    });
-                }
-                return;
-            }
             Ticket next = lane.queued.pollFirst();
             lane.underWay.add(next);
             wake.accept(next.table());
@@ -148,9 +128,7 @@ final class AdmissionQueue {
         String placement = order.target().orElseThrow().placement();
         QueueKey queueKey = new QueueKey(PlacementName.parse(placement).ring(), bytes >= limits.largeTableBytes());
         Lane lane = lanes.computeIfAbsent(
-                queueKey,
-                first -> new Lane(
-                        queueKey.large() ? limits.largeMovesAtOnce() : limits.movesAtOnce(), !queueKey.large()));
+                queueKey, first -> new Lane(queueKey.large() ? limits.largeMovesAtOnce() : limits.movesAtOnce()));
         Place place = new Place(
                 new Ticket(
                         table,

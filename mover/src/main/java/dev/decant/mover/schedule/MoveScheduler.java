@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /**
  * Gives each table that this mover owns one task after another. It keeps nothing that the facts do not say, so another
@@ -43,18 +42,14 @@ public final class MoveScheduler {
             Settings settings,
             MoverMembership membership,
             BatchingDelay batchingDelay,
-            BooleanSupplier isHeld,
             MoveReconciler reconciler) {
         this.batchingDelay = batchingDelay;
         this.ports = ports;
         this.limits = settings.limits();
         this.membership = membership;
         this.reconciler = reconciler;
-        this.admission = new AdmissionQueue(
-                settings,
-                new StorageSizer(ports, limits, settings.placements()),
-                new MoveStartRate(ports.loop(), limits, isHeld),
-                this::wake);
+        this.admission =
+                new AdmissionQueue(settings, new StorageSizer(ports, limits, settings.placements()), this::wake);
 
         this.gate = new ConcurrencyLimiter(limits::turnsAtOnce);
     }

@@ -84,7 +84,6 @@ public final class MoverRole {
                 settings,
                 membership,
                 batchingDelay,
-                background::isHeld,
                 new MoveReconciler(
                         ports.loop(), settings, batchingDelay, catalogAccess, announcer, steps, watchdog, background));
 
