@@ -20,6 +20,12 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
 
     private static final int MAX_COMMIT_LOG_MIB = 8192;
 
+    /**
+     * Direct memory that does not shrink with the heap: 96 MiB of buffers for the commit log and as much for hints, up to 1 MiB
+     * for each of 256 writing threads, and the least queues between nodes. The JVM would allow only as much as the heap.
+     */
+    private static final int FIXED_DIRECT_MIB = 768;
+
     /** @param heapMeter the jamm jar, which Cassandra needs as an agent */
     public ProcessFiles render(JvmSize jvm, LaunchOptions launch, Path heapMeter) throws IOException {
         ProcessFiles files = new ProcessFiles();
@@ -30,6 +36,7 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
         }
         List<String> options = new ArrayList<>(jvm.options());
         options.addAll(new Template("cassandra.args").text().lines().toList());
+        options.add("-XX:MaxDirectMemorySize=" + (jvm.heapMiB() + FIXED_DIRECT_MIB) + "m");
         if (!jvm.frugal()) {
             // The whole heap is used before long. To fault it in a page at a time would be felt by clients.
             options.addAll(List.of("-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch"));

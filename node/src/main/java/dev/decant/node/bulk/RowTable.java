@@ -24,6 +24,7 @@ import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.DecoratedKey;
 import org.apache.cassandra.db.DeletionTime;
 import org.apache.cassandra.db.LivenessInfo;
+import org.apache.cassandra.db.Mutation;
 import org.apache.cassandra.db.ReadExecutionController;
 import org.apache.cassandra.db.SinglePartitionReadCommand;
 import org.apache.cassandra.db.Slice;
@@ -88,6 +89,11 @@ public record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
         return table.name.equals(NAME)
                 && table.partitionKeyColumns().size() == 2
                 && table.clusteringColumns().size() == 2;
+    }
+
+    /** Whether it writes rows, and nothing of the catalog. */
+    public static boolean takesAllOf(Mutation write) {
+        return write.getPartitionUpdates().stream().allMatch(update -> isOne(update.metadata()));
     }
 
     /** None for a partition that no storage can have. */

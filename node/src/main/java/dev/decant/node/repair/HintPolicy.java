@@ -41,6 +41,7 @@ public final class HintPolicy {
 
     public static void install() {
         Overrides.liftHintThrottle();
+        MessageHooks.beforeSending(Verb.MUTATION_REQ, new HintMemory()::sending);
         MessageHooks.beforeSending(
                 Verb.HINT_REQ,
                 (hint, peer) -> OF_PEER.get().awaitTurn(hint.serializedSize(MessagingService.current_version)));

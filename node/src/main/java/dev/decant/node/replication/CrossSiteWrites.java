@@ -104,11 +104,7 @@ public final class CrossSiteWrites {
     /** Hints and rows may. The catalog's writes may not, since each step of a move waits for them to cross. */
     private static boolean mayWait(Message<?> message) {
         return message.verb() == Verb.HINT_REQ
-                || (message.verb() == Verb.MUTATION_REQ && writesRows((Mutation) message.payload));
-    }
-
-    private static boolean writesRows(Mutation write) {
-        return write.getPartitionUpdates().stream().allMatch(update -> RowTable.isOne(update.metadata()));
+                || (message.verb() == Verb.MUTATION_REQ && RowTable.takesAllOf((Mutation) message.payload));
     }
 
     /** Cassandra draws a replica of each site to forward each write. Here a batch goes to as few as it can. */

@@ -1,0 +1,75 @@
+package dev.decant.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.decant.cluster.ClusterProcess.Role;
+import dev.decant.cluster.ClusterShape;
+import dev.decant.cluster.LocalCluster;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A coordinator keeps each write until every replica has answered or timed out, and then as a hint. */
+class WriteFloodIT {
+    private static final int HEAP_MIB = 256;
+    private static final int WRITES = 4 * HEAP_MIB;
+    private static final int AT_ONCE = 32;
+    private static final String DOCUMENT = "{\"p\":\"" + "x".repeat((1 << 20) - 8) + "\"}";
+
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    @Test
+    void aNodeOutlivesLargeWritesThatAnotherSiteDoesNotAnswer(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+            throws Exception {
+        ClusterShape shape = new ClusterShape()
+                .sites(2)
+                .nodes(1)
+                .sharedRing(true)
+                .servers(1)
+                .movers(1)
+                .nodeHeapMiB(HEAP_MIB);
+        try (LocalCluster cluster = LocalCluster.up(dir, shape)) {
+            send(put(cluster, "", "{\"placement\": \"hot\", \"shards\": 4}"));
+            await().atMost(Duration.ofMinutes(1)).until(() -> send(put(cluster, "/docs/0", "{}")) == 200);
+            cluster.cutOneWay("us-west", "us-east");
+
+            Semaphore places = new Semaphore(AT_ONCE);
+            AtomicInteger written = new AtomicInteger();
+            for (int i = 0; i < WRITES; i++) {
+                places.acquire();
+                http.sendAsync(put(cluster, "/docs/" + i % 64, DOCUMENT), BodyHandlers.discarding())
+                        .thenApply(HttpResponse::statusCode)
+                        .thenAccept(status -> written.addAndGet(status == 200 ? 1 : 0))
+                        .whenComplete((done, failure) -> places.release());
+            }
+            places.acquire(AT_ONCE);
+
+            assertThat(cluster.processes(Role.STORAGE)).allMatch(node -> cluster.isRunning(node.name()));
+            assertThat(written).hasValueGreaterThan(WRITES / 2);
+        }
+    }
+
+    private int send(HttpRequest request) throws Exception {
+        return http.send(request, BodyHandlers.discarding()).statusCode();
+    }
+
+    private static HttpRequest put(LocalCluster cluster, String path, String body) {
+        return HttpRequest.newBuilder(
+                        URI.create(cluster.processes(Role.SERVER).get(0).url() + "/v1/tables/flood" + path))
+                .header("Authorization", "Bearer " + cluster.token())
+                .PUT(BodyPublishers.ofString(body))
+                .build();
+    }
+}
