@@ -1,5 +1,8 @@
 package dev.decant.mover.purge;
 
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import java.util.Map;
+import java.util.HashMap;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.membership.MoverMembership;
 import dev.decant.mover.pacing.Pacer;
@@ -23,6 +26,12 @@ public final class TwoPassPurger implements StoragePurger {
     private static final MetadataPartition SECOND_PURGES = MetadataPartition.ofSite("graves");
 
     private static final int ENTRIES_PER_POLL = 256;
+
+    /** Hundreds fall due together, as when a hold ends. */
+    private static final int PURGES_AT_ONCE = 2;
+
+    /** For each placement, so that a dead ring holds up no other's purges. */
+    private final Map<String, ConcurrencyLimiter> lanes = new HashMap<>();
 
     private final Ports ports;
     private final Settings settings;
@@ -57,7 +66,9 @@ public final class TwoPassPurger implements StoragePurger {
 
     /** Each shard costs the nodes about as much as a row that is written. */
     private CompletableFuture<Boolean> erase(Storage storage, boolean blindly) {
-        return pacer.admit(storage, 0, storage.shards(), 0).thenCompose(admitted -> eraser.erase(storage, blindly));
+        return lanes.computeIfAbsent(storage.placement(), first -> new ConcurrencyLimiter(() -> PURGES_AT_ONCE))
+                .pass(() -> pacer.admit(storage, 0, storage.shards(), 0)
+                        .thenCompose(admitted -> eraser.erase(storage, blindly)));
     }
 
     private CompletableFuture<Void> runDueSecondPurges() {
