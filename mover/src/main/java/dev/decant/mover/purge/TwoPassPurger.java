@@ -1,8 +1,5 @@
 package dev.decant.mover.purge;
 
-import dev.decant.protocol.support.ConcurrencyLimiter;
-import java.util.Map;
-import java.util.HashMap;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.membership.MoverMembership;
 import dev.decant.mover.pacing.Pacer;
@@ -14,10 +11,13 @@ import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.protocol.support.RecordCodec;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Deletes a retired storage, and once more later for writes that were still on their way. */

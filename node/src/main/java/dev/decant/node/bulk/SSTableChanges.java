@@ -9,15 +9,18 @@ import dev.decant.protocol.row.HashRange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.lifecycle.SSTableSet;
+import org.apache.cassandra.db.lifecycle.View;
 import org.apache.cassandra.io.sstable.KeyReader;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.notifications.INotification;
@@ -38,8 +41,11 @@ final class SSTableChanges implements INotificationConsumer {
     private final DigestCache digests;
     private final Set<ColumnFamilyStore> watched = ConcurrentHashMap.newKeySet();
 
-    /** With their names, which are dear to make: a node has thousands of files, and each mark looks at them all. */
+    /** With their names, which are dear to make for thousands of files. */
     private final Map<SSTableReader, String> covered = new HashMap<>();
+
+    /** A view never changes, so only the first mark after a new one must look at every file. */
+    private final Set<View> coveredViews = Collections.newSetFromMap(new WeakHashMap<>());
 
     /** Before any flush or compaction of this run, or its output would pass for a file that brought new rows. */
     SSTableChanges(ChangeLogFolder folder, DigestCache digests, List<ColumnFamilyStore> stores) {
@@ -104,9 +110,17 @@ final class SSTableChanges implements INotificationConsumer {
 
     /** The canonical set has a running compaction's inputs, and not its unfinished output. */
     private synchronized List<SSTableReader> uncovered(ColumnFamilyStore store) {
-        return Streams.stream(store.getSSTables(SSTableSet.CANONICAL))
+        View view = store.getTracker().getView();
+        if (coveredViews.contains(view)) {
+            return List.of();
+        }
+        List<SSTableReader> files = Streams.stream(view.select(SSTableSet.CANONICAL))
                 .filter(file -> !isCovered(file))
                 .toList();
+        if (files.isEmpty()) {
+            coveredViews.add(view);
+        }
+        return files;
     }
 
     private boolean isCovered(SSTableReader file) {
