@@ -35,3 +35,17 @@ The first two lines are means of two cells each. The gain that was kept is small
 
 **Wrong guesses.** That smaller pieces would be gentler: they pay for more wake-ups, and clients feel the CPU, however it is cut ([0401](0401-what-a-core-of-background-work-costs.md)). And that the syncs of
 [0043](0043-what-clients-feel.md) would come back. They were written, and dropped after the second run: on a disk of its own a node does not need them.
+
+## One table of 10 GB: missed
+
+From 16 to 256 shards at `ae8dd37`, on six nodes and a builder, at the default share, with all 4,500 requests a second on that table, held for 8 s in every 24. The JVMs had not loaded a file before, and the hosts stole half a core of each node.
+
+| seconds | of them not held | |
+| --- | --- | --- |
+| 0 to 40 | 32 | 2% reported. The first 16 chunks, 2.5 GB, all advance together, so none shows until most are done |
+| 40 to 80 | 24 | **next to nothing was written.** One node's budget went to compaction, I take it: two were pending, and the status named that node |
+| 80 to 184 | 72 | the rest of the load, at about 100 MB/s while running |
+| 184 to 232 | 32 | still comparing, when the machines had to go |
+
+So it had not been promoted after 160 s of running time, against a target of 150, and its p99 was not counted. One of the two load processes reported its failures, which were none. It was tried once.
+Compaction goes strictly before loads and every replica must take its files, so one node's merge stops its site. To try next: no merging of a storage that is being moved away, or a fixed part of the budget for moves.

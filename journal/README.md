@@ -140,6 +140,9 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 - [0471](0471-fewer-and-cheaper-hints.md) A site that is cut off gets no hints, and the others go in batches.
 - [0472](0472-slowing-an-import.md) Large batches are slowed while a site's repair is 45 s behind.
 - [0473](0473-the-open-failures-and-targets.md) `cut`, `rush`, one seed and the slow demo are explained or pass. A rollback still takes too long.
+- [0440](0440-digests-from-the-load.md) Nodes keep the digests of what a load read and wrote, so a comparison scans two replicas and not four. It saves less than was promised.
+- [0441](0441-where-files-are-built.md) Replicas build files fastest, but a machine without clients takes a third of the work off them. Both stay.
+- [0442](0442-keeping-the-nodes-busy.md) What left the nodes idle in a batch. Smaller pieces, syncs and the idle class gain nothing. A split of 10 GB missed its time.
 
 ## Operations
 
