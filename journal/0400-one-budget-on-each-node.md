@@ -24,8 +24,9 @@ Gone with it: `Governor`, `Throttle`, `Convoy`, `Breaks`, `Pace`, `RepairThrottl
   and one slow machine at 5% held up its whole site: 118 and 144 MB/s, below the old code's 167. Now requests count for at most 0.6 ms a row.
 - *"Stolen time is neither busy nor idle."* The busy share then grows with it, which brought the hosts' noise back in. It counts as idle now.
 - *"Background work may take the free share to the fourth power."* That was fitted to the rig's table of costs, where a node with 1.2 busy cores could spare one. But requests became cheaper and faster,
-  and a ratio to a lower p99 is harder to keep. The share is now `free × 0.04 / (0.04 + requests)`: the pooled p99 rises with the number of requests that are exposed, times the work beside them.
-  With 0.05 the rig made 80 and 78 MB/s, and its median site had ratios of 1.2 / 1.28: right at the limit. So the constant is fitted to these machines.
+  and a ratio to a lower p99 is harder to keep. The share is now `free × 0.035 / (0.035 + requests)`: the pooled p99 rises with the number of requests that are exposed, times the work beside them.
+  With 0.05 the rig made 80 and 78 MB/s, and its median site had ratios of 1.2 / 1.28: right at the limit. On noisier hosts it was 1.32 / 1.32.
+  So the constant was lowered, and is fitted to these machines.
 - *"Only work on rows matters."* A batch of 200 tables began by measuring each on all its replicas, a hundred at once. In a batch's first three seconds reads' p99 then peaked at 36, 44 and 73 ms, against 10.
   Two at a time, five batches showed no such peak. That is a comparison of before and after, but the effect is far above the drift.
 

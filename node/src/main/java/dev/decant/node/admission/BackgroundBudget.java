@@ -43,7 +43,7 @@ public final class BackgroundBudget {
      * Where requests take this much of the machine, background work gets half of what they leave. Beyond it, twice the
      * requests get about half the work beside them, so that every node adds about as much to the site's slowest requests.
      */
-    private static final double FEW_REQUESTS = 0.04;
+    private static final double FEW_REQUESTS = 0.035;
 
     private static final Duration SAMPLE_EVERY = Duration.ofMillis(500);
     private static final double WEIGHT_OF_A_SAMPLE = 0.1;
