@@ -136,6 +136,8 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 - [0422](0422-fewer-packets-between-nodes.md) Rows cross between sites in batches, which saves a third. Facts do not wait.
 - [0423](0423-a-stop-that-took-a-minute.md) A node that stopped beside a silent peer took up to a minute, and now takes 10 s.
 - [0424](0424-power-loss-after-the-cheaper-writes.md) Every machine lost its power amid moves, twice, with no violation. A paused node failed no request.
+- [0460](0460-what-idle-servers-cost-the-catalog.md) Servers renew leases four times a lease and poll less, which halves the catalog's cost and misses a quarter.
+- [0461](0461-five-thousand-small-moves.md) 5,000 small moves take about 72 s, but clients notice. Less gathering and an index of the change log stayed, and a rate of starts did not.
 - [0470](0470-pushing-changed-keys.md) Nodes push changed keys within their budgets, and movers no longer read them. A cut of 10 minutes settles in half a minute.
 - [0471](0471-fewer-and-cheaper-hints.md) A site that is cut off gets no hints, and the others go in batches.
 - [0472](0472-slowing-an-import.md) Large batches are slowed while a site's repair is 45 s behind.
