@@ -135,6 +135,8 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 - [0421](0421-the-commit-log-past-the-page-cache.md) Direct writes to the commit log save a seventh. Filled segments and syncing in place saved nothing.
 - [0422](0422-fewer-packets-between-nodes.md) Rows cross between sites in batches, which saves a third. Facts do not wait.
 - [0423](0423-a-stop-that-took-a-minute.md) A node that stopped beside a silent peer took up to a minute, and now takes 10 s.
+- [0430](0430-reads-without-a-coordinator.md) Servers read small rows straight from two replicas that agree, which saves the nodes over a quarter. Large rows pay for it.
+- [0431](0431-what-else-the-servers-tried.md) No version read, clients' affinity and steering gain too little. Three heuristics are gone, and a paused node was measured again.
 - [0424](0424-power-loss-after-the-cheaper-writes.md) Every machine lost its power amid moves, twice, with no violation. A paused node failed no request.
 - [0460](0460-what-idle-servers-cost-the-catalog.md) Servers renew leases four times a lease and poll less, which halves the catalog's cost and misses a quarter.
 - [0461](0461-five-thousand-small-moves.md) 5,000 small moves take about 72 s, but clients notice. Less gathering and an index of the change log stayed, and a rate of starts did not.

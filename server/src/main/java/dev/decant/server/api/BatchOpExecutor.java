@@ -20,8 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Runs a batch in rounds. A round's ops are on different keys and start together, so that those of one shard share a
- * statement; the next round starts when it has ended, so that ops on one key apply in order.
+ * Runs a batch in rounds. A round's ops are on different keys and start together, so that they share calls and
+ * statements; the next round starts when it has ended, so that ops on one key apply in order.
  *
  * <p>A batch of gets may ask for a gigabyte. So the answer leaves in parts, at the pace at which the client reads, and
  * a document that there was no room to keep is read again when its turn comes.
