@@ -27,12 +27,6 @@ public final class TwoPassPurger implements StoragePurger {
 
     private static final int ENTRIES_PER_POLL = 256;
 
-    /** Hundreds fall due together, as when a hold ends. */
-    private static final int PURGES_AT_ONCE = 2;
-
-    /** For each placement, so that a dead ring holds up no other's purges. */
-    private final Map<String, ConcurrencyLimiter> lanes = new HashMap<>();
-
     private final Ports ports;
     private final Settings settings;
     private final MoverMembership membership;
@@ -66,9 +60,7 @@ public final class TwoPassPurger implements StoragePurger {
 
     /** Each shard costs the nodes about as much as a row that is written. */
     private CompletableFuture<Boolean> erase(Storage storage, boolean blindly) {
-        return lanes.computeIfAbsent(storage.placement(), first -> new ConcurrencyLimiter(() -> PURGES_AT_ONCE))
-                .pass(() -> pacer.admit(storage, 0, storage.shards(), 0)
-                        .thenCompose(admitted -> eraser.erase(storage, blindly)));
+        return pacer.admit(storage, 0, storage.shards(), 0).thenCompose(admitted -> eraser.erase(storage, blindly));
     }
 
     private CompletableFuture<Void> runDueSecondPurges() {
