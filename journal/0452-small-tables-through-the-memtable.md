@@ -20,7 +20,9 @@
 | files on a `hot` node, from 699 | at most 703 | 4,096 after 75 s, and then kept between 4,040 and 4,320 |
 | disk work after the last promotion | 66 s | |
 
-The second run is also the test of the limit on files, which held. But moves then fell from 20 a second to 7.
+The second run is also the test of the limit on files, which held. But moves then fell from 20 a second to 7. In a later profile, with 3,570 files, 58% of a node's Java samples were the change log's marks and reads, each of which still looked at every file.
+Since db2e53b only the first after a change of the files does, and a like profile had no such sample in 1,007. We did not run the batch again.
+After those merges and two kills of every node, an audit of the 2 million documents found no violation.
 
 **What it costs.**
 

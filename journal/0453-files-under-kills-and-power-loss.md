@@ -12,7 +12,7 @@ The node now deletes and replaces SSTables by rules of its own, so a mistake the
 - Two tests of loads by file had come to run through the memtables. One failed at its premise, and **the other passed without testing what it names**. Both now ask for a file.
 
 **Kills.** `BulkOnNodesIT` now kills a node as soon as a compaction's log shows, once in a split and once in a deletion. It then counts the rows on each replica, and requires that the node did not mend itself from the others.
-The short forms of eight crash and disk scenarios passed at e0d83bb, with 312 moves. Their tables are small, so most of their loads make no file.
+The short forms of eight crash and disk scenarios passed at e0d83bb with 312 moves, and at 4b3f213 with 392. Their tables are small, so most of their loads make no file.
 
 **Power.** Three virtual machines of one ring, with memtables of 48 MiB and 30 tables of 0.4 to 10 MB, so that loads took both paths. Clients sent 300 requests a second while all tables were moved, cancelled and rolled back without a break.
 All three machines lost their power together, six times, so that no replica could make up for another's loss. For five of them, each node was first frozen at a chosen moment:
