@@ -138,6 +138,10 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 - [0430](0430-reads-without-a-coordinator.md) Servers read small rows straight from two replicas that agree, which saves the nodes over a quarter. Large rows pay for it.
 - [0431](0431-what-else-the-servers-tried.md) No version read, clients' affinity and steering gain too little. Three heuristics are gone, and a paused node was measured again.
 - [0424](0424-power-loss-after-the-cheaper-writes.md) Every machine lost its power amid moves, twice, with no violation. A paused node failed no request.
+- [0450](0450-files-of-its-own.md) A large storage has files of its own, so a purge deletes them and a load owes nothing. Twenty batches stayed level.
+- [0451](0451-when-a-shared-file-is-rewritten.md) A batch's purges are taken together before a shared file is rewritten. A sliver may wait.
+- [0452](0452-small-tables-through-the-memtable.md) A small table is loaded through the commit log, which is emptied afterwards. Its batch missed the limit on p99.
+- [0453](0453-files-under-kills-and-power-loss.md) What a review of the files found, and six losses of power amid loads, purges and compactions.
 - [0460](0460-what-idle-servers-cost-the-catalog.md) Servers renew leases four times a lease and poll less, which halves the catalog's cost and misses a quarter.
 - [0461](0461-five-thousand-small-moves.md) 5,000 small moves take about 72 s, but clients notice. Less gathering and an index of the change log stayed, and a rate of starts did not.
 - [0470](0470-pushing-changed-keys.md) Nodes push changed keys within their budgets, and movers no longer read them. A cut of 10 minutes settles in half a minute.
