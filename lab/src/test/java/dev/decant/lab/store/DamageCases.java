@@ -18,6 +18,7 @@ import dev.decant.bulk.wire.RpcCredentials;
 import dev.decant.cassandra.RingConfig;
 import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.lab.faults.DataFolderFaults;
 import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.load.RetryingCalls;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -178,6 +180,38 @@ abstract class DamageCases extends SiteCases {
             Files.writeString(options, "-Dcassandra.skip_schema_check_for_versions=" + version + "\n" + usual);
             emptyAndStart(a);
             awaitReady(a);
+        } finally {
+            Files.writeString(options, usual);
+        }
+        assertEveryRowIsOn(a);
+    }
+
+    /** As when a site is retired just then: the node is sent one new keyspace before it has any other, and holds none of it. */
+    @Test
+    void anEmptiedNodeDoesNotTakeOneNewKeyspaceForTheWholeSchema() throws IOException {
+        writeEverywhere();
+        Path options = Path.of(a.dataDir()).getParent().resolveSibling("conf").resolve(a.name() + "/java.args");
+        String usual = Files.readString(options);
+        List<String> peers = cluster.processes(Role.STORAGE).stream()
+                .map(ClusterProcess::address)
+                .toList();
+        String elsewhere = "{'class': 'NetworkTopologyStrategy', '%s': 1}"
+                .formatted(cluster.sites().get(1));
+        // Without it the catch-up does not get as far as pulling the schema itself.
+        kill(c);
+        try (CqlSession session = store.connect()) {
+            Consumer<String> throughB = cql -> session.execute(
+                    SimpleStatement.newInstance(cql).setNode(nodeOf(session, b)).setTimeout(PATIENCE));
+            Files.writeString(
+                    options, "-Dcassandra.skip_schema_check_for_endpoints=" + String.join(",", peers) + "\n" + usual);
+            emptyAndStart(a);
+            cluster.awaitReadyFor(Duration.ofSeconds(15), a.name());
+            throughB.accept("CREATE KEYSPACE elsewhere WITH replication = " + elsewhere);
+            cluster.awaitReadyFor(Duration.ofSeconds(10), a.name());
+            assertThat(cluster.isReady(a.name())).as("ready without a pull").isFalse();
+            start(c);
+            awaitReady(c, a);
+            throughB.accept("DROP KEYSPACE elsewhere");
         } finally {
             Files.writeString(options, usual);
         }

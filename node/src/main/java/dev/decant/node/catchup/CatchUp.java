@@ -22,6 +22,7 @@ import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.locator.TokenMetadata;
 import org.apache.cassandra.schema.Schema;
 import org.apache.cassandra.service.StorageService;
+import org.apache.cassandra.utils.FBUtilities;
 import org.apache.cassandra.utils.NoSpamLogger;
 import org.apache.cassandra.utils.concurrent.UncheckedInterruptedException;
 import org.jspecify.annotations.Nullable;
@@ -103,10 +104,18 @@ public final class CatchUp implements ReplicaPeers {
         if (!unknown.isEmpty()) {
             throw new Unavailable("waiting for " + unknown + " to show their tokens");
         }
-        List<InetAddressAndPort> sources = Schema.instance.getUserKeyspaces().isEmpty()
+        List<InetAddressAndPort> sources = holdsNothing()
                 ? peers
                 : pullsFrom(peers).stream().map(OneWayRepair::peer).distinct().toList();
         return sources.stream().map(InetAddressAndPort::getHostAddressAndPort).toList();
+    }
+
+    /**
+     * By its own schema, which may be only the one keyspace that was made while this node started. Nothing but a source can
+     * show that a schema is not whole, so there must be one.
+     */
+    private static boolean holdsNothing() {
+        return pullsFrom(List.of(FBUtilities.getBroadcastAddressAndPort())).isEmpty();
     }
 
     private static List<OneWayRepair> pullsFrom(List<InetAddressAndPort> peers) {
