@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.decant.bulk.BulkClient;
 import dev.decant.bulk.BulkRingConfig;
 import dev.decant.bulk.wire.RpcCredentials;
-import dev.decant.cassandra.RingConfig;
 import dev.decant.cassandra.Schema;
 import dev.decant.cassandra.StoreConfig;
 import dev.decant.client.DecantClient;
@@ -122,9 +121,11 @@ final class Testbed implements AutoCloseable {
     }
 
     static Optional<BulkRingConfig> bulkRing(StoreConfig site, String name) {
-        RingConfig ring = site.ring(PlacementName.parse(name).ring());
-        RpcCredentials access = new RpcCredentials(requireNonNull(ring.bulk()).secret(), Optional.empty());
-        return Optional.of(new BulkRingConfig(Schema.keyspaceOf(name), ring.bulkAddresses(), access));
+        return Optional.ofNullable(site.rings().get(PlacementName.parse(name).ring()))
+                .map(ring -> new BulkRingConfig(
+                        Schema.keyspaceOf(name),
+                        ring.bulkAddresses(),
+                        new RpcCredentials(requireNonNull(ring.bulk()).secret(), Optional.empty())));
     }
 
     /** Stops the clients, reads every row in every site, and judges all that was ever answered. */
