@@ -202,7 +202,11 @@ abstract class ChangeLogCases extends ChangeLogContract {
                     .isTrue();
         });
 
-        assertThat(RetryingCalls.await(Duration.ofMinutes(3), () -> !hasHints.get()))
+        // Files alone do not tell: an earlier test's may come and go before these hints have reached a file.
+        Supplier<Boolean> haveArrived = () -> there.entrySet().stream()
+                .map(node -> read(1, node.getKey(), node.getValue()).orElseThrow())
+                .allMatch(changes -> rows.stream().allMatch(row -> covers(changes, row)));
+        assertThat(RetryingCalls.await(Duration.ofMinutes(3), () -> haveArrived.get() && !hasHints.get()))
                 .isTrue();
         there.forEach((node, mark) -> {
             List<Change> changes = read(1, node, mark).orElseThrow();
