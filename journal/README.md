@@ -127,6 +127,7 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 - [0292](0292-attacking-the-storage-nodes.md) Six more ways in which a bad disk spoilt answers or stopped a node, and all else that was tried.
 - [0293](0293-the-last-check.md) Everything once more after the last fixes. A loss of power on every machine destroyed the cluster, which is fixed; `cut`, two other scenarios and one seed failed.
 - [0490](0490-attacking-the-new-paths.md) An hour against direct reads, pushes, holds and retirements was not clean: large writes in a cut ended nodes, and an empty node caught up from nobody.
+- [0495](0495-the-last-check-again.md) Everything once more on the final code. No wrong answer, and every long scenario and loss of power passed. Six seeds failed: a leak after a retirement, and slow repairs.
 
 ## The main job on separate machines
 
