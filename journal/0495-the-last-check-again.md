@@ -1,6 +1,6 @@
 # The last check, again
 
-Someone who wrote none of the code repeated [0293](0293-the-last-check.md) on the code of 41f0421. The one later change, cc63772, is to a node's catch-up, so scenarios of disks, the soaks and two losses of power ran on that too.
+Someone who wrote none of the code repeated [0293](0293-the-last-check.md) on the code of 41f0421. The next change, cc63772, is to a node's catch-up, so most scenarios of disks, the soaks and three losses of power ran on that too. Nothing here ran on later code.
 Each scenario had a virtual machine of 8 cores, mostly saturated, so the times say little about real machines. No run was repeated after a failure.
 
 **No record had a wrong answer or a lost write, and all 33 long scenarios passed. Six seeds of the simulator failed**, in two ways, and neither is fixed.
@@ -35,7 +35,7 @@ As in [0424](0424-power-loss-after-the-cheaper-writes.md), these machines keep a
 
 ## The scenarios
 
-All passed. Reads and writes are those of the main record. The seed is 1 unless it is given. The 42 runs made 8,001 moves, and checked 11,363,286 reads and 1,385,034 writes.
+All passed. Reads and writes are those of the main record. The seed is 1 unless it is given. The 43 runs made 10,522 moves, and checked 11,872,720 reads and 1,450,069 writes.
 
 | scenario | on | moves | reads | writes | requests failed | |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -72,6 +72,7 @@ All passed. Reads and writes are those of the main record. The seed is 1 unless 
 | `soak` | 41f0421 | 473 | 300,015 | 32,600 | 85 of 59,245 | seed 18 |
 | `soak` | cc63772 | 831 | 441,711 | 54,566 | 426 of 126,442 | seed 20 |
 | `soak-rings` | 41f0421 | 1,071 | 281,716 | 30,219 | 1,106 of 52,875 | seed 19 |
+| `soak-rings` | cc63772 | 2,521 | 509,434 | 65,035 | 5,654 of 161,579 | seed 23 |
 | `stale-servers` | 41f0421 | 97 | 216,212 | 22,088 | 425 of 29,742 | |
 | `stranded` | 41f0421 | 726 | 455,969 | 57,921 | 0 of 138,905 | |
 | `stranded-no-hints` | 41f0421 | 780 | 505,370 | 62,160 | 0 of 153,548 | |
@@ -82,7 +83,7 @@ All passed. Reads and writes are those of the main record. The seed is 1 unless 
 | `upgrade` | cc63772 | 61 | 204,862 | 26,919 | 0 of 45,824 | |
 | `woken-mover` | 41f0421 | 157 | 193,524 | 17,264 | 0 of 17,349 | |
 
-- `two-bad-disks` had 20 faults where 40 are usual, and the soaks fewer moves than 5,000, for lack of time. Its seed is the one with which the disk did not fill in 0293.
+- `two-bad-disks` had 20 faults where 40 are usual, and the four soaks together made 4,896 moves where each asks for 5,000, for lack of time. Its seed is the one with which the disk did not fill in 0293.
 - `cut` purged its move 27.9 s after healing, of 120. `backlog` was read back in 7 s of 60. Moves ended 18.8 and 19.8 s after the lags.
 - **The "normal" p99 of writes was too high to be a strict yardstick**: 144 ms in `paused-node` and 60 in `rush`. Under their faults it was 17, 13 and 17 ms, so they had no need of it.
 
@@ -127,3 +128,4 @@ Since e7a84db no older scenario's limit, timing, workload or seed has changed, a
 | `RollbackTest` counts fewer calls; a push sends only what is lacking | Stricter; and the same bound with one row that differs |
 | The load gives up on a body that never ends | As strict: the request counts as failed, where the run hung |
 | The story `a-cancel-races-an-expiry` looks for its event after a minute | Stricter: it waited up to four |
+| `hintsBringEveryReplica…` waits for its rows as well as for the files to go | As strict: the same 3 minutes and assertions. No mover runs, so a hint that is deleted unsent still fails it |
