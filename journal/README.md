@@ -133,6 +133,8 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 
 - [0400](0400-one-budget-on-each-node.md) Each node admits its own background work by CPU, in place of throttles that steered by latency.
 - [0401](0401-what-a-core-of-background-work-costs.md) An extra core adds about 0.45 to the p99 ratio, however it is scheduled. Steering around it gained nothing.
+- [0410](0410-the-count-as-commands.md) The rig's count is four commands. It passes its own checks, but one starved machine can flatter it.
+- [0411](0411-the-main-job-counted.md) The main job runs at 68 MB/s within the limits, which misses 100. A request costs the nodes 0.4 of what it did.
 - [0420](0420-threads-that-sleep.md) Workers that do not poll save up to a fifth of a node's CPU. It also says how the nodes' savings were measured.
 - [0421](0421-the-commit-log-past-the-page-cache.md) Direct writes to the commit log save a seventh. Filled segments and syncing in place saved nothing.
 - [0422](0422-fewer-packets-between-nodes.md) Rows cross between sites in batches, which saves a third. Facts do not wait.
