@@ -5,7 +5,7 @@ All figures are in [rig.json](../docs/results/rig.json), and [the plot](../docs/
 
 ## The run
 
-Commit 4c85665, with builders, at the default share. It is the only full run. Its data had been loaded by an earlier commit and had been through 13 batches, the last two as an uncounted warm-up with the budget at 80%.
+Commit 4c85665, with builders, at the default share. It is the only full run. Its data had been loaded by an earlier commit and had been through 15 batches, the last two as an uncounted warm-up with the budget at 80%.
 
 | | in turns: back | out | back | out | unbroken: back | out |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -60,3 +60,31 @@ The commits ran one after the other, not alternately. That is sound for CPU, and
 
 Capacity, in steps of 30 s, was 23,000 a second for a6d72fd (p99 47 ms, and 57 at 26,000), and **46,000** for 88fae09 (34 ms). At 52,000 the load's own connection pools overflowed,
 with `hot` nodes at 1.5 of their 4 cores, so the limit is in the load or the servers. We did not find out which.
+
+**4c85665 did not repeat that at first.** With steps of 20 s, one window at 36,000 had a p99 of 745 ms, and at 46,000 two sites' loads overflowed their pools, failing 71,688 requests. The same loads then held 37,000 for two minutes.
+A second try, with two load processes in each site, gave **46,000** with a p99 of 32 ms over 30 s, no failed request and no violation: twice a6d72fd's, against a target of 1.7. No higher rate was tried.
+Single windows at 41,000 and 46,000 had 57 to 108 ms, and the step's first, which is left out as always, was the worst. A few tables were on `cold` by then, and a6d72fd had only one load process a site, which never jammed.
+
+## Without clients
+
+4c85665 made 192, 336 and 239 MB/s (back, out, back), or **242 together, against a target of 400: missed**. A row cost 221, 176 and 202 µs on all machines, or 200 together, which is just the target; under traffic it was 344.
+The first began just after the traffic had ended, and nodes were still holding back for it. a6d72fd's 167 MB/s and 345 µs are from other machines. 48b32c5 had made 118 and 144 here, because nodes took the copy's own side effects for requests ([0400](0400-one-budget-on-each-node.md)).
+
+## Faults and overload
+
+4c85665, each once, in one run of traffic. The figures are the p99 of each 10 s, reads / writes, all sites pooled: that dilutes one site's trouble. No request failed in any of these, and the checker found no violation.
+
+| | before and after | during | target |
+| --- | --- | --- | --- |
+| 32,000 a second, a `hot` node paused for 20 s | 15 / 23, 10 / 17 | 14 / 23, 10 / 18 | 3 times |
+| the same, one killed and started 20 s later | 9 / 15, 11 / 18 | 28 / 33, 15 / 23, 12 / 20 | 3 times: reads' first 10 s were at 3.1 times the 10 s before |
+| 37,000 a second, the batch in turns | 19 / 29 while held | 19 / 31 while running | 2 times |
+| the same with a `hot` node killed after 74 s, and left dead | 16 / 26 before | 33 / 44, 35 / 57, 15 / 27, 15 / 27 | 2 times: **2.3 / 2.2 in the worst 10 s** |
+
+**At that rate the batch hardly moved:** 5 MB/s, with the nodes' share at 5 to 8%, and 8 of 200 tables promoted when it was cancelled after 120 s. So it says that clients are spared, and not that a batch ends with a node dead.
+The cancelling itself was worse than any fault: p99 was about 90 / 165 ms from then until the traffic ended 15 s later. We did not find why.
+
+## Not run here
+
+The 5,000 small moves, the split of 10 GB and the cut of 10 minutes were run only on smaller clusters. The first missed its p99 ([0461](0461-five-thousand-small-moves.md)), the second its time ([0442](0442-keeping-the-nodes-busy.md)),
+and the third met its time ([0470](0470-pushing-changed-keys.md)). The final commit was not counted without builders.
