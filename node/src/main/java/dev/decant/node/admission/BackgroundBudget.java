@@ -121,7 +121,8 @@ public final class BackgroundBudget {
 
     private synchronized void sample() {
         CpuTicks now = CpuTicks.now();
-        int cores = now.cores() > 0 ? now.cores() : Runtime.getRuntime().availableProcessors();
+        // Those that it was sized for. Nodes that share a machine must not each take it for their own.
+        int cores = Runtime.getRuntime().availableProcessors();
         double machineNanos = (double) cores * (System.nanoTime() - sampledAt);
         sampledAt = System.nanoTime();
         double spent = spentNanos.getAndSet(0) / machineNanos;
