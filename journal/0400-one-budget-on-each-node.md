@@ -29,7 +29,7 @@ Gone with it: `Governor`, `Throttle`, `Convoy`, `Breaks`, `Pace`, `RepairThrottl
   So the constant was lowered, and is fitted to these machines.
 - *"Only work on rows matters."* A batch of 200 tables began by measuring each on all its replicas, a hundred at once. In a batch's first three seconds reads' p99 then peaked at 36, 44 and 73 ms, against 10.
   Two at a time, five batches showed no such peak. That is a comparison of before and after, but the effect is far above the drift.
-- *"The machine's cores are the node's."* Twelve nodes on one machine each took all 32 for their own, and p99 rose a hundredfold in `lab bench move`. A node now counts in the cores that it was sized for, which was not enough: p99 still rises tenfold there, where the old throttle kept it near 1.25.
+- *"The machine's cores are the node's."* Twelve nodes on one machine each took all 32 for their own, and p99 rose a hundredfold in one run of `lab bench move`, though with a short warm-up and a build running beside it. A node now counts in the cores that it was sized for, which was not enough: p99 still rises tenfold there, where the old throttle kept it near 1.25.
   The likely cause is the bound of 0.6 ms a request, which hides how busy the neighbours keep the machine. That, and the first batch after a start, are the case for an outer guard by p99 after all.
   That came after [the last check](0495-the-last-check-again.md), and changes nothing for a node that has its machine to itself. The long `cut`, `long-lag`, `lag`, `backlog`, `rush`, `stranded` and `paused-node` passed on it.
 
