@@ -160,6 +160,7 @@
               </includes>
               <excludes>
                 <exclude>**/FaultsIT.java</exclude>
+                <exclude>**/ScriptedCasesIT.java</exclude>
                 <exclude>**/*$*</exclude>
               </excludes>
               <!-- Each class has a cluster of its own, and one fits on eight cores. -->
@@ -173,7 +174,7 @@
 
   <profiles>
     <profile>
-      <!-- Every test. lab/ adds the fault scenarios. -->
+      <!-- Every test. lab/ adds the fault scenarios, and cli/ the scripted cases. -->
       <id>all</id>
       <properties>
         <tests.onClusters>**/*IT.java</tests.onClusters>
