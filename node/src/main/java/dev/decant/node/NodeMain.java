@@ -13,6 +13,7 @@ import dev.decant.node.integrity.DiskCheck;
 import dev.decant.node.integrity.DiskErrorHandler;
 import dev.decant.node.integrity.DiskOwner;
 import dev.decant.node.integrity.Quarantine;
+import dev.decant.node.internals.Patches;
 import dev.decant.node.internals.PeerRequests;
 import dev.decant.os.ProcessRestart;
 import java.io.IOException;
@@ -45,6 +46,7 @@ public final class NodeMain {
 
     private static void start(NodeConfig config) throws IOException, InterruptedException {
         VersionCheck.require(VersionCheck.cassandraVersion(), config.dataDir());
+        Patches.install();
         DiskOwner owner = new DiskOwner(config.dataDir(), config.name());
         owner.refuseAnothersDisk();
         DiskContinuityMarker marker = DiskContinuityMarker.of(config.dataDir(), config.runDir());

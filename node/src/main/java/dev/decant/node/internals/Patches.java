@@ -1,0 +1,87 @@
+package dev.decant.node.internals;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.cassandra.io.util.DataPosition;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+
+/**
+ * Mends faults of Cassandra that no hook reaches. A patch loads one of its classes with one call redirected to a method
+ * of this class, which has the same name and takes the receiver first. The jar stays as it is.
+ */
+public final class Patches {
+    private Patches() {}
+
+    /** Fails if one of these classes has been loaded already, or no longer makes the call. */
+    public static void install() throws IOException {
+        redirect(DataPosition.class, "FileUtils", "write", "newLine");
+    }
+
+    /**
+     * {@code FileUtils.write} syncs its file while the lines are still in its buffer (CASSANDRA-21673). It writes the log
+     * of each flush and compaction. A loss of power would take the record that commits the new files, after the old ones
+     * or the commit log were deleted, and the next start would delete the new ones too.
+     */
+    public static void newLine(BufferedWriter writer) throws IOException {
+        writer.newLine();
+        writer.flush();
+    }
+
+    /** @param neighbour any other class of the same package, since to name the class itself would load it */
+    private static void redirect(Class<?> neighbour, String simpleName, String caller, String callee)
+            throws IOException {
+        ClassWriter patched = new ClassWriter(0);
+        AtomicInteger calls = new AtomicInteger();
+        ClassVisitor patch = new ClassVisitor(Opcodes.ASM9, patched) {
+            @Override
+            public MethodVisitor visitMethod(int access, String name, String type, String generic, String[] thrown) {
+                MethodVisitor method = super.visitMethod(access, name, type, generic, thrown);
+                return name.equals(caller) ? new Redirection(method, callee, calls) : method;
+            }
+        };
+        try (InputStream original = requireNonNull(neighbour.getResourceAsStream(simpleName + ".class"))) {
+            new ClassReader(original).accept(patch, 0);
+        }
+        if (calls.get() == 0) {
+            throw new IllegalStateException(simpleName + "." + caller + " does not call " + callee);
+        }
+        try {
+            MethodHandles.privateLookupIn(neighbour, MethodHandles.lookup()).defineClass(patched.toByteArray());
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static final class Redirection extends MethodVisitor {
+        private final String callee;
+        private final AtomicInteger calls;
+
+        Redirection(MethodVisitor method, String callee, AtomicInteger calls) {
+            super(Opcodes.ASM9, method);
+            this.callee = callee;
+            this.calls = calls;
+        }
+
+        @Override
+        public void visitMethodInsn(int opcode, String owner, String name, String type, boolean isInterface) {
+            if (name.equals(callee)) {
+                calls.incrementAndGet();
+                String withReceiver = "(L" + owner + ";" + type.substring(1);
+                super.visitMethodInsn(
+                        Opcodes.INVOKESTATIC, Type.getInternalName(Patches.class), name, withReceiver, false);
+            } else {
+                super.visitMethodInsn(opcode, owner, name, type, isInterface);
+            }
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package dev.decant.node;
+
+import static java.util.Comparator.comparing;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.node.bulk.ChangeRecorder;
+import dev.decant.node.changes.ChangeLogFolder;
+import dev.decant.node.internals.Patches;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
+import org.apache.cassandra.cql3.QueryProcessor;
+import org.apache.cassandra.db.ColumnFamilyStore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Watches the writes and syncs of Cassandra's engine, by the JVM's flight recorder. */
+class SyncedFilesTest {
+    private static final String WRITE = "jdk.FileWrite";
+    private static final String SYNC = "jdk.FileForce";
+
+    @Test
+    void aFlushAndACompactionSyncEveryFileAfterItsLastWrite(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+            throws IOException {
+        Patches.install();
+        StorageEngine.start(dir);
+        ChangeRecorder.start(new ChangeLogFolder(dir.resolve("changes"), 1 << 20, ChangeLogFolder.History.ALTERED));
+        ColumnFamilyStore table = StorageEngine.createRowTable().store();
+        Path events = dir.resolve("events.jfr");
+        try (Recording recording = new Recording()) {
+            List.of(WRITE, SYNC).forEach(event -> recording.enable(event).withoutThreshold());
+            recording.start();
+            for (int key = 0; key < 2; key++) {
+                QueryProcessor.executeInternal("INSERT INTO " + table.getKeyspaceName()
+                        + ".rows (storage, shard, hash, key, cell) VALUES (0x01, 0, 0, '" + key + "', 0x01)");
+                table.forceBlockingFlush(ColumnFamilyStore.FlushReason.UNIT_TESTS);
+            }
+            table.forceMajorCompaction();
+            recording.dump(events);
+        }
+
+        Map<String, String> lastEvents = new HashMap<>();
+        RecordingFile.readAllEvents(events).stream()
+                .filter(event -> String.valueOf(event.getString("path")).contains(table.getKeyspaceName()))
+                .sorted(comparing(RecordedEvent::getStartTime))
+                .forEach(event -> lastEvents.put(
+                        event.getString("path"), event.getEventType().getName()));
+
+        assertThat(List.of("_txn_flush_", "_txn_compaction_", "TOC.txt", "Data.db"))
+                .allMatch(kind -> lastEvents.keySet().stream().anyMatch(file -> file.contains(kind)));
+        assertThat(lastEvents.entrySet())
+                .filteredOn(last -> last.getValue().equals(WRITE))
+                .isEmpty();
+    }
+}
