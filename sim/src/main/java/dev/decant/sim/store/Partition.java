@@ -53,6 +53,10 @@ final class Partition<K extends Comparable<K>, V> {
     private final Comparator<V> tieBreak;
     private final NavigableMap<K, Cell<K, V>[]> copies = new TreeMap<>();
     private final List<Erasure> erasures = new ArrayList<>();
+
+    /** Each replica whose node was replaced, in order. */
+    private final List<Integer> replacements = new ArrayList<>();
+
     private long nextForgetting = NEVER;
     private Arrivals<K> arrivals = (replicas, key, sender) -> {};
 
@@ -156,7 +160,13 @@ final class Partition<K extends Comparable<K>, V> {
                 // As in Cassandra, a replica that has the cell is not sent it, and so does not log it again.
                 int lacking = lacking(entry.getValue(), replicas, newest);
                 if (lacking != 0) {
-                    repairs.add(reached -> put(reached & lacking, newest, reader));
+                    int replacedBefore = replacements.size();
+                    repairs.add(reached -> {
+                        put(reached & lacking, newest, reader);
+                        // A real node waits out the reads that are under way before it pulls, and so gets their
+                        // repairs.
+                        put(reached & ~lacking & replacedSince(replacedBefore), newest, BY_FILE);
+                    });
                 }
             }
         }
@@ -175,6 +185,17 @@ final class Partition<K extends Comparable<K>, V> {
             }
         }
         cells(sources).forEach(cell -> put(targets, cell, BY_FILE));
+    }
+
+    /** The replica loses all that it has, and pulls from the others. */
+    void replace(int replica, int others) {
+        replacements.add(replica);
+        wipe(replica);
+        repair(others, replica);
+    }
+
+    private int replacedSince(int count) {
+        return replacements.stream().skip(count).reduce(0, (some, more) -> some | more);
     }
 
     void wipe(int replica) {

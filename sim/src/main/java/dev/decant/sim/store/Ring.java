@@ -50,10 +50,7 @@ public final class Ring {
     /** A node loses its disk, and catches up from its site's other two before it answers again. */
     public void replaceNode(int site, int index) {
         logs.restart(site, index);
-        for (Partition<?, ?> partition : partitions) {
-            partition.wipe(Replicas.one(site, index));
-            partition.repair(Replicas.allBut(site, index), Replicas.one(site, index));
-        }
+        partitions.forEach(partition -> partition.replace(Replicas.one(site, index), Replicas.allBut(site, index)));
     }
 
     /** Every replica of the site loses its rows, and no node notices: as when files rot. */

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +49,30 @@ class StoreTest {
         assertThat(lines(west)).isEmpty();
         store.ring(Store.CATALOG).repair();
         assertThat(lines(west)).containsExactly(LINE);
+    }
+
+    /** The replacement falls into each step of the read in turn. */
+    @Test
+    void aRowThatAReadReturnsStaysThoughItsOnlyReplicaIsReplacedMeanwhile() {
+        store.setFaultInjector(
+                call -> Optional.of(call.verb() == Call.Verb.WRITE ? CallOutcome.GHOST : CallOutcome.RAGGED));
+        int returned = 0;
+        for (int delay = 1; delay <= 200; delay++) {
+            Row row = Row.document(Key.of("k" + delay), new Version(1, 1), new byte[2]);
+            int onlyHolder = (delay - 1) % Replicas.PER_SITE;
+            world.await(east.rows().write(OLD, List.of(row)).exceptionally(failed -> null));
+            store.ring("hot").turnReads(0);
+
+            CompletableFuture<Optional<Row>> read = east.rows().read(OLD, row.key());
+            world.runFor(Duration.ofNanos(delay * 75_000L));
+            store.ring("hot").replaceNode(0, onlyHolder);
+
+            if (world.await(read).isPresent()) {
+                returned++;
+                assertThat(store.assured(0, OLD, row.key())).isPresent();
+            }
+        }
+        assertThat(returned).isBetween(1, 199);
     }
 
     @Test
