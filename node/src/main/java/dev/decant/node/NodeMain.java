@@ -15,6 +15,7 @@ import dev.decant.node.integrity.DiskOwner;
 import dev.decant.node.integrity.Quarantine;
 import dev.decant.node.internals.Patches;
 import dev.decant.node.internals.PeerRequests;
+import dev.decant.os.FolderLock;
 import dev.decant.os.ProcessRestart;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,6 +31,7 @@ import org.apache.cassandra.utils.JVMStabilityInspector;
 public final class NodeMain {
     private static final String FOUNDING = "--founding";
     private static final Duration A_FEW_GOSSIP_ROUNDS = Duration.ofSeconds(3);
+    private static final Duration UNTIL_A_KILLED_RUN_IS_GONE = Duration.ofSeconds(10);
     private static final Duration FOR_EVER = Duration.ofMillis(Long.MAX_VALUE);
 
     private NodeMain() {}
@@ -45,6 +47,9 @@ public final class NodeMain {
     }
 
     private static void start(NodeConfig config) throws IOException, InterruptedException {
+        // First: a second process would replay and delete the commit log that the first is writing.
+        FolderLock.take(config.dataDir(), UNTIL_A_KILLED_RUN_IS_GONE);
+        FolderLock.take(config.runDir(), UNTIL_A_KILLED_RUN_IS_GONE);
         VersionCheck.require(VersionCheck.cassandraVersion(), config.dataDir());
         Patches.install();
         DiskOwner owner = new DiskOwner(config.dataDir(), config.name());
