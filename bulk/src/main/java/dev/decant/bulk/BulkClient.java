@@ -46,7 +46,6 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
     private static final int MEASURED_AT_ONCE = 2;
 
     /** A ring and a placement of this name hold no tables. Their nodes build the loaded files for all other rings. */
-    private static final String BUILDER = "builder";
 
     /** Of a node's cores. With less, its budget is most of the machine. */
     private static final int LEAST_CLIENTS_PERCENT = 4;
@@ -112,7 +111,7 @@ public final class BulkClient implements BulkTransfer, AutoCloseable {
                 .anyMatch(storage -> ringsWithClients.contains(
                         PlacementName.parse(storage.placement()).ring()));
         return placements
-                .apply(BUILDER)
+                .apply(PlacementName.BUILDERS)
                 .filter(ring -> hasClients)
                 .map(BulkRingConfig::contactPoints)
                 .orElse(List.of());

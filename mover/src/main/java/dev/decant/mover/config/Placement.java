@@ -11,6 +11,15 @@ import dev.decant.protocol.support.RecordCodec;
  * @param closed it takes no new storages. It is never forgotten, as an order that raced its closing may still name it
  */
 public record Placement(String name, boolean cold, boolean closed) {
+    /** Nobody keeps the builders' disks safe, so a placement on their ring is closed, whatever any record says. */
+    public Placement {
+        closed |= isOnBuilders(name);
+    }
+
+    static boolean isOnBuilders(String name) {
+        return PlacementName.parse(name).ring().equals(PlacementName.BUILDERS);
+    }
+
     public String shortName() {
         return PlacementName.shorten(name);
     }

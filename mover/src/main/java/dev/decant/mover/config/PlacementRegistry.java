@@ -83,6 +83,12 @@ public final class PlacementRegistry {
 
     /** Refuses a short name that is in use on another ring, and another profile for a keyspace that has been made. */
     public CompletableFuture<Void> requireCompatible(Placement wanted) {
+        if (Placement.isOnBuilders(wanted.name())) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.INVALID,
+                    "invalid-placement",
+                    "ring " + wanted.ring() + " only builds files, and keeps no tables: name another");
+        }
         return settle().thenRun(() -> known.values().stream()
                 .filter(it -> it.name().equals(wanted.name())
                         ? it.cold() != wanted.cold()

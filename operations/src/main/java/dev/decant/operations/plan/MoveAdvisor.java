@@ -77,7 +77,9 @@ public final class MoveAdvisor {
             int shards = table.primary().shards();
             double needed = Math.max(
                     (double) table.bytes() / SHARD_BYTES, table.requestsPerSecond() / SHARD_REQUESTS_PER_SECOND);
-            if (needed > shards && shards < MOST_SHARDS) {
+            if (needed > shards && placementOf(table).closed()) {
+                proposal.note(table.name() + " is left out: its placement is closed, so drain that first");
+            } else if (needed > shards && shards < MOST_SHARDS) {
                 int more = Integer.highestOneBit(((int) Math.min(MOST_SHARDS, Math.ceil(2 * needed))) * 2 - 1);
                 String why = "%d shards, each with %s and %.0f requests/s"
                         .formatted(
@@ -167,7 +169,7 @@ public final class MoveAdvisor {
     private String requireOpen(String name) {
         if (placement(name).closed()) {
             throw new RequestRefused(
-                    RequestRefused.Kind.INVALID, "invalid-placement", "placement " + name + " has been removed");
+                    RequestRefused.Kind.INVALID, "invalid-placement", "placement " + name + " is closed to tables");
         }
         return placement(name).name();
     }

@@ -8,6 +8,9 @@ package dev.decant.protocol.row;
  * <p>Operators use the short name. Two placements can come to share one, if both were added at once.
  */
 public record PlacementName(String shortName, String ring) {
+    /** The ring of the machines that only build files, and its placement. It may have a single node in a site. */
+    public static final String BUILDERS = "builder";
+
     public static PlacementName parse(String fullName) {
         int at = fullName.indexOf('@');
         return new PlacementName(at < 0 ? fullName : fullName.substring(0, at), fullName.substring(at + 1));
