@@ -11,6 +11,6 @@ and the last, `COMMIT`, never. The inputs were deleted on the strength of it, an
 Two other ways were rejected. To ignore the logs after a reboot is a guess, and leaves half-written files to be told from damaged ones. To put a copy of the class ahead of the jar would rest on the order of the class path,
 and on 800 lines that are not ours. The patch fails the start if the class is loaded already, or the call is gone.
 
-**Test.** `SyncedFilesTest` records every write and sync of two flushes and a compaction, and demands that each file's last write is followed by a sync. Without the patch it names the three logs and the three `TOC.txt`, and no other file.
+**Test.** `PatchesTest.aFlushAndACompaction…` records every write and sync of two flushes and a compaction, and demands that each file's last write is followed by a sync. Without the patch it names the three logs and the three `TOC.txt`, and no other file.
 
 **Cost.** The same number of syncs, of which the last in each log now has something to write. Cassandra is no longer run wholly as it is released. A ring of stock Cassandra 5.0.9 keeps the fault.

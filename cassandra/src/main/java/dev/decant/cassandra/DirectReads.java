@@ -37,7 +37,9 @@ final class DirectReads {
     /** A replica that has owed an answer for so long is late, and the reads that wait for it go to a spare one too. */
     private static final Duration PATIENCE = Duration.ofMillis(5);
 
+    /** No answer counts after this. It must be less than a node waits before it catches up. */
     private static final long GIVE_UP_NANOS = Duration.ofSeconds(1).toNanos();
+
     private static final long SHUN_NANOS = Duration.ofSeconds(1).toNanos();
 
     @FunctionalInterface
@@ -156,6 +158,10 @@ final class DirectReads {
                 advance();
             } else if (answer.isWithheld()) {
                 leaveToCassandra(answer.withheldBytes());
+            } else if (loop.nanos() - since > GIVE_UP_NANOS) {
+                // A replica that answered earlier may have lost its disk since, and caught up before this one had the
+                // row.
+                leaveToCassandra(0);
             } else {
                 count(answer.row(ref.key()));
             }

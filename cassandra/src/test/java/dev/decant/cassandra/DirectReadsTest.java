@@ -1,5 +1,6 @@
 package dev.decant.cassandra;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.bulk.BulkNode.LocalRow;
@@ -137,6 +138,23 @@ class DirectReadsTest {
         dead.add(B);
         readWithin(2);
         assertThat(coordinated).isEqualTo(2);
+    }
+
+    /** A says that it has the row, loses its disk, and catches up from the others. Only then does B get the row. */
+    @Test
+    void answersThatLieFarApartMakeNoQuorumEvenIfTheServerSleptBetweenThem() {
+        Map<RpcAddress, CompletableFuture<List<LocalRow>>> answers = new HashMap<>();
+        var result = new DirectReads(
+                        loop, (node, keys) -> answers.computeIfAbsent(node, n -> new CompletableFuture<>()))
+                .read(REF, NODES, bytes -> CompletableFuture.completedFuture(Optional.of(row(1))));
+        List<LocalRow> newer = List.of(new LocalRow(2, row(2).cell(), 0));
+        loop.runFor(Duration.ofMillis(1));
+
+        requireNonNull(answers.get(A)).complete(newer);
+        loop.freezeFor(Duration.ofSeconds(4));
+        requireNonNull(answers.get(B)).complete(newer);
+
+        assertThat(result).isCompletedWithValue(Optional.of(row(1)));
     }
 
     /** Writes reach the replicas one by one, and calls take any time up to twice the patience. */

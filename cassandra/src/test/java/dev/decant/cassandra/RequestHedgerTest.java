@@ -161,6 +161,11 @@ class RequestHedgerTest {
             now = end;
         }
 
+        /** Time passes, and no task runs. */
+        void freezeFor(Duration duration) {
+            now += duration.toNanos();
+        }
+
         @Override
         public long nanos() {
             return now;

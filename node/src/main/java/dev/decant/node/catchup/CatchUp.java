@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.node.internals.PeerRequests;
+import dev.decant.node.replication.QuorumDeadline;
 import dev.decant.protocol.catchup.ReplicaCatchUp;
 import dev.decant.protocol.port.ReplicaPeers;
 import dev.decant.protocol.port.Unavailable;
@@ -17,7 +18,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
-import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.locator.TokenMetadata;
 import org.apache.cassandra.schema.Schema;
@@ -185,11 +185,8 @@ public final class CatchUp implements ReplicaPeers {
         return Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
     }
 
-    /** A read that repairs a replica counts on the others' answers, just as a write does. */
     @Override
     public Duration requestTimeout() {
-        return Duration.ofMillis(Math.max(
-                DatabaseDescriptor.getWriteRpcTimeout(TimeUnit.MILLISECONDS),
-                DatabaseDescriptor.getReadRpcTimeout(TimeUnit.MILLISECONDS)));
+        return QuorumDeadline.timeout();
     }
 }

@@ -1,13 +1,17 @@
 package dev.decant.node.internals;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.cassandra.io.util.DataPosition;
+import org.apache.cassandra.net.ForwardingInfo;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
@@ -20,11 +24,17 @@ import org.objectweb.asm.Type;
  * of this class, which has the same name and takes the receiver first. The jar stays as it is.
  */
 public final class Patches {
+    /** The wall clock as the process starts, and the steady one from then on. */
+    private static final long EPOCH_NANOS = MILLISECONDS.toNanos(System.currentTimeMillis()) - System.nanoTime();
+
+    private static final AtomicLong LAST_MESSAGE_ID = new AtomicLong();
+
     private Patches() {}
 
     /** Fails if one of these classes has been loaded already, or no longer makes the call. */
     public static void install() throws IOException {
         redirect(DataPosition.class, "FileUtils", "write", "newLine");
+        redirect(ForwardingInfo.class, "Message", "nextId", "incrementAndGet");
     }
 
     /**
@@ -35,6 +45,16 @@ public final class Patches {
     public static void newLine(BufferedWriter writer) throws IOException {
         writer.newLine();
         writer.flush();
+    }
+
+    /**
+     * Cassandra counts its messages from 1 in each process, and matches an answer to a request by that number and the
+     * peer alone. So a peer's late answer to the last process could acknowledge a write that the peer never got. Here the
+     * number is the microsecond, of which a forwarded write has room for 31 bits: none comes again for 35 minutes.
+     */
+    public static int incrementAndGet(AtomicInteger cassandrasCount) {
+        long micros = NANOSECONDS.toMicros(EPOCH_NANOS + System.nanoTime());
+        return (int) LAST_MESSAGE_ID.updateAndGet(last -> Math.max(last + 1, micros)) & Integer.MAX_VALUE;
     }
 
     /** @param neighbour any other class of the same package, since to name the class itself would load it */

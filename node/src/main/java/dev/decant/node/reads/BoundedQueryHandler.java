@@ -1,5 +1,6 @@
 package dev.decant.node.reads;
 
+import dev.decant.node.replication.QuorumDeadline;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import org.apache.cassandra.config.DatabaseDescriptor;
@@ -9,14 +10,22 @@ import org.apache.cassandra.cql3.QueryHandler;
 import org.apache.cassandra.cql3.QueryOptions;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.cql3.statements.BatchStatement;
+import org.apache.cassandra.cql3.statements.ModificationStatement;
 import org.apache.cassandra.cql3.statements.SelectStatement;
+import org.apache.cassandra.db.ConsistencyLevel;
+import org.apache.cassandra.db.WriteType;
+import org.apache.cassandra.exceptions.ReadTimeoutException;
+import org.apache.cassandra.exceptions.WriteTimeoutException;
 import org.apache.cassandra.service.ClientState;
 import org.apache.cassandra.service.QueryState;
 import org.apache.cassandra.transport.Dispatcher.RequestTime;
 import org.apache.cassandra.transport.messages.ResultMessage;
 import org.apache.cassandra.utils.MD5Digest;
 
-/** Gives prepared reads of documents to {@link BoundedReads}, and all else to Cassandra. Cassandra makes it by name. */
+/**
+ * Gives prepared reads of documents to {@link BoundedReads}, and all else to Cassandra, and holds both to the
+ * {@link QuorumDeadline}. Cassandra makes it by name.
+ */
 public final class BoundedQueryHandler implements QueryHandler {
     /** Once gossip has started, so that the snitch does not wait for the answer to a read that was held back. */
     public static void install() {
@@ -35,9 +44,10 @@ public final class BoundedQueryHandler implements QueryHandler {
             QueryOptions options,
             Map<String, ByteBuffer> payload,
             RequestTime time) {
-        return statement instanceof SelectStatement select && BoundedReads.covers(select, options)
+        ResultMessage result = statement instanceof SelectStatement select && BoundedReads.covers(select, options)
                 ? reads.execute(select, state, options, time)
                 : QueryProcessor.instance.processPrepared(statement, state, options, payload, time);
+        return ifInTime(result, statement, options.getConsistency(), time);
     }
 
     @Override
@@ -47,7 +57,8 @@ public final class BoundedQueryHandler implements QueryHandler {
             QueryOptions options,
             Map<String, ByteBuffer> payload,
             RequestTime time) {
-        return QueryProcessor.instance.process(statement, state, options, payload, time);
+        ResultMessage result = QueryProcessor.instance.process(statement, state, options, payload, time);
+        return ifInTime(result, statement, options.getConsistency(), time);
     }
 
     @Override
@@ -57,7 +68,22 @@ public final class BoundedQueryHandler implements QueryHandler {
             BatchQueryOptions options,
             Map<String, ByteBuffer> payload,
             RequestTime time) {
-        return QueryProcessor.instance.processBatch(statement, state, options, payload, time);
+        ResultMessage result = QueryProcessor.instance.processBatch(statement, state, options, payload, time);
+        return ifInTime(result, statement, options.getConsistency(), time);
+    }
+
+    /** A change of the schema counts no replicas, and may take as long as it likes. */
+    private static ResultMessage ifInTime(
+            ResultMessage result, CQLStatement statement, ConsistencyLevel level, RequestTime time) {
+        if (QuorumDeadline.hasPassed(time)) {
+            if (statement instanceof SelectStatement) {
+                throw new ReadTimeoutException(level, 0, 1, /* dataPresent= */ false);
+            }
+            if (statement instanceof ModificationStatement || statement instanceof BatchStatement) {
+                throw new WriteTimeoutException(WriteType.SIMPLE, level, 0, 1);
+            }
+        }
+        return result;
     }
 
     @Override

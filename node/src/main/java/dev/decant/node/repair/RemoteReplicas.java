@@ -1,6 +1,7 @@
 package dev.decant.node.repair;
 
 import dev.decant.node.replication.CrossSiteWrites;
+import dev.decant.node.replication.QuorumDeadline;
 import dev.decant.protocol.port.Unavailable;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,7 +19,6 @@ import org.apache.cassandra.db.ConsistencyLevel;
 import org.apache.cassandra.db.IMutation;
 import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.db.Mutation;
-import org.apache.cassandra.db.WriteType;
 import org.apache.cassandra.dht.Token;
 import org.apache.cassandra.exceptions.RequestExecutionException;
 import org.apache.cassandra.gms.FailureDetector;
@@ -116,7 +116,7 @@ record RemoteReplicas(String site, List<InetAddressAndPort> alive, int quorum) {
                 all.filter(FailureDetector.isReplicaAlive),
                 all);
         Dispatcher.RequestTime now = Dispatcher.RequestTime.forImmediateExecution();
-        WriteResponseHandler<IMutation> answers = new WriteResponseHandler<>(plan, WriteType.SIMPLE, null, now);
+        WriteResponseHandler<IMutation> answers = QuorumDeadline.answersTo(plan, now);
         CrossSiteWrites.awaiting(() -> StorageProxy.sendToHintedReplicas(
                 mutation, plan, answers, DatabaseDescriptor.getLocalDataCenter(), Stage.MUTATION, now));
         return () -> {

@@ -1,6 +1,7 @@
 package dev.decant.node;
 
 import static java.util.Comparator.comparing;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.node.bulk.ChangeRecorder;
@@ -11,26 +12,51 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.net.Message;
+import org.apache.cassandra.net.NoPayload;
+import org.apache.cassandra.net.Verb;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Watches the writes and syncs of Cassandra's engine, by the JVM's flight recorder. */
-class SyncedFilesTest {
+class PatchesTest {
     private static final String WRITE = "jdk.FileWrite";
     private static final String SYNC = "jdk.FileForce";
 
-    @Test
-    void aFlushAndACompactionSyncEveryFileAfterItsLastWrite(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
-            throws IOException {
+    @BeforeAll
+    static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
         Patches.install();
         StorageEngine.start(dir);
         ChangeRecorder.start(new ChangeLogFolder(dir.resolve("changes"), 1 << 20, ChangeLogFolder.History.ALTERED));
+    }
+
+    /** Those of an earlier process were the microseconds of its own life. */
+    @Test
+    void aMessageIsNumberedByTheClock() {
+        long before = MILLISECONDS.toMicros(System.currentTimeMillis());
+        List<Long> ids = Stream.generate(
+                        () -> Message.out(Verb.ECHO_REQ, NoPayload.noPayload).id())
+                .limit(10_000)
+                .toList();
+        long after = MILLISECONDS.toMicros(System.currentTimeMillis());
+
+        long slack = MILLISECONDS.toMicros(2_000);
+        assertThat(Set.copyOf(ids)).hasSameSizeAs(ids);
+        assertThat(ids).allMatch(id -> id >= 0 && id <= Integer.MAX_VALUE);
+        assertThat((ids.get(0) - before + slack) & Integer.MAX_VALUE).isLessThan(after - before + 2 * slack);
+    }
+
+    /** The JVM's flight recorder sees every write and sync. */
+    @Test
+    void aFlushAndACompactionSyncEveryFileAfterItsLastWrite(@TempDir Path dir) throws IOException {
         ColumnFamilyStore table = StorageEngine.createRowTable().store();
         Path events = dir.resolve("events.jfr");
         try (Recording recording = new Recording()) {
