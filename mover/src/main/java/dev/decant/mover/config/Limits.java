@@ -217,7 +217,7 @@ public interface Limits extends ProtocolLimits {
         return Duration.ofHours(1);
     }
 
-    /** A repair of whole tables gives up at a failure if no table has succeeded for this long. */
+    /** A repair of whole tables gives up once it has failed for this long, and got no further. */
     default Duration repairPatience() {
         return Duration.ofHours(1);
     }

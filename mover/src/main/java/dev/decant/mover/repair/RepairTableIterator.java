@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -37,25 +38,33 @@ final class RepairTableIterator {
     private final String id;
     private final BooleanSupplier wanted;
     private final Function<TableFacts, CompletableFuture<Void>> repair;
+    private final LongSupplier advances;
     private long stamp;
-    private long lastSuccess;
+    private long successes;
+
+    /** How far it had come at the last failure, and when it first failed there. */
+    private long stuckAt = -1;
+
+    private long stuckSince;
     private boolean hasGivenUp;
 
+    /** @param advances grows while the repair of some table gets on, as a large one takes longer than the patience */
     RepairTableIterator(
             RepairContext context,
             String id,
             BooleanSupplier wanted,
+            LongSupplier advances,
             Function<TableFacts, CompletableFuture<Void>> repair) {
         this.context = context;
         this.ports = context.ports();
         this.id = id;
         this.wanted = wanted;
         this.repair = repair;
-        this.lastSuccess = ports.loop().nanos();
+        this.advances = advances;
     }
 
     /**
-     * Never fails. The repair is left running if it is no longer wanted, and has failed if nothing succeeded for long.
+     * Never fails. The repair is left running if it is no longer wanted, and has failed if it met only failures for long.
      *
      * @param tables sorted; absent for all
      */
@@ -117,15 +126,20 @@ final class RepairTableIterator {
                                 ? Async.call(call).thenAccept(result::add).exceptionallyCompose(this::rest)
                                 : CompletableFuture.failedFuture(new Unavailable("the repair has ended")))
                 .thenApply(ended -> {
-                    lastSuccess = ports.loop().nanos();
+                    successes++;
                     return result.get(0);
                 });
     }
 
     private CompletableFuture<Void> rest(Throwable failure) {
         PeriodicTask.reportIfBug(ports, id, failure);
+        long progress = successes + advances.getAsLong();
+        if (progress != stuckAt) {
+            stuckAt = progress;
+            stuckSince = ports.loop().nanos();
+        }
         hasGivenUp |= wanted.getAsBoolean()
-                && ports.loop().nanos() - lastSuccess
+                && ports.loop().nanos() - stuckSince
                         > context.limits().repairPatience().toNanos();
         return Async.sleep(ports.loop(), context.limits().lately());
     }

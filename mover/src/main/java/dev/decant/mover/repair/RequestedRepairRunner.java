@@ -1,26 +1,49 @@
 package dev.decant.mover.repair;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.decant.mover.repair.RepairRequests.Open;
 import dev.decant.mover.repair.RepairRequests.State;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
-import java.util.HashSet;
+import dev.decant.protocol.support.RecordCodec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
-/** A mover's side of {@link RepairRequests}. */
+/**
+ * A mover's side of {@link RepairRequests}. Repairs of the same tables that wait together share one <em>reading</em>. A
+ * reading's id is made after all its repairs were asked for, so whatever any mover has read under that id answers for each.
+ */
 final class RequestedRepairRunner {
-    private static final int REPAIRS_AT_ONCE = 16;
+    /** By repair, the id of its reading, so that any mover goes on from that one's checkpoints. */
+    private static final MetadataPartition READINGS =
+            MetadataPartition.ofSite("repair-readings").keptFor(Duration.ofDays(90));
+
+    private static final int READINGS_AT_ONCE = 16;
+
+    /** With one, a repair would wait for all of a reading that began just before it. More would only read the same again. */
+    private static final int READINGS_OF_THE_SAME_TABLES = 2;
 
     private final RepairContext context;
     private final Ports ports;
     private final FullRepair full;
     private final PeriodicTask polls;
-    private final Set<String> running = new HashSet<>();
+
+    /** The repairs of each reading that is under way. */
+    private final Map<String, List<Open>> running = new HashMap<>();
 
     RequestedRepairRunner(RepairContext context, FullRepair full) {
         this.context = context;
@@ -34,30 +57,81 @@ final class RequestedRepairRunner {
     }
 
     private CompletableFuture<Void> poll() {
-        return MetadataReads.all(ports, RepairRequests.OPEN, context.limits().partitionPageLines())
-                .thenAccept(rows -> {
-                    for (MetadataRow row : rows) {
-                        if (isMine(row.key()) && running.size() < REPAIRS_AT_ONCE && running.add(row.key())) {
-                            Async.call(() -> run(Open.of(row)))
-                                    .whenComplete((ended, failure) -> running.remove(row.key()));
-                        }
-                    }
-                });
+        Set<Open> served = running.values().stream().flatMap(List::stream).collect(toSet());
+        return all(RepairRequests.OPEN).thenCompose(rows -> {
+            List<Open> waiting = rows.stream()
+                    .filter(row -> isMine(row.key()))
+                    .map(Open::of)
+                    .filter(open -> !served.contains(open))
+                    .toList();
+            return waiting.isEmpty() ? Async.done() : all(READINGS).thenCompose(begun -> serve(waiting, begun));
+        });
+    }
+
+    /** Readings that have begun go first. */
+    private CompletableFuture<Void> serve(List<Open> waiting, List<MetadataRow> begun) {
+        Map<String, String> readingOf = new HashMap<>();
+        begun.forEach(row -> readingOf.put(row.key(), RecordCodec.read(row.value(), RecordCodec.In::text)));
+        Map<String, List<Open>> byReading = new LinkedHashMap<>();
+        Map<Optional<List<String>>, List<Open>> byTables = new LinkedHashMap<>();
+        for (Open open : waiting) {
+            String reading = readingOf.get(open.id());
+            if (reading == null) {
+                byTables.computeIfAbsent(open.tables(), first -> new ArrayList<>())
+                        .add(open);
+            } else {
+                byReading.computeIfAbsent(reading, first -> new ArrayList<>()).add(open);
+            }
+        }
+        byReading.forEach(this::run);
+        return Async.forEach(List.copyOf(byTables.values()), 1, this::begin);
+    }
+
+    private CompletableFuture<Void> begin(List<Open> repairs) {
+        long ofTheSameTables = running.values().stream()
+                .filter(others -> others.get(0).tables().equals(repairs.get(0).tables()))
+                .count();
+        if (running.size() >= READINGS_AT_ONCE || ofTheSameTables >= READINGS_OF_THE_SAME_TABLES) {
+            return Async.done();
+        }
+        String reading = repairs.size() == 1 ? repairs.get(0).id() : OrderRank.newId(ports.loop());
+        List<MetadataRow> rows =
+                repairs.stream().map(open -> rowOf(open.id(), reading)).toList();
+        return ports.metadata().write(READINGS, rows).thenRun(() -> run(reading, repairs));
+    }
+
+    private void run(String reading, List<Open> repairs) {
+        if (running.size() >= READINGS_AT_ONCE || running.putIfAbsent(reading, repairs) != null) {
+            return;
+        }
+        BooleanSupplier wanted = () -> repairs.stream().anyMatch(open -> isMine(open.id()));
+        Async.call(() -> full.ofTables(reading, repairs.get(0).tables(), wanted))
+                .thenCompose(state -> state == State.RUNNING
+                        ? Async.done()
+                        : Async.forEach(repairs, context.limits().catalogCalls(), open -> end(open, state)))
+                .whenComplete((ended, failure) -> running.remove(reading));
     }
 
     private boolean isMine(String id) {
         return polls.isStarted() && context.membership().owns(id);
     }
 
-    private CompletableFuture<Void> run(Open open) {
-        return full.ofTables(open.id(), open.tables(), () -> isMine(open.id()))
-                .thenCompose(state -> state == State.RUNNING ? Async.done() : end(open, state));
-    }
-
     private CompletableFuture<Void> end(Open open, State state) {
         return ports.metadata()
                 .write(RepairRequests.STATES, List.of(RepairRequests.lineOf(open, state)))
-                .thenCompose(written ->
-                        ports.metadata().erase(RepairRequests.OPEN, open.id(), open.id(), Integer.MAX_VALUE));
+                .thenCompose(written -> erase(RepairRequests.OPEN, open))
+                .thenCompose(closed -> Async.bestEffort(erase(READINGS, open)));
+    }
+
+    private CompletableFuture<Void> erase(MetadataPartition partition, Open open) {
+        return ports.metadata().erase(partition, open.id(), open.id(), Integer.MAX_VALUE);
+    }
+
+    private CompletableFuture<List<MetadataRow>> all(MetadataPartition partition) {
+        return MetadataReads.all(ports, partition, context.limits().partitionPageLines());
+    }
+
+    private static MetadataRow rowOf(String repair, String reading) {
+        return new MetadataRow(repair, 1, RecordCodec.out().text(reading).seal());
     }
 }

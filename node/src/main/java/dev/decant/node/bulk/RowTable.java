@@ -36,6 +36,7 @@ import org.apache.cassandra.db.rows.BTreeRow;
 import org.apache.cassandra.db.rows.BufferCell;
 import org.apache.cassandra.db.rows.Cell;
 import org.apache.cassandra.db.rows.Row;
+import org.apache.cassandra.db.rows.Unfiltered;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
 import org.apache.cassandra.io.sstable.CorruptSSTableException;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
@@ -111,10 +112,14 @@ public record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
     static List<HashRange> hashesOf(PartitionUpdate update) {
         List<HashRange> hashes = new ArrayList<>();
         for (Row row : update) {
-            long hash = hash(row.clustering());
-            hashes.add(new HashRange(hash, hash + 1));
+            hashes.add(hashOf(row));
         }
         return hashes;
+    }
+
+    static HashRange hashOf(Unfiltered row) {
+        long hash = hash(row.clustering());
+        return new HashRange(hash, hash + 1);
     }
 
     /** From the least hash in any partition to the greatest. Reads pass over a file by the same bounds. */

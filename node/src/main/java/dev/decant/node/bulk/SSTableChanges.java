@@ -6,7 +6,9 @@ import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.internals.SSTableInternals;
 import dev.decant.protocol.port.ChangeLog.Source;
 import dev.decant.protocol.row.HashRange;
+import java.io.IOError;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -21,6 +23,8 @@ import java.util.stream.Collectors;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.lifecycle.SSTableSet;
 import org.apache.cassandra.db.lifecycle.View;
+import org.apache.cassandra.db.rows.UnfilteredRowIterator;
+import org.apache.cassandra.io.sstable.ISSTableScanner;
 import org.apache.cassandra.io.sstable.KeyReader;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.notifications.INotification;
@@ -58,7 +62,11 @@ final class SSTableChanges implements INotificationConsumer {
             folder.coveredAtStart().ifPresent(names -> covered.values().retainAll(names));
             // Even with no table yet, or the next start could not continue the log.
             folder.cover(covered.values());
-            stores.forEach(this::logUncovered);
+            for (ColumnFamilyStore store : stores) {
+                List<SSTableReader> files = uncovered(store);
+                files.forEach(this::logAsWrites);
+                cover(files);
+            }
         }
     }
 
@@ -153,6 +161,27 @@ final class SSTableChanges implements INotificationConsumer {
         } catch (IOException | RuntimeException e) {
             folder.log().discard(e);
             digests.forgetAll();
+        }
+    }
+
+    /**
+     * For a file that a kill left uncovered. It may be a flush, or be made from one, whose entries were still in memory. The
+     * commit log's replay passes over those rows, and of a {@code FILE} nothing is sent to the other sites.
+     */
+    private void logAsWrites(SSTableReader file) {
+        try (Refs<SSTableReader> held = Refs.ref(List.of(file));
+                ISSTableScanner partitions = file.getScanner()) {
+            while (partitions.hasNext()) {
+                try (UnfilteredRowIterator rows = partitions.next()) {
+                    ByteBuffer key = rows.partitionKey().getKey();
+                    rows.forEachRemaining(row -> folder.log()
+                            .append(
+                                    file.getKeyspaceName(),
+                                    RowTable.changes(key, List.of(RowTable.hashOf(row)), Source.LOCAL_WRITE)));
+                }
+            }
+        } catch (RuntimeException | IOError e) {
+            folder.log().discard(new IOException("cannot list the rows of " + file, e));
         }
     }
 

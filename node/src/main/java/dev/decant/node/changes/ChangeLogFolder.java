@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A kill loses the entries that were still in memory. Their rows are either in the commit log, whose replay logs them
  * again, or in an SSTable. So the file {@code covered} names the SSTables whose rows had all been logged, each group
- * after the position that the log had then reached. A start logs every SSTable that it does not name.
+ * after the position that the log had then reached. A start logs each row of every SSTable that it does not name.
  *
  * <p>The file {@code synced} says that the node stopped in good order, so that a reboot has lost nothing.
  */

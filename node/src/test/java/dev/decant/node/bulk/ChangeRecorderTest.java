@@ -37,6 +37,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cassandra's own storage engine in this process, where a test can stop it between two steps. */
 @Timeout(120)
@@ -228,7 +230,28 @@ class ChangeRecorderTest {
         start(History.UNTOUCHED);
 
         assertThat(read(afterTheStart)).isEmpty();
-        assertThat(read(mark)).containsExactly(change(STORAGE, 7, 8, Source.FILE));
+        assertThat(read(mark)).containsExactly(change(STORAGE, 7, 8, Source.LOCAL_WRITE));
+    }
+
+    /** The commit log's replay passes over flushed rows, and only local writes are sent to the other sites. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesWhoseEntriesAKillHasLostAreListedAsWritesFromTheirFile(boolean isCompacted) throws Exception {
+        Mark mark = recorder.mark(store);
+        write(1);
+        write(5);
+        Path atTheKill = root.resolve("killed-" + isCompacted);
+        copy(logFolder, atTheKill);
+        flush();
+        if (isCompacted) {
+            store.forceMajorCompaction();
+        }
+
+        logFolder = atTheKill;
+        start(History.UNTOUCHED);
+
+        assertThat(read(mark))
+                .containsExactly(change(STORAGE, 1, 2, Source.LOCAL_WRITE), change(STORAGE, 5, 6, Source.LOCAL_WRITE));
     }
 
     @Test
