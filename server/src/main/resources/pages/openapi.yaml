@@ -10,7 +10,7 @@ info:
     After a 5xx, or no answer, a write may take effect now, later or never, and it is safe to send it again.
 
     Nothing that a request asks for is silently ignored. A query parameter or field that is unknown or repeated gets a `400`, as do a body where none is taken, `If-Match` and `If-Unmodified-Since`, and any other condition on a write.
-    Writes to documents and `POST /v1/tokens` take effect each time that they are sent, and so refuse an `Idempotency-Key`.
+    Writes to documents and `POST /v1/tokens` take effect each time that they are sent, and so refuse an `Idempotency-Key`. To make all tries of a write one, reserve its version first.
 
     Every answer names its site in `Decant-Site` and its request in `X-Request-Id`. A request that sends `Decant-Site` is refused by the servers of any other site.
 servers: [{url: /, description: The server that serves this file.}]
@@ -53,6 +53,7 @@ paths:
       operationId: putDocument
       summary: Put a document
       x-role: writer
+      parameters: [{$ref: "#/components/parameters/reservation"}]
       requestBody:
         required: true
         description: One JSON object in UTF-8, of at most 1 MiB.
@@ -66,8 +67,27 @@ paths:
       operationId: deleteDocument
       summary: Delete a document, whether or not it exists
       x-role: writer
+      parameters: [{$ref: "#/components/parameters/reservation"}]
       responses:
         "200": {$ref: "#/components/responses/Written"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/tables/{table}/reservations/{key}:
+    parameters:
+      - $ref: "#/components/parameters/table"
+      - {name: key, in: path, required: true, description: As for the document., schema: {type: string}}
+      - $ref: "#/components/parameters/tableId"
+    post:
+      tags: [Documents]
+      operationId: reserveVersion
+      summary: Reserve a version for one put or delete, so that all its tries are one write
+      description: It changes nothing. The write begins with this call, so ask anew for each write.
+      x-role: writer
+      responses:
+        "200":
+          description: To be sent with every try, to any server of this site.
+          content: {application/json: {schema: {type: object, required: [reservation], properties: {reservation: {$ref: "#/components/schemas/Reservation"}}}}}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
@@ -111,8 +131,10 @@ paths:
       tags: [Documents]
       operationId: executeOps
       summary: Get, put and delete many documents
-      description: At most 1,000 ops and 16 MiB. Not atomic. An invalid op fails alone, and ops on one key apply in order. A put or delete takes a writer. A restore takes an operator, and stores a document with the version that it had, unless its key has a greater one. While the site has a backlog of writes that the other sites have yet to get, batches of 100 writes or more are slowed, or refused with 429.
+      description: At most 1,000 ops and 16 MiB. Not atomic. An invalid op fails alone, and ops on one key apply in order. A put, delete or reserve takes a writer. Reservations for one key rise in the order of their ops. A restore takes an operator, and stores a document with the version that it had, unless its key has a greater one. While the site has a backlog of writes that the other sites have yet to get, batches of 100 writes or more are slowed, or refused with 429.
       x-role: reader
+      parameters:
+        - {name: reserved, in: query, description: Every put and delete has a `reservation`., schema: {type: boolean, default: false}}
       requestBody:
         required: true
         content:
@@ -128,12 +150,13 @@ paths:
                     type: object
                     required: [op, table, key]
                     properties:
-                      op: {enum: [get, put, delete, restore]}
+                      op: {enum: [get, put, delete, reserve, restore]}
                       table: {type: string}
                       tableId: {$ref: "#/components/schemas/TableId"}
                       key: {type: string}
                       doc: {oneOf: [{$ref: "#/components/schemas/Document"}, {type: string}], description: "An object for a put. For a restore, a string as an `exact` scan gave it."}
                       version: {$ref: "#/components/schemas/Version", description: Only for a restore.}
+                      reservation: {$ref: "#/components/schemas/Reservation", description: "For a put or delete, with `reserved`."}
       responses:
         "200":
           description: One result for each op, in the same order, with the status and code of the single call.
@@ -152,6 +175,7 @@ paths:
                         status: {type: integer}
                         version: {$ref: "#/components/schemas/Version"}
                         doc: {$ref: "#/components/schemas/Document"}
+                        reservation: {$ref: "#/components/schemas/Reservation"}
                         code: {$ref: "#/components/schemas/Code"}
                         detail: {type: string}
         4XX: {$ref: "#/components/responses/Problem"}
@@ -875,6 +899,7 @@ components:
   parameters:
     table: {name: table, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_.:-]{0,127}$"}}
     tableId: {name: tableId, in: query, description: "Only the table with this id, and no other of its name.", schema: {$ref: "#/components/schemas/TableId"}}
+    reservation: {name: reservation, in: query, description: "All tries with the same reservation and document are one write, with one version.", schema: {$ref: "#/components/schemas/Reservation"}}
     id: {name: id, in: path, required: true, schema: {type: string}}
     limit: {name: limit, in: query, description: "A page may be shorter, or empty.", schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     cursor: {name: cursor, in: query, description: From the page before., schema: {type: string}}
@@ -901,6 +926,7 @@ components:
   schemas:
     Document: {type: object, additionalProperties: true}
     Version: {type: string, description: "Versions of one key compare as plain strings, and the greater wins."}
+    Reservation: {type: string, description: "A version that a server has chosen and signed, for one key of one table in one site. It does not expire."}
     TableId: {type: string, description: Tells a table from others that have had its name. No move changes it.}
     Cursor: {type: [string, "null"], description: Only null ends a listing.}
     Shards: {type: integer, minimum: 1, maximum: 65536, description: A power of two.}

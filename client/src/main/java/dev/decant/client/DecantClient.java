@@ -42,13 +42,9 @@ public final class DecantClient {
         return new Documents(transport, table, Objects.requireNonNull(tableId));
     }
 
-    /** Up to 1,000 gets, puts and deletes in one request. Not atomic: each has its own result, in the same order. */
+    /** Up to 1,000 gets, puts and deletes in one call. Not atomic: each has its own result, in the same order. */
     public Call<List<Op.Result>> batch(List<Op> ops) {
-        record Ops(List<Op> ops) {}
-        record Results(List<Op.Result> results) {}
-        return transport
-                .call(Request.post("batch").body(new Ops(ops)), Results.class)
-                .map(Results::results);
+        return new Writes(transport).batch(List.copyOf(ops));
     }
 
     public Tables tables() {
@@ -129,8 +125,8 @@ public final class DecantClient {
         }
 
         /**
-         * How often a call may be sent; 8 by default. A write that was sent twice may take effect twice, and the
-         * abandoned try may be the later of the two. With 1, each call is exactly one request.
+         * How often a call may be sent; 8 by default. All tries of a put or delete are one write with one version,
+         * which takes a request more. With 1, each call is exactly one request.
          */
         public Builder attempts(int attempts) {
             this.attempts = attempts;

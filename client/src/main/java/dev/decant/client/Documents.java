@@ -14,8 +14,6 @@ public final class Documents {
     private final String table;
     private final @Nullable String tableId;
 
-    private record Written(String version) {}
-
     /** The id is null for whichever table has the name. */
     Documents(Transport transport, String table, @Nullable String tableId) {
         this.tableId = tableId;
@@ -34,12 +32,12 @@ public final class Documents {
     /** Stores one JSON object, and gives its version. */
     public Call<String> put(String key, String json) {
         byte[] content = Request.wellFormed(json).getBytes(UTF_8);
-        return write(Request.put("tables", table, "docs", key).content(content));
+        return write(key, Request.put("tables", table, "docs", key).content(content));
     }
 
     /** Gives the version of the deletion, whether or not there was a document. */
     public Call<String> delete(String key) {
-        return write(Request.delete("tables", table, "docs", key));
+        return write(key, Request.delete("tables", table, "docs", key));
     }
 
     /** Every document, in no useful order. A key that exists throughout appears exactly once, through any move. */
@@ -73,8 +71,9 @@ public final class Documents {
         return new Listing<>(transport, request, "docs", Document.class);
     }
 
-    private Call<String> write(Request request) {
-        return transport.call(request.query("tableId", tableId), Written.class).map(Written::version);
+    private Call<String> write(String key, Request request) {
+        Request reserve = Request.post("tables", table, "reservations", key);
+        return new Writes(transport).single(reserve.query("tableId", tableId), request.query("tableId", tableId));
     }
 
     private static Document document(String key, HttpResponse<byte[]> response) {

@@ -12,7 +12,8 @@ public record Op(
         @Nullable String tableId,
         @Nullable String key,
         @Nullable String version,
-        @JsonProperty("doc") @JsonRawValue @Nullable String json) {
+        @JsonProperty("doc") @JsonRawValue @Nullable String json,
+        @Nullable String reservation) {
     public Op {
         if (json != null) {
             Json.requireOneValue(json);
@@ -20,25 +21,41 @@ public record Op(
     }
 
     public static Op get(String table, String key) {
-        return new Op("get", table, null, key, null, null);
+        return new Op("get", table, null, key, null, null, null);
     }
 
     public static Op put(String table, @Nullable String key, String json) {
-        return new Op("put", table, null, key, null, json);
+        return new Op("put", table, null, key, null, json, null);
     }
 
     public static Op delete(String table, String key) {
-        return new Op("delete", table, null, key, null, null);
+        return new Op("delete", table, null, key, null, null, null);
     }
 
     /** Stores an entry of {@link Documents#scanExact} as it was, unless its key has a greater version. For operators. */
     public static Op restore(String table, Document exact) {
-        return new Op("restore", table, null, exact.key(), exact.version(), exact.json());
+        return new Op("restore", table, null, exact.key(), exact.version(), exact.json(), null);
     }
 
     /** The same op, for the table with this {@link Table#id} and no later one of its name. */
     public Op onlyIn(String id) {
-        return new Op(op, table, id, key, version, json);
+        return new Op(op, table, id, key, version, json, reservation);
+    }
+
+    Op toReserve() {
+        return new Op("reserve", table, tableId, key, null, null, null);
+    }
+
+    Op reserved(String text) {
+        return new Op(op, table, tableId, key, version, json, text);
+    }
+
+    boolean isPutOrDelete() {
+        return op.equals("put") || op.equals("delete");
+    }
+
+    boolean lacksReservation() {
+        return isPutOrDelete() && reservation == null;
     }
 
     /**
@@ -46,6 +63,8 @@ public record Op(
      *
      * @param code the reason for a failure, otherwise null
      * @param json the document that a get found, otherwise null
+     * @param retry after a failure, the op to send so that both tries are one write. Null if there is no such op, as
+     *     the write had no reservation and may yet land
      */
     public record Result(
             int status,
@@ -54,7 +73,14 @@ public record Op(
             String version,
 
             @JsonProperty("doc") @JsonRawValue @JsonDeserialize(using = Json.Verbatim.class)
-            String json) {
+            String json,
+
+            @Nullable Op retry) {
+        @SuppressWarnings("NullAway") // as where the answer leaves them out
+        static Result failed(int status, String code, String detail, @Nullable Op retry) {
+            return new Result(status, code, detail, null, null, retry);
+        }
+
         public boolean succeeded() {
             return status < 300;
         }

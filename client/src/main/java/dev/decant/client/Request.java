@@ -17,7 +17,19 @@ record Request(
         String method,
         String target,
         byte @Nullable [] content,
-        @Nullable String idempotencyKey) {
+        @Nullable String idempotencyKey,
+        Effect effect) {
+    /** What a try does that arrives. */
+    enum Effect {
+        NONE,
+        /** The same as any other try of the call. */
+        REPEATABLE,
+        /** Likewise, by a reservation. A server of an earlier release refuses it. */
+        RESERVED,
+        /** Each is a write of its own, so none may follow one that may have arrived. */
+        UNREPEATABLE
+    }
+
     static Request get(String... path) {
         return of("GET", path);
     }
@@ -40,7 +52,7 @@ record Request(
             return this;
         }
         String pair = (target.contains("?") ? "&" : "?") + name + "=" + encode(value.toString());
-        return new Request(method, target + pair, content, idempotencyKey);
+        return new Request(method, target + pair, content, idempotencyKey, effect);
     }
 
     Request body(Object value) {
@@ -48,15 +60,19 @@ record Request(
     }
 
     Request content(byte[] json) {
-        return new Request(method, target, json, idempotencyKey);
+        return new Request(method, target, json, idempotencyKey, effect);
     }
 
     Request idempotencyKey(String key) {
-        return new Request(method, target, content, key);
+        return new Request(method, target, content, key, effect);
+    }
+
+    Request with(Effect other) {
+        return new Request(method, target, content, idempotencyKey, other);
     }
 
     boolean changesSomething() {
-        return !method.equals("GET");
+        return effect != Effect.NONE;
     }
 
     /** Whether the server may have to read the whole catalog, or thousands of tables, before it answers. */
@@ -81,7 +97,11 @@ record Request(
 
     private static Request of(String method, String... path) {
         return new Request(
-                method, Arrays.stream(path).map(Request::encode).collect(joining("/", "/v1/", "")), null, null);
+                method,
+                Arrays.stream(path).map(Request::encode).collect(joining("/", "/v1/", "")),
+                null,
+                null,
+                method.equals("GET") ? Effect.NONE : Effect.REPEATABLE);
     }
 
     /** Dots are escaped too, or the keys "." and ".." would read as steps in a path. */

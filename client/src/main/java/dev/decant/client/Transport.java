@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.decant.client.DecantException.Refused;
 import dev.decant.client.DecantException.Unanswered;
+import dev.decant.client.Request.Effect;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -48,6 +49,10 @@ final class Transport {
         return call(request).map(response -> Json.read(response.body(), answer));
     }
 
+    boolean retries() {
+        return attempts > 1;
+    }
+
     /** The attempts of one call, which follow one another and never overlap. */
     private final class Delivery {
         private final Request request;
@@ -77,7 +82,9 @@ final class Transport {
             if (status >= 500) {
                 return failOver(server, problem.getMessage(), true, null);
             }
-            if (status == MISDIRECTED) {
+            // Only a server that knows reservations can finish a write that may have begun with one.
+            if (status == MISDIRECTED
+                    || (mayTakeEffect && request.effect() == Effect.RESERVED && Writes.isUnknownToServer(problem))) {
                 return failOver(server, problem.getMessage(), false, null);
             }
             rotation.answered(server);
@@ -104,7 +111,7 @@ final class Transport {
                 URI server, @Nullable String why, boolean delivered, @Nullable Throwable cause) {
             rotation.failed(server);
             mayTakeEffect |= delivered && request.changesSomething();
-            return made < attempts
+            return made < attempts && !(mayTakeEffect && request.effect() == Effect.UNREPEATABLE)
                     ? retryAfter(0)
                     : failedFuture(new Unanswered(server + ": " + why, mayTakeEffect, cause));
         }

@@ -22,7 +22,7 @@ class DecantClientTest {
     private static final URI NOBODY = URI.create("http://127.0.0.1:1");
 
     @AutoClose
-    private final ScriptedServer server = new ScriptedServer();
+    private final ScriptedServer server = new ScriptedServer().grantsReservations();
 
     @AutoClose
     private final ScriptedServer other = new ScriptedServer();
@@ -105,6 +105,66 @@ class DecantClientTest {
         assertThatExceptionOfType(Unanswered.class)
                 .isThrownBy(reviews().put("k", "{}")::execute)
                 .matches(Unanswered::mayTakeEffect);
+    }
+
+    @Test
+    void allTriesOfAWriteCarryOneReservation() {
+        server.answers(503, problem("unavailable")).answers(200, WRITTEN);
+        server.answers(503, problem("unavailable"))
+                .answers(400, problem("invalid-query"))
+                .answers(200, WRITTEN);
+
+        reviews().put("k", "{}").execute();
+        reviews().delete("k").execute();
+
+        assertThat(server.heard)
+                .extracting(it -> it.line().replace("/v1/tables/reviews/docs/k?reservation=", ""))
+                .containsExactly("PUT r1", "PUT r1", "DELETE r2", "DELETE r2", "DELETE r2");
+    }
+
+    @Test
+    void aBatchAndItsFailedOpsAreSentAgainAsTheSameWrites() {
+        server.answers(503, problem("unavailable"))
+                .answers(200, "{\"results\": [{\"status\": 200}, {\"status\": 404}, {\"status\": 503}]}")
+                .answers(200, "{\"results\": [{\"status\": 200}]}");
+        DecantClient client = to(server.url()).build();
+
+        List<Op.Result> results = client.batch(List.of(Op.put("t", "k", "{}"), Op.get("t", "j"), Op.delete("t", "i")))
+                .execute();
+        client.batch(List.of(results.get(2).retry())).execute();
+
+        assertThat(server.heard.get(1).body())
+                .contains("\"r1\"", "\"r2\"")
+                .isEqualTo(server.heard.get(0).body());
+        assertThat(server.heard.get(2).body()).contains("\"delete\"", "\"r2\"");
+    }
+
+    @Test
+    void anOpThatGotNoReservationIsNotSent() {
+        other.answers(200, "{\"results\": [{\"status\": 503}, {\"status\": 200, \"reservation\": \"r\"}]}")
+                .answers(200, "{\"results\": [{\"status\": 200}]}");
+        List<Op> ops = List.of(Op.delete("t", "first"), Op.delete("t", "second"));
+
+        List<Op.Result> results = to(other.url()).build().batch(ops).execute();
+
+        assertThat(results).extracting(Op.Result::status).containsExactly(503, 200);
+        assertThat(results.get(0).retry()).isEqualTo(ops.get(0));
+        assertThat(other.heard.get(1).body()).contains("second").doesNotContain("first");
+    }
+
+    @Test
+    void aServerWithoutReservationsIsSentAWriteOnlyOnce() {
+        other.answers(404, problem("unknown-path")).answers(200, WRITTEN);
+        other.answers(404, problem("unknown-path")).answers(503, problem("unavailable"));
+        other.answers(400, problem("invalid-query")).answers(200, "{\"results\": [{\"status\": 503}]}");
+        DecantClient client = to(other.url()).build();
+        Call<String> put = client.documents("reviews").put("k", "{}");
+
+        assertThat(put.execute()).isEqualTo("v1");
+        assertThatExceptionOfType(Unanswered.class).isThrownBy(put::execute).matches(Unanswered::mayTakeEffect);
+        assertThat(client.batch(List.of(Op.delete("t", "k"))).execute().get(0).retry())
+                .isNull();
+        assertThat(other.heard).hasSize(6);
     }
 
     @Test

@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** An HTTP server that gives the answers it was handed, in order, and then repeats the last. */
 final class ScriptedServer implements AutoCloseable {
@@ -22,6 +25,8 @@ final class ScriptedServer implements AutoCloseable {
     final List<Heard> heard = new CopyOnWriteArrayList<>();
     private final Queue<HttpHandler> script = new ConcurrentLinkedQueue<>();
     private final HttpServer server;
+    private final AtomicInteger reservations = new AtomicInteger();
+    private volatile boolean reserves;
 
     ScriptedServer() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -31,16 +36,24 @@ final class ScriptedServer implements AutoCloseable {
 
     /** Headers come as name, value, name, value. */
     ScriptedServer answers(int status, String body, String... headers) {
-        script.add(exchange -> {
-            for (int i = 0; i < headers.length; i += 2) {
-                exchange.getResponseHeaders().add(headers[i], headers[i + 1]);
-            }
-            byte[] bytes = body.getBytes(UTF_8);
-            exchange.sendResponseHeaders(status, bytes.length);
-            exchange.getResponseBody().write(bytes);
-            exchange.close();
-        });
+        script.add(exchange -> answer(exchange, status, body, headers));
         return this;
+    }
+
+    /** Grants r1, r2 and so on, beside the script and unheard. */
+    ScriptedServer grantsReservations() {
+        reserves = true;
+        return this;
+    }
+
+    private static void answer(HttpExchange exchange, int status, String body, String... headers) throws IOException {
+        for (int i = 0; i < headers.length; i += 2) {
+            exchange.getResponseHeaders().add(headers[i], headers[i + 1]);
+        }
+        byte[] bytes = body.getBytes(UTF_8);
+        exchange.sendResponseHeaders(status, bytes.length);
+        exchange.getResponseBody().write(bytes);
+        exchange.close();
     }
 
     ScriptedServer stallsInMidBody() {
@@ -62,10 +75,20 @@ final class ScriptedServer implements AutoCloseable {
     }
 
     private void handle(HttpExchange exchange) throws IOException {
+        String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+        int asked = body.split("\"op\":\"reserve\"", -1).length - 1;
+        if (reserves && (asked > 0 || exchange.getRequestURI().getPath().contains("/reservations/"))) {
+            String granted = Stream.generate(
+                            () -> "{\"status\": 200, \"reservation\": \"r" + reservations.incrementAndGet() + "\"}")
+                    .limit(Math.max(1, asked))
+                    .collect(Collectors.joining(","));
+            answer(exchange, 200, asked == 0 ? granted : "{\"results\": [" + granted + "]}");
+            return;
+        }
         heard.add(new Heard(
                 exchange.getRequestMethod() + " " + exchange.getRequestURI(),
                 exchange.getRequestHeaders(),
-                new String(exchange.getRequestBody().readAllBytes(), UTF_8),
+                body,
                 System.nanoTime()));
         (script.size() > 1 ? script.remove() : script.element()).handle(exchange);
     }

@@ -2,11 +2,13 @@ package dev.decant.server;
 
 import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.server.access.ReservationSecrets;
 import dev.decant.server.api.AuditRoutes;
 import dev.decant.server.api.BackgroundRoutes;
 import dev.decant.server.api.BatchRoutes;
 import dev.decant.server.api.BodyParser;
 import dev.decant.server.api.DocumentRoutes;
+import dev.decant.server.api.DocumentWrites;
 import dev.decant.server.api.ImportThrottle;
 import dev.decant.server.api.MoveRoutes;
 import dev.decant.server.api.NodeRoutes;
@@ -23,6 +25,7 @@ import dev.decant.server.api.TokenRoutes;
 import dev.decant.server.http.RouteGroup;
 import io.micrometer.core.instrument.Gauge;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -46,9 +49,12 @@ final class ApiServer implements ProcessRole {
         // Its queue is bounded by the room for bodies.
         BodyParser parser =
                 new BodyParser(loop, Executors.newSingleThreadExecutor(new DefaultThreadFactory("parser", true)));
+        DocumentWrites writes = new DocumentWrites(
+                role.documents(),
+                new ReservationSecrets(loop, components.ports().metadata(), new SecureRandom()));
         return List.of(
-                new DocumentRoutes(role.documents(), parser),
-                new OpsRoutes(loop, role.documents(), parser, new ImportThrottle(loop, role.repairs()::hasBacklog)),
+                new DocumentRoutes(role.documents(), writes, parser),
+                new OpsRoutes(loop, writes, parser, new ImportThrottle(loop, role.repairs()::hasBacklog)),
                 new ScanRoutes(role.documents()),
                 new TableRoutes(role.tables()),
                 new MoveRoutes(role.moves()),

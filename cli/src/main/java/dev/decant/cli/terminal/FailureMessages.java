@@ -30,6 +30,10 @@ public final class FailureMessages {
         Failure(ExitCode exit, @Nullable String detail) {
             this(exit, null, detail, List.of());
         }
+
+        String inWords() {
+            return detail + (code == null ? "" : " (" + code + ")");
+        }
     }
 
     private FailureMessages() {}
@@ -49,7 +53,7 @@ public final class FailureMessages {
     public static int onFailure(Exception thrown, CommandLine command, ParseResult parsed) {
         Failure failure = explain(thrown);
         var terminal = new Terminal(command, true);
-        terminal.note("decant: " + failure.detail() + (failure.code() == null ? "" : " (" + failure.code() + ")"));
+        terminal.note("decant: " + failure.inWords());
         failure.problems().forEach(problem -> terminal.note("  line " + problem.line() + ": " + problem.message()));
         if (System.getenv("DECANT_DEBUG") != null || isABug(thrown)) {
             thrown.printStackTrace(command.getErr());
@@ -60,6 +64,12 @@ public final class FailureMessages {
             terminal.show(new Report(failure.exit().code(), failure), Report::toString);
         }
         return failure.exit().code();
+    }
+
+    /** For a command that has changed something, and so can no longer end as refused. */
+    public static RuntimeException afterChanges(RuntimeException thrown) {
+        Failure failure = explain(thrown);
+        return failure.exit() == ExitCode.REFUSED ? ExitCode.FAILED.because(failure.inWords()) : thrown;
     }
 
     private static Failure explain(Throwable thrown) {

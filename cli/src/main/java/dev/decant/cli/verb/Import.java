@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.decant.cli.terminal.ExitCode;
+import dev.decant.cli.terminal.FailureMessages;
 import dev.decant.cli.terminal.Terminal;
 import dev.decant.cli.verb.JsonLines.Line;
 import dev.decant.client.DecantClient;
@@ -34,6 +35,9 @@ final class Import {
     private final Terminal terminal;
     private final Function<Document, Op> toOp;
     private final DocumentCounter tally;
+    private volatile boolean hasWritten;
+
+    private record Write(Line line, Op op) {}
 
     Import(CommandSession session, Function<Document, Op> toOp, DocumentCounter tally) {
         this.client = session.client();
@@ -55,6 +59,9 @@ final class Import {
             lanes.forEach(
                     lane -> lane.underWay.exceptionally(alsoFailed -> null).join());
             terminal.note("Stopped after " + tally.total() + ". It is safe to run this command again.");
+            if (hasWritten && failure instanceof RuntimeException unchecked) {
+                throw FailureMessages.afterChanges(unchecked);
+            }
             throw failure;
         }
     }
@@ -78,36 +85,42 @@ final class Import {
         void flush() {
             underWay.join();
             tally.keepToRate();
-            underWay = send(List.copyOf(waiting.values()), 1);
+            underWay = send(
+                    waiting.values().stream()
+                            .map(line -> new Write(line, toOp.apply(line.document())))
+                            .toList(),
+                    1);
             waiting.clear();
             characters = 0;
         }
     }
 
-    private CompletableFuture<Void> send(List<Line> lines, int attempt) {
-        if (lines.isEmpty()) {
+    private CompletableFuture<Void> send(List<Write> writes, int attempt) {
+        if (writes.isEmpty()) {
             return completedFuture(null);
         }
-        List<Op> puts = lines.stream().map(line -> toOp.apply(line.document())).toList();
-        return client.batch(puts).async().thenCompose(results -> {
-            List<Line> again = settle(lines, results, attempt == ATTEMPTS);
+        return client.batch(writes.stream().map(Write::op).toList()).async().thenCompose(results -> {
+            hasWritten = true;
+            List<Write> again = settle(writes, results, attempt == ATTEMPTS);
             var later = delayedExecutor(again.isEmpty() ? 0 : 50L << attempt, MILLISECONDS);
             return completedFuture(again).thenComposeAsync(rest -> send(rest, attempt + 1), later);
         });
     }
 
-    /** Counts the lines that were stored, and gives those worth another try. */
-    private List<Line> settle(List<Line> lines, List<Op.Result> results, boolean lastAttempt) {
-        var again = new ArrayList<Line>();
-        for (int i = 0; i < lines.size(); i++) {
+    /** Counts the lines that were stored, and gives those worth another try, each as the same write. */
+    private List<Write> settle(List<Write> writes, List<Op.Result> results, boolean lastAttempt) {
+        var again = new ArrayList<Write>();
+        for (int i = 0; i < writes.size(); i++) {
+            Line line = writes.get(i).line();
             Op.Result result = results.get(i);
+            Op retry = result.retry();
             if (result.succeeded()) {
-                tally.add(lines.get(i).document().json());
-            } else if (!lastAttempt && (result.status() == 429 || result.status() >= 500)) {
-                again.add(lines.get(i));
+                tally.add(line.document().json());
+            } else if (!lastAttempt && retry != null && (result.status() == 429 || result.status() >= 500)) {
+                again.add(new Write(line, retry));
             } else {
                 String why = result.detail() == null ? result.code() : result.detail();
-                throw ExitCode.FAILED.because("line " + lines.get(i).number() + ": " + why);
+                throw ExitCode.FAILED.because("line " + line.number() + ": " + why);
             }
         }
         return again;

@@ -120,6 +120,52 @@ abstract class DocumentCases {
     }
 
     @Test
+    void allTriesWithOneReservationAreOneWriteAndNoneCanBeForged() {
+        String table = sites.create("reserved", 1);
+        String first = api.put(doc(table, "k"), "{}").expect(200).get("version").asText();
+        String reservation = api.post("/v1/tables/reserved/reservations/k", "")
+                .expect(200)
+                .get("reservation")
+                .asText();
+        String path = doc(table, "k") + "?reservation=" + reservation;
+
+        String version = api.put(path, "{'n':1}").expect(200).get("version").asText();
+        api.put(doc(table, "k"), "{'n':2}").expect(200);
+
+        assertThat(version).isGreaterThan(first);
+        assertThat(api.put(path, "{'n':1}").expect(200).get("version").asText()).isEqualTo(version);
+        assertThat(api.delete(path).expect(200).get("version").asText()).isNotEqualTo(version);
+        assertThat(api.get(doc(table, "k")).expect(200).get("n").asInt()).isEqualTo(2);
+        api.put(doc(table, "j") + "?reservation=" + reservation, "{}").expect(400, "invalid-reservation");
+        for (int i = 0; i < reservation.length(); i++) {
+            char[] forged = reservation.toCharArray();
+            forged[i] = forged[i] == 'A' ? 'B' : 'A';
+            api.delete(doc(table, "k") + "?reservation=" + new String(forged)).expect(400, "invalid-reservation");
+        }
+    }
+
+    @Test
+    void aBatchsReservationsForOneKeyRiseInOrder() {
+        String table = sites.create("reserved-ops", 1);
+        // Far ahead of every clock, so that only the order of the ops can tell their versions apart.
+        String ahead = "{'op':'restore','table':'reserved-ops','key':'k','version':'%s','doc':'{}'}";
+        api.batch(List.of(ahead.formatted("001" + "0".repeat(29))));
+        List<String> reservations = api.batch(Collections.nCopies(20, op("reserve", table, "k", "null")))
+                .findValuesAsText("reservation");
+        List<String> puts = IntStream.range(0, 20)
+                .mapToObj(n -> op("put", table, "k", "{'n':" + n + "},'reservation':'" + reservations.get(n) + "'"))
+                .toList();
+        String body = "{'ops':[" + String.join(",", puts) + "," + op("delete", table, "k", "null") + "]}";
+
+        JsonNode results = api.post("/v1/batch?reserved=true", body).expect(200);
+
+        assertThat(results.findValuesAsText("version")).hasSize(20).isSorted();
+        assertThat(results.findValuesAsText("code")).containsExactly("invalid-op");
+        assertThat(api.post("/v1/batch?reserved=true", body).expect(200)).isEqualTo(results);
+        assertThat(api.get(doc(table, "k")).expect(200).get("n").asInt()).isEqualTo(19);
+    }
+
+    @Test
     void anyKeyIsItsOwnKey() {
         String table = sites.create("keys:a.b", 2);
         List<String> keys = List.of(

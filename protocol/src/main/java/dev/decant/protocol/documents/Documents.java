@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
 
 /** What clients do with a table. A {@link RequestRefused} changed nothing; after any other failure a write may yet land. */
 public final class Documents {
@@ -34,8 +33,8 @@ public final class Documents {
     /** A page, and the table that it came from, which is the only one that the scan may go on in. */
     public record Scanned(TableRef table, RowPage page) {}
 
-    /** A write that has its version, in one incarnation of the table. */
-    private record Write(int incarnation, Row row) {}
+    /** The version of a write that has yet to be stored, and the one incarnation of the table that it is good for. */
+    public record Reservation(TableRef table, Key key, Version version) {}
 
     private final Ports ports;
     private final ProtocolLimits limits;
@@ -66,16 +65,40 @@ public final class Documents {
     }
 
     public CompletableFuture<Version> put(TableRef table, Key key, byte[] document) {
-        return write(table, key, version -> Row.document(key, version, document));
+        return reserve(table, key, 0).thenCompose(reservation -> put(reservation, document));
     }
 
     public CompletableFuture<Version> delete(TableRef table, Key key) {
-        return write(table, key, version -> Row.deletion(key, version));
+        return reserve(table, key, 0).thenCompose(this::delete);
+    }
+
+    /**
+     * The first half of a write, which changes nothing. The version is chosen once: a write that took a new one when it
+     * repeats could be read, replaced, and return.
+     *
+     * @param afterMicros the timestamp of a reservation that this write is to follow, or 0
+     */
+    public CompletableFuture<Reservation> reserve(TableRef table, Key key, long afterMicros) {
+        return guard.run(
+                table,
+                Safeguard.CHECK_AFTER_VERSION_READ.holds(),
+                view -> nextVersion(view, key, afterMicros)
+                        .thenApply(version ->
+                                new Reservation(TableRef.of(table.name(), view.incarnation()), key, version)));
+    }
+
+    /** The second half, which any server of the site may repeat, however late. */
+    public CompletableFuture<Version> put(Reservation reservation, byte[] document) {
+        return store(reservation.table(), Row.document(reservation.key(), reservation.version(), document));
+    }
+
+    public CompletableFuture<Version> delete(Reservation reservation) {
+        return store(reservation.table(), Row.deletion(reservation.key(), reservation.version()));
     }
 
     /** Stores a document from a backup, with the version that it had. Like any copy of a row, it yields to a greater one. */
     public CompletableFuture<Version> restore(TableRef table, Key key, Version version, byte[] document) {
-        return write(table, key, next -> Row.document(key, version, document));
+        return reserve(table, key, 0).thenCompose(it -> put(new Reservation(it.table(), key, version), document));
     }
 
     /** The first documents of a range. The scan goes on at the page's end, on any server and in any later storage. */
@@ -102,36 +125,30 @@ public final class Documents {
                 .thenApply(page -> new Scanned(TableRef.of(table, view.incarnation()), page));
     }
 
-    /** The version is chosen once. A write that took a new one when it repeats could be read, replaced, and return. */
-    private CompletableFuture<Version> write(TableRef table, Key key, Function<Version, Row> row) {
-        CompletableFuture<Version> written = guard.run(
-                        table,
-                        Safeguard.CHECK_AFTER_VERSION_READ.holds(),
-                        view -> nextVersion(view, key)
-                                .thenApply(version -> new Write(view.incarnation(), row.apply(version))))
-                .thenCompose(write -> store(TableRef.of(table.name(), write.incarnation()), write.row()));
-        return written;
-    }
-
     /** Above what is there, so that a slow clock cannot hide this write behind an earlier one. */
-    private CompletableFuture<Version> nextVersion(TableView view, Key key) {
+    private CompletableFuture<Version> nextVersion(TableView view, Key key, long afterMicros) {
         return serving(view).newest(key).thenApply(newest -> {
-            long above = newest.filter(row -> Safeguard.VERSION_READ.holds())
-                    .map(row -> row.micros() + 1)
-                    .orElse(1L);
+            long present = newest.filter(row -> Safeguard.VERSION_READ.holds())
+                    .map(Row::micros)
+                    .orElse(0L);
             return new Version(
-                    Math.max(above, ports.loop().wallMicros()),
+                    Math.max(Math.max(present, afterMicros) + 1, ports.loop().wallMicros()),
                     ports.loop().random().nextLong());
         });
     }
 
     private CompletableFuture<Version> store(TableRef table, Row row) {
-        return guard.run(table, view -> live(view).write(row).thenApply(written -> row.version()))
+        boolean[] sent = {false};
+        return guard.run(table, view -> {
+                    LiveSet live = serving(view);
+                    sent[0] = true;
+                    return live.write(row).thenApply(written -> row.version());
+                })
                 .exceptionally(failure -> {
-                    // By now the row may have been stored, so this is no refusal.
+                    // Once the row may have been stored, this is no refusal.
                     Throwable cause = Async.cause(failure);
-                    throw cause instanceof RequestRefused
-                            ? new Unavailable("table " + table + " was deleted during the write")
+                    throw sent[0] && cause instanceof RequestRefused
+                            ? new Unavailable("during the write: " + cause.getMessage())
                             : new CompletionException(cause);
                 });
     }

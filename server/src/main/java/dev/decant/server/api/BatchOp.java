@@ -20,23 +20,29 @@ import org.jspecify.annotations.Nullable;
 
 /** One entry of a batch. An invalid one has only a problem. */
 @NullUnmarked // which parts it has depends on its kind, as Fields.check says
-record BatchOp(Kind kind, TableRef table, Key key, RawJson document, Version version, Problem problem) {
+record BatchOp(
+        Kind kind, TableRef table, Key key, RawJson document, Version version, String reservation, Problem problem) {
     static final int MOST = 1000;
     static final String TOO_MANY = "batch-too-large";
 
+    /** The query's flag by which a client says that it reserves. A release that cannot do that refuses the whole batch. */
+    static final String RESERVED = "reserved";
+
     private static final int LONGEST_NAME_BYTES = 6 * InputValidation.KEY_BYTES + 2;
 
-    private static final List<String> FIELDS = List.of("op", "table", "tableId", "key", "doc", "version");
+    private static final List<String> FIELDS =
+            List.of("op", "table", "tableId", "key", "doc", "version", "reservation");
 
     enum Kind {
         GET,
         PUT,
         DELETE,
-        RESTORE
+        RESTORE,
+        RESERVE
     }
 
     boolean isWrite() {
-        return problem == null && kind != Kind.GET;
+        return problem == null && kind != Kind.GET && kind != Kind.RESERVE;
     }
 
     /** Throws only for what spoils the whole batch. Touches nothing of the loop's, so any thread may call it. */
@@ -65,6 +71,7 @@ record BatchOp(Kind kind, TableRef table, Key key, RawJson document, Version ver
     }
 
     private static List<BatchOp> readOps(ApiCall call, JsonParser json) throws IOException {
+        boolean reserved = InputValidation.flag(call, RESERVED);
         List<BatchOp> ops = new ArrayList<>();
         while (json.nextToken() != JsonToken.END_ARRAY) {
             if (ops.size() == MOST) {
@@ -73,9 +80,9 @@ record BatchOp(Kind kind, TableRef table, Key key, RawJson document, Version ver
             Fields fields = new Fields();
             fields.read(call.body(), json);
             try {
-                ops.add(fields.check(call));
+                ops.add(fields.check(call, reserved));
             } catch (Problem problem) {
-                ops.add(new BatchOp(null, null, null, null, null, problem));
+                ops.add(new BatchOp(null, null, null, null, null, null, problem));
             }
         }
         return ops;
@@ -92,6 +99,7 @@ record BatchOp(Kind kind, TableRef table, Key key, RawJson document, Version ver
         private @Nullable RawJson doc;
         private @Nullable String tableId;
         private @Nullable String version;
+        private @Nullable String reservation;
         private final Set<String> seen = new HashSet<>();
         private boolean hasOtherField;
 
@@ -113,6 +121,7 @@ record BatchOp(Kind kind, TableRef table, Key key, RawJson document, Version ver
                     case "table" -> table = text(body, json);
                     case "key" -> key = text(body, json);
                     case "version" -> version = text(body, json);
+                    case "reservation" -> reservation = text(body, json);
                     case "tableId" -> tableId = text(body, json);
                     default -> doc = json.hasToken(JsonToken.VALUE_NULL) ? null : RawJson.skip(body, json);
                 }
@@ -125,20 +134,26 @@ record BatchOp(Kind kind, TableRef table, Key key, RawJson document, Version ver
             return value.length() > LONGEST_NAME_BYTES ? "" : value.text().orElse("");
         }
 
-        BatchOp check(ApiCall call) {
+        BatchOp check(ApiCall call, boolean reserved) {
             Kind kind =
                     switch (op) {
                         case "get" -> Kind.GET;
                         case "put" -> Kind.PUT;
                         case "delete" -> Kind.DELETE;
                         case "restore" -> Kind.RESTORE;
-                        default -> throw Problem.invalid("invalid-op", "\"op\" must be get, put, delete or restore");
+                        case "reserve" -> Kind.RESERVE;
+                        default ->
+                            throw Problem.invalid("invalid-op", "\"op\" must be get, put, delete, reserve or restore");
                     };
             boolean restores = kind == Kind.RESTORE;
             if (hasOtherField || (doc != null && kind != Kind.PUT && !restores) || (version != null) != restores) {
                 throw Problem.invalid(
                         "invalid-op",
                         "give op, table, key and perhaps tableId, each once; doc too for a put; doc and version for a restore");
+            }
+            if ((reservation != null) != (reserved && (kind == Kind.PUT || kind == Kind.DELETE))) {
+                throw Problem.invalid(
+                        "invalid-op", "with reserved=true give each put and delete a reservation; otherwise give none");
             }
             call.require(restores ? Role.OPERATOR : kind == Kind.GET ? Role.READER : Role.WRITER);
             return new BatchOp(
@@ -149,6 +164,7 @@ record BatchOp(Kind kind, TableRef table, Key key, RawJson document, Version ver
                             ? InputValidation.documentIn(doc)
                             : kind == Kind.PUT ? InputValidation.document(doc) : null,
                     restores ? InputValidation.version(version) : null,
+                    reservation,
                     null);
         }
     }

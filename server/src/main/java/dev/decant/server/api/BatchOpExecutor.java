@@ -12,12 +12,15 @@ import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a batch in rounds. A round's ops are on different keys and start together, so that they share calls and
@@ -46,19 +49,22 @@ final class BatchOpExecutor {
 
     private final ProtocolLoop loop;
     private final Documents documents;
+    private final DocumentWrites writes;
     private final ApiCall call;
     private final List<BatchOp> ops;
     private final long deadline;
     private final DocumentJsonWriter answer = new DocumentJsonWriter().add("{\"results\":[");
     private final CompletableFuture<Reply> reply = new CompletableFuture<>();
     private final List<CompletableFuture<Result>> results = new ArrayList<>();
+    private final Map<Name, Long> reservedMicros = new HashMap<>();
     private int written;
     private int gets = FIRST_GETS;
     private long bytesRead;
 
-    BatchOpExecutor(ProtocolLoop loop, Documents documents, ApiCall call, List<BatchOp> ops) {
+    BatchOpExecutor(ProtocolLoop loop, DocumentWrites writes, ApiCall call, List<BatchOp> ops) {
         this.loop = loop;
-        this.documents = documents;
+        this.documents = writes.documents();
+        this.writes = writes;
         this.call = call;
         this.ops = ops;
         this.deadline = loop.nanos() + LONGEST.toNanos();
@@ -127,10 +133,7 @@ final class BatchOpExecutor {
         return completedFuture(op)
                 .thenCompose(valid -> switch (op.kind()) {
                     case GET -> documents.get(op.table(), op.key()).thenApply(row -> read(row, itsTurn));
-                    case PUT ->
-                        documents
-                                .put(op.table(), op.key(), op.document().bytes())
-                                .thenApply(BatchOpExecutor::stored);
+                    case PUT -> write(op, op.document().bytes());
                     case RESTORE ->
                         documents
                                 .restore(
@@ -139,12 +142,31 @@ final class BatchOpExecutor {
                                         op.version(),
                                         op.document().bytes())
                                 .thenApply(BatchOpExecutor::stored);
-                    case DELETE -> documents.delete(op.table(), op.key()).thenApply(BatchOpExecutor::stored);
+                    case DELETE -> write(op, null);
+                    case RESERVE -> reserve(op);
                 })
                 // A get may have waited in vain behind the others of a round that turned out far too large.
                 .exceptionally(failure -> op.kind() == BatchOp.Kind.GET && !itsTurn && isOverfull()
                         ? READ_AGAIN
                         : failed(call.problemOf(failure)));
+    }
+
+    private CompletableFuture<Result> write(BatchOp op, byte @Nullable [] document) {
+        return writes.write(op.table(), op.key(), document, op.reservation(), call::isConnected)
+                .thenApply(BatchOpExecutor::stored);
+    }
+
+    /** Above the batch's earlier reservations for the key, so that their writes apply in order. */
+    private CompletableFuture<Result> reserve(BatchOp op) {
+        Name name = new Name(op.table().name(), op.key());
+        return documents
+                .reserve(op.table(), op.key(), reservedMicros.getOrDefault(name, 0L))
+                .thenCompose(reservation -> {
+                    reservedMicros.put(name, reservation.version().micros());
+                    return writes.sign(reservation);
+                })
+                .thenApply(text ->
+                        json -> json.add("\"status\":200,\"reservation\":").addText(text));
     }
 
     private Result read(Optional<Row> found, boolean itsTurn) {

@@ -14,14 +14,17 @@ import dev.decant.server.http.Routes;
 import dev.decant.server.json.RawJson;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Gets, puts and deletes of one document. */
-public record DocumentRoutes(Documents documents, BodyParser parser) implements RouteGroup {
+public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyParser parser) implements RouteGroup {
     static final Problem NOT_FOUND = new Problem(404, "document-not-found", "the table has no document with this key");
 
     private static final String PATH = "/v1/tables/{table}/docs/{key+}";
+    private static final String RESERVATION = "reservation";
 
     @Override
     public void addTo(Routes routes) {
@@ -29,12 +32,17 @@ public record DocumentRoutes(Documents documents, BodyParser parser) implements 
                 .withQuery(InputValidation.TABLE_ID)
                 .in(Lane.DOCUMENT);
         routes.put(PATH, Role.WRITER, this::put)
-                .withQuery(InputValidation.TABLE_ID)
+                .withQuery(InputValidation.TABLE_ID, RESERVATION)
                 .actingOnEveryRepeat()
                 .in(Lane.DOCUMENT)
                 .withBodyUpTo(InputValidation.DOCUMENT_BYTES, InputValidation.DOCUMENT_TOO_LARGE);
         routes.delete(PATH, Role.WRITER, this::delete)
+                .withQuery(InputValidation.TABLE_ID, RESERVATION)
+                .actingOnEveryRepeat()
+                .in(Lane.DOCUMENT);
+        routes.post("/v1/tables/{table}/reservations/{key+}", Role.WRITER, this::reserve)
                 .withQuery(InputValidation.TABLE_ID)
+                .withoutBody()
                 .actingOnEveryRepeat()
                 .in(Lane.DOCUMENT);
     }
@@ -62,9 +70,7 @@ public record DocumentRoutes(Documents documents, BodyParser parser) implements 
 
     private CompletableFuture<Reply> put(ApiCall call) {
         Key key = InputValidation.key(call.path("key"));
-        return parser.parse(call.body(), DocumentRoutes::check)
-                .thenCompose(checked -> documents.put(InputValidation.table(call), key, call.body()))
-                .thenApply(DocumentRoutes::written);
+        return parser.parse(call.body(), DocumentRoutes::check).thenCompose(checked -> write(call, key, call.body()));
     }
 
     static RawJson check(byte[] body) {
@@ -73,8 +79,19 @@ public record DocumentRoutes(Documents documents, BodyParser parser) implements 
     }
 
     private CompletableFuture<Reply> delete(ApiCall call) {
+        return write(call, InputValidation.key(call.path("key")), null);
+    }
+
+    private CompletableFuture<Reply> reserve(ApiCall call) {
         return documents
-                .delete(InputValidation.table(call), InputValidation.key(call.path("key")))
+                .reserve(InputValidation.table(call), InputValidation.key(call.path("key")), 0)
+                .thenCompose(writes::sign)
+                .thenApply(text -> Reply.json(200, Map.of(RESERVATION, text)));
+    }
+
+    private CompletableFuture<Reply> write(ApiCall call, Key key, byte @Nullable [] document) {
+        String reservation = call.query(RESERVATION).orElse(null);
+        return writes.write(InputValidation.table(call), key, document, reservation, call::isConnected)
                 .thenApply(DocumentRoutes::written);
     }
 

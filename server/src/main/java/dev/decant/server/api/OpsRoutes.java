@@ -1,6 +1,5 @@
 package dev.decant.server.api;
 
-import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
@@ -11,13 +10,14 @@ import dev.decant.server.http.Routes;
 import java.util.concurrent.CompletableFuture;
 
 /** {@code POST /v1/batch}: many gets, puts and deletes in one request. */
-public record OpsRoutes(ProtocolLoop loop, Documents documents, BodyParser parser, ImportThrottle imports)
+public record OpsRoutes(ProtocolLoop loop, DocumentWrites writes, BodyParser parser, ImportThrottle imports)
         implements RouteGroup {
     private static final int BODY_BYTES = 16 << 20;
 
     @Override
     public void addTo(Routes routes) {
         routes.post("/v1/batch", Role.READER, this::batch)
+                .withQuery(BatchOp.RESERVED)
                 .actingOnEveryRepeat()
                 .in(Lane.MANY_DOCUMENTS)
                 .withBodyUpTo(BODY_BYTES, BatchOp.TOO_MANY)
@@ -28,6 +28,6 @@ public record OpsRoutes(ProtocolLoop loop, Documents documents, BodyParser parse
         return parser.parse(call.body(), body -> BatchOp.parseAll(call))
                 .thenCompose(ops -> imports.admit(
                                 ops.stream().filter(BatchOp::isWrite).count())
-                        .thenCompose(admitted -> new BatchOpExecutor(loop, documents, call, ops).run()));
+                        .thenCompose(admitted -> new BatchOpExecutor(loop, writes, call, ops).run()));
     }
 }

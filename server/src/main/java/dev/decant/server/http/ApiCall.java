@@ -88,6 +88,11 @@ public final class ApiCall {
         }
     }
 
+    /** False once the client is known to have hung up. */
+    public boolean isConnected() {
+        return exchange.isConnected();
+    }
+
     /** Counts bytes that were read for a part of the answer until they are sent. False if there is no room. */
     public boolean tryHold(int bytes) {
         return exchange.share().holdAnswer(bytes);

@@ -312,6 +312,10 @@ final class HttpExchange {
                 .map(raw -> RequestTarget.decode(raw, name));
     }
 
+    boolean isConnected() {
+        return connection.isOpen();
+    }
+
     HttpRequest head() {
         return head;
     }

@@ -65,6 +65,34 @@ public final class Client {
         return write(server, table, write, role -> role.documents().delete(TableRef.named(table), key));
     }
 
+    /**
+     * Writes as Decant's own client does when it fails over. The first try is given up, and arrives whenever its server
+     * gets to it. The answer is the second's.
+     *
+     * @param document null to delete
+     * @param late by how many nanoseconds the first try is held up on its way
+     */
+    public CompletableFuture<Version> writeTwice(
+            SimulatedProcess<ServerRole> first,
+            long late,
+            SimulatedProcess<ServerRole> second,
+            String table,
+            Key key,
+            @Nullable String document) {
+        History history = invariantChecker.history(table);
+        History.Write write =
+                document == null ? history.delete(second.site(), key) : history.put(second.site(), key, document);
+        return second.ask(role -> role.documents().reserve(TableRef.named(table), key, 0))
+                .thenCompose(reservation -> {
+                    Function<ServerRole, CompletableFuture<Version>> store = role -> document == null
+                            ? role.documents().delete(reservation)
+                            : role.documents().put(reservation, document.getBytes(UTF_8));
+                    world.timeline().after(late, () -> first.ask(store));
+                    return new Request(second, table, write.start(), write)
+                            .send(store, (version, incarnation) -> history.acknowledged(write, incarnation, version));
+                });
+    }
+
     public CompletableFuture<Optional<Row>> get(SimulatedProcess<ServerRole> server, String table, Key key) {
         Request get =
                 new Request(server, table, invariantChecker.history(table).start(server.site()), "get " + key.text());

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The commands of a story that clients and operators give. Their answers leave out ids, versions and times. */
 final class Requests {
@@ -55,8 +56,8 @@ final class Requests {
 
     private CompletableFuture<String> send(StoryCommand words, SimulatedProcess<ServerRole> server) {
         return switch (words.verb()) {
-            case "put" -> ok(stage.client().put(server, TABLE, Key.of(words.word(1)), words.word(2)));
-            case "delete" -> ok(stage.client().delete(server, TABLE, Key.of(words.word(1))));
+            case "put" -> ok(write(words, server, words.word(2)));
+            case "delete" -> ok(write(words, server, null));
             case "get" ->
                 stage.client()
                         .get(server, TABLE, Key.of(words.word(1)))
@@ -67,6 +68,21 @@ final class Requests {
             case "status" -> status(server, words.word(1)).thenApply(Requests::describe);
             default -> server.ask(role -> operate(words, role));
         };
+    }
+
+    /** With "first-at SERVER", the client has given up on a try there. */
+    private CompletableFuture<?> write(
+            StoryCommand words, SimulatedProcess<ServerRole> server, @Nullable String document) {
+        Key key = Key.of(words.word(1));
+        if (words.has("first-at")) {
+            SimulatedProcess<ServerRole> first = StoryWorld.matching(
+                            words.after("first-at"), stage.deployment().servers())
+                    .get(0);
+            return stage.client().writeTwice(first, 0, server, TABLE, key, document);
+        }
+        return document == null
+                ? stage.client().delete(server, TABLE, key)
+                : stage.client().put(server, TABLE, key, document);
     }
 
     private CompletableFuture<String> operate(StoryCommand words, ServerRole role) {

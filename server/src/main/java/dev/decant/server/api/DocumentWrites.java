@@ -1,0 +1,136 @@
+package dev.decant.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.documents.Documents;
+import dev.decant.protocol.documents.Documents.Reservation;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Version;
+import dev.decant.server.access.ReservationSecrets;
+import dev.decant.server.http.Problem;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts and deletes, with or without a reservation: a version that a server chose earlier, and that the client sends
+ * with every try. It is signed, so no writer can choose a version, and no clock has a say in whether it is taken.
+ *
+ * <p>A reservation's text is {@code format (1) | incarnation (4) | timestamp (8) | tag (8) | signature (15)} in Base64.
+ */
+public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
+    private static final byte FORMAT = 1;
+    private static final int FIELD_BYTES = 21;
+    private static final int SIGNATURE_BYTES = 15;
+    private static final Pattern FORM = Pattern.compile("[A-Za-z0-9_-]{48}");
+    private static final String HMAC = "HmacSHA256";
+
+    /** What the client is given. */
+    public CompletableFuture<String> sign(Reservation reservation) {
+        ByteBuffer text = ByteBuffer.allocate(FIELD_BYTES + SIGNATURE_BYTES)
+                .put(FORMAT)
+                .putInt(reservation.table().incarnation().orElseThrow())
+                .putLong(reservation.version().micros())
+                .putLong(reservation.version().tag());
+        return secrets.known().thenApply(known -> {
+            text.put(signature(known.get(0), text.array(), reservation.table(), reservation.key()));
+            return Base64.getUrlEncoder().encodeToString(text.array());
+        });
+    }
+
+    /**
+     * @param document null to delete
+     * @param isConnected whether the client still waits for the answer
+     */
+    public CompletableFuture<Version> write(
+            TableRef table,
+            Key key,
+            byte @Nullable [] document,
+            @Nullable String reservation,
+            BooleanSupplier isConnected) {
+        return (reservation == null ? reserveNow(table, key, isConnected) : open(reservation, table, key, document))
+                .thenCompose(it -> document == null ? documents.delete(it) : documents.put(it, document));
+    }
+
+    /**
+     * A client that has hung up may have written again elsewhere, and this version would undo that. The look at the
+     * connection comes after the version is chosen, or the server could stall between the two.
+     */
+    private CompletableFuture<Reservation> reserveNow(TableRef table, Key key, BooleanSupplier isConnected) {
+        return documents.reserve(table, key, 0).thenApply(reservation -> {
+            if (!isConnected.getAsBoolean()) {
+                throw new Unavailable("the client hung up, so its write was dropped");
+            }
+            return reservation;
+        });
+    }
+
+    private CompletableFuture<Reservation> open(String text, TableRef table, Key key, byte @Nullable [] document) {
+        if (!FORM.matcher(text).matches()) {
+            throw notReserved();
+        }
+        byte[] bytes = Base64.getUrlDecoder().decode(text);
+        return secrets.known()
+                .thenCompose(
+                        known -> signer(known, bytes, table, key).isPresent() ? completedFuture(known) : secrets.read())
+                .thenApply(known -> {
+                    byte[] secret = signer(known, bytes, table, key).orElseThrow(DocumentWrites::notReserved);
+                    ByteBuffer fields = ByteBuffer.wrap(bytes);
+                    if (fields.get() != FORMAT) {
+                        throw notReserved();
+                    }
+                    int incarnation = fields.getInt();
+                    if (!table.allows(incarnation)) {
+                        throw table.notFound();
+                    }
+                    // The tag covers the document, so that a reservation that is used for two gives two versions.
+                    byte[] tag = hmac(secret, bytes, document == null ? new byte[0] : document);
+                    return new Reservation(
+                            TableRef.of(table.name(), incarnation),
+                            key,
+                            new Version(fields.getLong(), ByteBuffer.wrap(tag).getLong()));
+                });
+    }
+
+    private static Optional<byte[]> signer(List<byte[]> secrets, byte[] text, TableRef table, Key key) {
+        byte[] given = Arrays.copyOfRange(text, FIELD_BYTES, text.length);
+        return secrets.stream()
+                .filter(secret -> MessageDigest.isEqual(given, signature(secret, text, table, key)))
+                .findFirst();
+    }
+
+    /** No name begins with the byte of the format, so a tag, which clients see, is never part of a signature. */
+    private static byte[] signature(byte[] secret, byte[] text, TableRef table, Key key) {
+        byte[] name = (table.name() + "/" + key.text()).getBytes(UTF_8);
+        return Arrays.copyOf(hmac(secret, name, Arrays.copyOf(text, FIELD_BYTES)), SIGNATURE_BYTES);
+    }
+
+    private static byte[] hmac(byte[] secret, byte[] first, byte[] second) {
+        try {
+            Mac mac = Mac.getInstance(HMAC);
+            mac.init(new SecretKeySpec(secret, HMAC));
+            mac.update(first);
+            return mac.doFinal(second);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static Problem notReserved() {
+        return Problem.invalid(
+                "invalid-reservation", "give a reservation just as a server of this site gave it for this key");
+    }
+}
