@@ -243,6 +243,7 @@ paths:
       parameters:
         - {name: retain, in: query, description: How long its documents can still be exported., schema: {$ref: "#/components/schemas/Duration"}}
         - {name: id, in: query, description: "With it, no other table of that name is touched, however late the call arrives.", schema: {$ref: "#/components/schemas/TableId"}}
+        - {name: Idempotency-Key, in: header, description: "Once this key has deleted a table, a repeat gets `202` and deletes no other. With another `retain` or `id` it gets `409`.", schema: {type: string}}
       responses:
         "202":
           description: The deletion has begun.
@@ -1162,6 +1163,7 @@ components:
         - {const: idempotency-key-reused, title: "409", description: The key came with another request before.}
         - {const: already-cancelled, title: "409", description: "The move has been undone, and the table has been ordered elsewhere since."}
         - {const: move-in-progress, title: "409", description: Another move of the table is not promoted yet.}
+        - {const: too-many-copies, title: "409", description: "The table has 64 copies that are not purged. Wait, or expire earlier moves."}
         - {const: move-superseded, title: "409", description: A later order has taken over.}
         - {const: old-copy-expired, title: "409", description: It is too late to roll back. Start a new move.}
         - {const: cannot-finish, title: "409", description: "No batch is running, or the time asked for needs more than the greatest rate."}

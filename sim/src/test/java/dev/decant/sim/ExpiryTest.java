@@ -1,10 +1,12 @@
 package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
+import dev.decant.operations.tables.TableStatus;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
@@ -34,7 +36,7 @@ class ExpiryTest {
     void theDeletedTablesOfOneNameExpireSideBySide() {
         for (int copy = 0; copy < COPIES; copy++) {
             create();
-            ask(server -> server.tables().delete(TABLE, RETAIN, "test"));
+            ask(server -> server.tables().delete(TABLE, RETAIN, Optional.empty(), "test"));
         }
 
         List<String> steps = stepsAfterTheRetentions();
@@ -46,9 +48,7 @@ class ExpiryTest {
     void oneExpiryTakesEverySparedCopyThoughTheClocksWereSetBack() {
         create();
         for (int copy = 1; copy <= COPIES; copy++) {
-            MoveRequest request = new MoveRequest(
-                    Optional.empty(), Optional.of(1 << copy), Order.Terms.retaining(RETAIN), Optional.empty());
-            ask(server -> server.moves().start(TABLE, request, "test"));
+            moveTo(1 << copy, RETAIN);
         }
         deployment
                 .movers()
@@ -59,6 +59,36 @@ class ExpiryTest {
 
         world.runFor(RETAIN.multipliedBy(2));
         assertThat(expiries).hasSize(1);
+    }
+
+    @Test
+    void aTableHasOnlySoManyCopies() {
+        create();
+        int most = Limits.STANDARD.copiesPerTable();
+        for (int move = 1; move < most; move++) {
+            moveTo(2 << move % 2, Duration.ofDays(1));
+        }
+        assertThatThrownBy(() -> moveTo(8, Duration.ZERO)).hasMessageContaining("has " + most + " copies");
+    }
+
+    @Test
+    void aTableThatAlwaysRetainsACopyKeepsFewCopiesAndFacts() {
+        create();
+        for (int move = 1; move <= 100; move++) {
+            moveTo(2 << move % 2, Duration.ofSeconds(40));
+        }
+        TableStatus table = world.await(
+                deployment.servers().get(0).ask(server -> server.tables().describe("t")));
+        assertThat(table.storages()).hasSizeBetween(2, 5);
+        List<String> pruned = detailsOf(Event.FACTS_PRUNED);
+        moveTo(8, Duration.ofSeconds(40));
+        assertThat(pruned).singleElement().asString().matches("[1-3] orders");
+    }
+
+    private void moveTo(int shards, Duration retain) {
+        MoveRequest request =
+                new MoveRequest(Optional.empty(), Optional.of(shards), Order.Terms.retaining(retain), Optional.empty());
+        ask(server -> server.moves().start(TABLE, request, "test"));
     }
 
     private void create() {

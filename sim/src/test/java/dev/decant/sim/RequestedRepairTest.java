@@ -71,7 +71,7 @@ class RequestedRepairTest {
     @Test
     void itMendsATableThatIsDeletedAndRetained() {
         plant(1);
-        ask(server -> server.tables().delete(TableRef.named("t"), Duration.ofDays(1), "test"));
+        ask(server -> server.tables().delete(TableRef.named("t"), Duration.ofDays(1), Optional.empty(), "test"));
         world.runFor(Duration.ofSeconds(10));
         world.store().ring("hot").wipe(EAST);
 

@@ -2,6 +2,7 @@ package dev.decant.mover.catalog;
 
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
@@ -58,10 +59,13 @@ public final class CatalogIndexes {
         CompletableFuture<Void> unlisted = finished.top().order().isDeletion()
                 ? metadata.erase(DIRECTORY, table, table, finished.number())
                 : Async.done();
-        List<String> keys =
-                finished.orders().stream().map(it -> keyOf(table, it.order())).toList();
-        return unlisted.thenCompose(
-                erased -> Async.forEach(keys, keys.size(), key -> metadata.erase(OPEN_ORDERS, key, key, Fact.STAMP)));
+        return unlisted.thenCompose(erased -> close(table, finished.orders()));
+    }
+
+    /** Takes orders that will never be driven again off the index of open orders. */
+    CompletableFuture<Void> close(String table, List<OrderState> orders) {
+        List<String> keys = orders.stream().map(it -> keyOf(table, it.order())).toList();
+        return Async.forEach(keys, keys.size(), key -> metadata.erase(OPEN_ORDERS, key, key, Fact.STAMP));
     }
 
     /** Where the open orders begin that were given at this time or later, each by its writer's clock. */

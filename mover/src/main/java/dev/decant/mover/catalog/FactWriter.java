@@ -9,11 +9,14 @@ import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.support.Async;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Writes facts so that movers will find them, and files them away when they no longer matter. */
 public final class FactWriter implements FactRecorder {
@@ -36,14 +39,24 @@ public final class FactWriter implements FactRecorder {
         this.events = events;
     }
 
-    /** The index comes first: were this process to die in between, nobody would know to drive the order. */
     @Override
     public CompletableFuture<Void> place(String table, Fact.Reached first) {
+        return place(table, first, List.of());
+    }
+
+    /**
+     * The index comes first: were this process to die in between, nobody would know to drive the order.
+     *
+     * @param beside earlier facts that every site should get in the same write
+     */
+    public CompletableFuture<Void> place(String table, Fact.Reached first, List<? extends Fact> beside) {
+        List<Fact> facts =
+                Stream.<Fact>concat(beside.stream(), Stream.of(first)).toList();
         Order order = first.order();
         CompletableFuture<Void> indexed =
                 Safeguard.INDEX_BEFORE_ORDER.holds() ? indexes.enter(table, order) : indexes.list(table, order);
         // Told only once it can be read: a mover that looked in vain for a new order would not look again.
-        return indexed.thenCompose(entered -> catalog.record(table, List.of(first)))
+        return indexed.thenCompose(entered -> catalog.record(table, facts))
                 .thenRun(() -> notifications.tell(table))
                 .thenRun(() -> events.record(
                         Event.ORDERED,
@@ -75,31 +88,48 @@ public final class FactWriter implements FactRecorder {
         return recorded;
     }
 
-    /** Files and forgets the orders below a finished one, and earlier incarnations too unless one is still being deleted. */
+    /**
+     * Files and forgets what a finished order has made obsolete, and earlier incarnations too once all are purged.
+     *
+     * @param facts what any site knows
+     */
     public CompletableFuture<Void> prune(TableFacts facts, Order finished, List<String> sites) {
         OrderRank rank = finished.rank();
-        // Only a purge answers for what lies below it. A creation ends without one.
-        if (facts.orders().noneMatch(it -> it.rank().equals(rank) && it.isPurgedIn(sites))) {
+        // If an order has followed, it will do the pruning.
+        Optional<TableIncarnation> own = facts.incarnationOf(rank)
+                .filter(it -> it.top().rank().equals(rank) && it.top().isPurgedIn(sites));
+        if (own.isEmpty()) {
             return Async.done();
         }
-        // An expiry leaves the move that it follows, which is still the table's latest.
-        OrderRank kept = finished.kind() == Order.Kind.EXPIRY ? rank.firstAttempt() : rank;
-        boolean earlierIncarnationsEnded = facts.incarnations().stream()
-                .noneMatch(incarnation -> incarnation.number() < rank.incarnation()
-                        && incarnation.isDeleted()
-                        && !incarnation.top().isPurgedIn(sites));
-        int fromIncarnation = earlierIncarnationsEnded ? 0 : rank.incarnation();
-        List<OrderState> older = facts.orders()
-                .filter(it -> kept.isAbove(it.rank()) && it.rank().incarnation() >= fromIncarnation)
+        return own.get()
+                .prunableBelow(sites)
+                .map(kept -> file(facts, own.get().below(kept).stream(), sites)
+                        .thenCompose(filed -> catalog.prune(facts.table(), kept)))
+                .orElse(Async.done())
+                .thenCompose(pruned -> forgetBefore(rank.incarnation(), facts, sites));
+    }
+
+    private CompletableFuture<Void> forgetBefore(int incarnation, TableFacts facts, List<String> sites) {
+        List<TableIncarnation> earlier = facts.incarnations().stream()
+                .filter(it -> it.number() < incarnation)
                 .toList();
-        if (older.isEmpty()) {
-            return Async.done();
-        }
-        return history.file(facts.table(), older)
+        return !earlier.isEmpty()
+                        && earlier.stream()
+                                .allMatch(it -> it.isDeleted() && it.top().isPurgedIn(sites))
+                ? file(facts, earlier.stream(), sites).thenCompose(filed -> catalog.forget(facts.table(), incarnation))
+                : Async.done();
+    }
+
+    private CompletableFuture<Void> file(TableFacts facts, Stream<TableIncarnation> past, List<String> sites) {
+        String table = facts.table();
+        List<OrderState> orders = past.flatMap(it -> it.orders().stream())
+                .map(it -> facts.asShown(it, sites))
+                .toList();
+        return history.file(table, orders)
                 // A site that got the erasure and not the files would take a repeated request for a new one.
-                .thenCompose(filed -> history.settle(facts.table(), older))
-                .thenCompose(settled -> catalog.prune(facts.table(), fromIncarnation, kept))
-                .thenRun(() -> events.record(Event.FACTS_PRUNED, facts.table(), older.size() + " orders"));
+                .thenCompose(filed -> history.settle(table, orders))
+                .thenCompose(settled -> indexes.close(table, orders))
+                .thenRun(() -> events.record(Event.FACTS_PRUNED, table, orders.size() + " orders"));
     }
 
     /** A write to another site may be lost for good, with the node that held its hint. */

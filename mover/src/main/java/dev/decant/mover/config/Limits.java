@@ -134,6 +134,16 @@ public interface Limits extends ProtocolLimits {
         return Duration.ofSeconds(60);
     }
 
+    /** How long a deleted table is kept if its deletion, and so its {@code retain}, was lost with a site. */
+    default Duration lostDeletionRetain() {
+        return Duration.ofDays(30);
+    }
+
+    /** The copies of one table that are not purged yet. Each order lists those that it spares, so facts grow with the square. */
+    default int copiesPerTable() {
+        return 64;
+    }
+
     default Duration secondPurgeAfter() {
         return Duration.ofMinutes(10);
     }

@@ -5,6 +5,7 @@ import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.pacing.BackgroundControl;
+import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.OrderState;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -64,12 +66,18 @@ public final class MoveReconciler {
     }
 
     CompletableFuture<Optional<Duration>> take(TableJob job, AdmissionQueue admission, BooleanSupplier owned) {
+        // Asked before the load: a task that ends during it has not added its facts to what that shows.
+        Set<OrderRank> aside = job.ordersAside();
         return catalogAccess.catalog().load(job.table()).thenCompose(facts -> {
             countRoom(facts, admission);
-            List<MoveTask> tasks = plan(job, facts);
-            return !tasks.isEmpty() && tasks.get(0).action() instanceof NextAction.Admit
-                    ? admit(job, tasks, owned, admission)
-                    : act(job, facts, tasks, owned);
+            List<MoveTask> tasks = plan(job, facts).stream()
+                    .filter(task -> !aside.contains(task.order().rank()))
+                    .toList();
+            CompletableFuture<Optional<Duration>> rest =
+                    !tasks.isEmpty() && tasks.get(0).action() instanceof NextAction.Admit
+                            ? admit(job, tasks, owned, admission)
+                            : act(job, facts, tasks, owned);
+            return aside.isEmpty() ? rest : rest.thenApply(it -> it.or(() -> Optional.of(limits.slowPoll())));
         });
     }
 
@@ -114,6 +122,12 @@ public final class MoveReconciler {
         if (task.action() instanceof NextAction.Reach reach) {
             return steps.reach(task, reach.step());
         }
+        if (task.action() instanceof NextAction.Prune) {
+            return prune(task);
+        }
+        if (task.action() instanceof NextAction.RecoverDeletion) {
+            return recoverDeletion(task);
+        }
         if (task.action() instanceof NextAction.EndRetention ended) {
             return steps.endRetention(task, ended.ranks());
         }
@@ -156,8 +170,10 @@ public final class MoveReconciler {
 
     /** What each incarnation of the table needs, the most pressing first. */
     private List<MoveTask> plan(TableJob job, TableFacts facts) {
-        return facts.driven().stream()
-                .map(incarnation -> new MoveTask(facts, incarnation, next(job, incarnation)))
+        return Stream.concat(
+                        facts.driven().stream().map(it -> new MoveTask(facts, it, next(job, it))),
+                        facts.lackingDeletion().stream()
+                                .map(it -> new MoveTask(facts, it, new NextAction.RecoverDeletion())))
                 .filter(task -> !(task.action() instanceof NextAction.Finished))
                 .filter(task -> !(task.action() instanceof NextAction.Close)
                         || job.mayClose()
@@ -235,11 +251,32 @@ public final class MoveReconciler {
 
     /** The last confirmations may not have reached every site, and nobody would send them once the order is closed. */
     private CompletableFuture<Void> close(MoveTask task) {
+        return prune(task).thenCompose(pruned -> catalogAccess.indexes().leave(task.table(), task.incarnation()));
+    }
+
+    private CompletableFuture<Void> prune(MoveTask task) {
         return catalogAccess
                 .catalog()
                 .settle(task.table())
-                .thenCompose(facts -> catalogAccess.factWriter().prune(facts, task.order(), settings.sites()))
-                .thenCompose(pruned -> catalogAccess.indexes().leave(task.table(), task.incarnation()));
+                .thenCompose(facts -> catalogAccess.factWriter().prune(facts, task.order(), settings.sites()));
+    }
+
+    /** A creation is written only on top of the deletion before it. If no site has that, it was lost with its own. */
+    private CompletableFuture<Void> recoverDeletion(MoveTask task) {
+        int number = task.incarnation().number();
+        return catalogAccess.catalog().settle(task.table()).thenCompose(facts -> {
+            if (facts.lackingDeletion().stream().noneMatch(it -> it.number() == number)) {
+                return Async.done();
+            }
+            Order deletion = new Order(
+                    OrderRank.ofLostDeletion(number, loop),
+                    Order.Kind.DELETION,
+                    task.incarnation().primary(),
+                    Optional.empty(),
+                    Order.Terms.retaining(limits.lostDeletionRetain()),
+                    new Order.Origin(settings.site(), settings.name(), loop.wallMicros(), ""));
+            return catalogAccess.factWriter().place(task.table(), new Fact.Reached(deletion, Step.PROMOTED));
+        });
     }
 
     private Duration await(TableJob job, MoveTask task) {

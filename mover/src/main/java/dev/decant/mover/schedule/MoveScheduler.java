@@ -66,7 +66,7 @@ public final class MoveScheduler {
     void wake(String table) {
         TableJob job = jobs.get(table);
         if (job == null && owns(table)) {
-            job = new TableJob(ports.loop(), limits, table);
+            job = new TableJob(ports.loop(), limits, table, () -> wake(table));
             jobs.put(table, job);
             schedule(job);
         } else if (job != null) {

@@ -2,6 +2,7 @@ package dev.decant.mover.schedule;
 
 import dev.decant.mover.catalog.BatchingDelay;
 import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.move.ViewChangeAnnouncer;
@@ -40,17 +41,28 @@ public final class StepWatchdog {
         this.notes = notes;
     }
 
-    /** Says whether the task ended well or was given up, as opposed to failing. */
+    /** Says whether the task ended well, was given up or goes on aside, as opposed to failing. */
     CompletableFuture<Boolean> watch(TableJob job, MoveTask task, BooleanSupplier owned, CompletableFuture<Void> work) {
+        Watch watch = new Watch(job, task, owned, work);
         // Any task takes a few batched calls, and is not worth watching for that.
-        new Watch(job, task, owned, work).checkAfter(CHECK_INTERVAL.plus(batchingDelay.step()));
-        return work.handle((done, failure) -> {
+        watch.checkAfter(CHECK_INTERVAL.plus(batchingDelay.step()));
+        work.whenComplete((done, failure) -> {
             boolean failed = failure != null && task.isWanted();
             if (failed) {
                 report(task, Async.cause(failure));
             }
-            return !failed;
+            if (!watch.turn.complete(!failed)) {
+                job.takeBack(task);
+            }
         });
+        return watch.turn;
+    }
+
+    /** A purge may wait for a hold or a dead ring, and no other step of the table's name depends on it. */
+    private static boolean mayGoOnAside(MoveTask task) {
+        return task.step() == Step.PURGED
+                || task.incarnation().isDeleted()
+                || !task.facts().isDriven(task.order().rank());
     }
 
     private void report(MoveTask task, Throwable failure) {
@@ -66,6 +78,7 @@ public final class StepWatchdog {
         final MoveTask task;
         final BooleanSupplier owned;
         final CompletableFuture<Void> work;
+        final CompletableFuture<Boolean> turn = new CompletableFuture<>();
         int checks;
         String noted = "";
 
@@ -91,9 +104,13 @@ public final class StepWatchdog {
                 noted = obstacle;
                 notes.post(task, obstacle);
             }
+            if (mayGoOnAside(task) && !turn.isDone()) {
+                job.setAside(task);
+                turn.complete(true);
+            }
             if (!owned.getAsBoolean()) {
                 task.abandon();
-            } else if (job.takeWakeUp() || thorough) {
+            } else if ((!turn.isDone() && job.takeWakeUp()) || thorough) {
                 catalog.load(task.table()).thenAccept(this::reconsider);
             }
         }

@@ -2,17 +2,21 @@ package dev.decant.mover.schedule;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.port.ProtocolLoop;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** What a mover remembers about a table between two tasks. Forgetting it only costs time. */
 final class TableJob {
     private final ProtocolLoop loop;
     private final Limits limits;
     private final String table;
+    private final Runnable lookAgain;
 
     private String indexKey = "";
     private boolean mayClose;
@@ -24,7 +28,11 @@ final class TableJob {
     private long sentAt;
     private final Map<OrderRank, Long> retainedSince = new HashMap<>();
 
-    TableJob(ProtocolLoop loop, Limits limits, String table) {
+    private final Set<OrderRank> aside = new TreeSet<>();
+
+    /** @param lookAgain has the table looked at soon */
+    TableJob(ProtocolLoop loop, Limits limits, String table, Runnable lookAgain) {
+        this.lookAgain = lookAgain;
         this.loop = loop;
         this.limits = limits;
         this.table = table;
@@ -43,6 +51,22 @@ final class TableJob {
         boolean was = woken;
         woken = false;
         return was;
+    }
+
+    /** The task goes on, while the job does other work for the table's name. */
+    void setAside(MoveTask task) {
+        aside.add(task.order().rank());
+    }
+
+    /** The task has ended. */
+    void takeBack(MoveTask task) {
+        aside.remove(task.order().rank());
+        lookAgain.run();
+    }
+
+    /** The orders that a task which was set aside still works on. */
+    Set<OrderRank> ordersAside() {
+        return new TreeSet<>(aside);
     }
 
     /** Notes an entry of the index of open orders, and says whether it is a new one. */

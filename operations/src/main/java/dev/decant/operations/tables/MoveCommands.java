@@ -108,14 +108,19 @@ public final class MoveCommands {
     /** A repeat that comes late must not undo a move that was ordered after the first cancel. */
     private static boolean mayBeLateRepeat(
             TableIncarnation incarnation, OrderState move, Storage back, boolean onlyOnce) {
+        // A cancel of a cancel asks for nothing, as the table was there already. It must not come to mean something.
+        if (move.order().targets(back)) {
+            return true;
+        }
         boolean movedSince = false;
         for (OrderState later : incarnation.orders()) {
             if (later.rank().isAbove(move.rank()) && later.order().targets(back)) {
                 return onlyOnce || movedSince;
             }
-            movedSince |= later.order().kind() == Order.Kind.MOVE;
+            movedSince |= later.rank().isAbove(move.rank()) && later.order().kind() == Order.Kind.MOVE;
         }
-        return false;
+        // It did ask for nothing once, if the promotion that it raced has surfaced since.
+        return movedSince && move.order().kind() == Order.Kind.CANCEL;
     }
 
     /** Lets a held move go on, now or when it becomes consistent. */
@@ -180,6 +185,13 @@ public final class MoveCommands {
                     "table %s is on %s/%d already; give another placement or shard count"
                             .formatted(table, placement, shards));
         }
+        int copies = incarnation.storages(settings.sites()).size();
+        if (copies >= settings.limits().copiesPerTable()) {
+            throw conflict(
+                    "too-many-copies",
+                    "table %s has %d copies that are not purged yet; wait, or expire some of its earlier moves"
+                            .formatted(table, copies));
+        }
         OrderRank rank = incarnation.top().rank().next(ports.loop());
         Optional<Storage> target = Optional.of(rank.newStorage(placement, shards));
         return new Order(
@@ -216,10 +228,10 @@ public final class MoveCommands {
         return commandQueue.change(
                 table,
                 known -> withMove(known, id, (facts, move) -> {
-                    if (!facts.isDriven(move.rank()) && !evenIfSuperseded.test(facts, move)) {
+                    if (!facts.isLatest(move.rank(), settings.sites()) && !evenIfSuperseded.test(facts, move)) {
                         throw conflict("move-superseded", "a later order has taken over from move " + id);
                     }
-                    return change.apply(move)
+                    return change.apply(facts.asShown(move, settings.sites()))
                             .map(fact -> commandQueue
                                     .record(facts, fact)
                                     .thenApply(after -> plainStatus(after, move.rank())))

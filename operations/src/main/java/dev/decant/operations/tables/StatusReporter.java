@@ -51,8 +51,9 @@ final class StatusReporter {
     }
 
     /** The movers' notes and checkpoints only add detail, so a status does without them if it must. */
-    CompletableFuture<MoveStatus> ofMove(TableFacts facts, OrderState move) {
-        boolean active = facts.isDriven(move.rank()) && !move.isPurgedIn(settings.sites());
+    CompletableFuture<MoveStatus> ofMove(TableFacts facts, OrderState order) {
+        OrderState move = facts.asShown(order, settings.sites());
+        boolean active = facts.isLatest(move.rank(), settings.sites()) && !move.isPurgedIn(settings.sites());
         CompletableFuture<List<String>> noted = active
                 ? notes.about(move).exceptionally(failure -> List.of())
                 : CompletableFuture.completedFuture(List.of());
@@ -66,12 +67,12 @@ final class StatusReporter {
 
     /** From the facts alone. */
     MoveStatus brief(TableFacts facts, OrderState move) {
-        return ofMove(facts, move, List.of(), List.of());
+        return ofMove(facts, facts.asShown(move, settings.sites()), List.of(), List.of());
     }
 
     private MoveStatus ofMove(TableFacts facts, OrderState move, List<String> obstacles, List<Checkpoint> slices) {
         boolean purged = move.isPurgedIn(settings.sites());
-        boolean driven = facts.isDriven(move.rank());
+        boolean driven = facts.isLatest(move.rank(), settings.sites());
         Storage from = from(facts, move).orElseThrow();
         return new MoveStatus(
                 facts.table(),
@@ -82,7 +83,7 @@ final class StatusReporter {
                 driven && !purged && move.isPaused(),
                 isUndoable(facts, move, from),
                 driven && !purged
-                        ? waitingFor(facts.incarnationOf(move.rank()).orElseThrow(), obstacles)
+                        ? waitingFor(facts.incarnationOf(move.rank()).orElseThrow(), move, obstacles)
                         : Optional.empty(),
                 progress(move, slices),
                 move.confirmations());
@@ -103,10 +104,11 @@ final class StatusReporter {
                 .isPresent();
     }
 
-    private Optional<String> waitingFor(TableIncarnation incarnation, List<String> obstacles) {
+    private Optional<String> waitingFor(TableIncarnation incarnation, OrderState move, List<String> obstacles) {
         OrderState top = incarnation.top();
-        NextAction action =
-                MoveStateMachine.of(settings).next(incarnation, ports.loop().wallMicros());
+        MoveStateMachine machine = MoveStateMachine.of(settings);
+        long now = ports.loop().wallMicros();
+        NextAction action = machine.retentionOf(move, now).orElseGet(() -> machine.next(incarnation, now));
         if (action instanceof NextAction.AwaitResume) {
             return Optional.of("an operator to resume it");
         }

@@ -17,6 +17,7 @@ import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -77,7 +78,16 @@ public final class TableCommandQueue {
 
     CompletableFuture<TableFacts> place(TableFacts facts, Order order, Step first) {
         Fact.Reached fact = new Fact.Reached(order, first);
-        return catalogAccess.factWriter().place(facts.table(), fact).thenApply(placed -> noticed(facts.with(fact)));
+        // A site that got a creation without the deletion before it would not know how long to retain that table.
+        List<Fact.Reached> deletions = facts.incarnations().stream()
+                .limit(1)
+                .filter(TableIncarnation::isDeleted)
+                .map(it -> new Fact.Reached(it.top().order(), it.top().step()))
+                .toList();
+        return catalogAccess
+                .factWriter()
+                .place(facts.table(), fact, deletions)
+                .thenApply(placed -> noticed(facts.with(fact)));
     }
 
     CompletableFuture<TableFacts> record(TableFacts facts, Fact fact) {

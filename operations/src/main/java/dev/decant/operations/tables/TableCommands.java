@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Creates, shows and deletes tables. {@code by} names the operator, for the record. */
 public final class TableCommands {
@@ -78,22 +79,21 @@ public final class TableCommands {
         });
     }
 
-    /** Final for this incarnation of the name. Its storages are kept for {@code retain}, and can be read until then. */
-    public CompletableFuture<Void> delete(TableRef table, Duration retain, String by) {
-        return commandQueue.change(table.name(), facts -> {
-            TableIncarnation incarnation = table.in(facts).orElseThrow(table::notFound);
-            OrderRank rank = Safeguard.DELETION_OUTRANKS.holds()
-                    ? OrderRank.of(incarnation.number(), OrderRank.FINAL, OrderRank.newId(ports.loop()))
-                    : incarnation.top().rank().next(ports.loop());
-            Order order = new Order(
-                    rank,
-                    Order.Kind.DELETION,
-                    incarnation.primary(),
-                    Optional.empty(),
-                    Order.Terms.retaining(retain),
-                    commandQueue.origin(by, ""));
-            return commandQueue.place(facts, order, Step.PROMOTED).thenApply(placed -> null);
-        });
+    /**
+     * Final for this incarnation of the name. Its storages are kept for {@code retain}, and can be read until then. With
+     * an idempotency key, a repeat deletes no later table of the name.
+     */
+    public CompletableFuture<Void> delete(TableRef table, Duration retain, Optional<String> idempotencyKey, String by) {
+        String key = TableCommandQueue.digest("deletion", idempotencyKey);
+        Predicate<Order> isSame = order -> order.terms().retain().equals(retain)
+                && table.allows(order.rank().incarnation());
+        return commandQueue.change(
+                table.name(),
+                facts -> commandQueue
+                        .findRepeated(facts, key, isSame)
+                        .thenCompose(earlier -> earlier.isPresent()
+                                ? Async.done()
+                                : end(facts, table, retain, commandQueue.origin(by, key))));
     }
 
     /** The deleted tables of this name that can still be read, the latest first. */
@@ -124,6 +124,21 @@ public final class TableCommands {
                 .place(facts, order, first)
                 .thenCompose(statuses::ofTable)
                 .thenApply(it -> new Created(it, true));
+    }
+
+    private CompletableFuture<Void> end(TableFacts facts, TableRef table, Duration retain, Order.Origin origin) {
+        TableIncarnation incarnation = table.in(facts).orElseThrow(table::notFound);
+        OrderRank rank = Safeguard.DELETION_OUTRANKS.holds()
+                ? OrderRank.of(incarnation.number(), OrderRank.FINAL, OrderRank.newId(ports.loop()))
+                : incarnation.top().rank().next(ports.loop());
+        Order order = new Order(
+                rank,
+                Order.Kind.DELETION,
+                incarnation.primary(),
+                Optional.empty(),
+                Order.Terms.retaining(retain),
+                origin);
+        return commandQueue.place(facts, order, Step.PROMOTED).thenApply(placed -> null);
     }
 
     private CompletableFuture<Created> repeated(TableFacts facts, OrderState creation) {

@@ -64,10 +64,21 @@ public final class Catalog {
         return calls.pass(() -> ports.metadata().write(partitionOf(table), rows));
     }
 
-    /** Forgets the orders from the start of an incarnation up to this rank, exclusive. Should any come back, it outranks them. */
-    public CompletableFuture<Void> prune(String table, int fromIncarnation, OrderRank below) {
-        return calls.pass(() -> ports.metadata()
-                .erase(partitionOf(table), OrderRank.incarnationKey(fromIncarnation), below.key(), Fact.STAMP));
+    /** Erases the orders of an incarnation below this rank. Should any come back, it outranks them. */
+    public CompletableFuture<Void> prune(String table, OrderRank below) {
+        return erase(table, OrderRank.incarnationKey(below.incarnation()), below.key());
+    }
+
+    /** Erases the incarnations before this one, all of which must be purged in every site. */
+    public CompletableFuture<Void> forget(String table, int before) {
+        return record(table, List.of(new Fact.Forgotten(before)))
+                // Every site first: to one that got only the erasure, facts that come back would be a retained table.
+                .thenCompose(recorded -> settle(table))
+                .thenCompose(settled -> erase(table, OrderRank.incarnationKey(1), OrderRank.incarnationKey(before)));
+    }
+
+    private CompletableFuture<Void> erase(String table, String first, String last) {
+        return calls.pass(() -> ports.metadata().erase(partitionOf(table), first, last, Fact.STAMP));
     }
 
     private CompletableFuture<TableFacts> read(String table, MetadataReads.Pages pages) {

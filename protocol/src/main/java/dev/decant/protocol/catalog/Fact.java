@@ -80,6 +80,28 @@ public sealed interface Fact {
         }
     }
 
+    /**
+     * Every table that had this name before that incarnation is purged in every site. Their pruned facts may come back,
+     * and no order of a later table outranks them.
+     *
+     * <p>It is the one fact of no order. Its row is a waiver of the lowest rank, which Decant 0.2.0 reads and ignores,
+     * and its stamp is the incarnation: so the latest replaces the others, and no prune erases it.
+     */
+    record Forgotten(int before) implements Fact {
+        private static final OrderRank NO_ORDER = new OrderRank("0".repeat(OrderRank.KEY_LENGTH));
+
+        @Override
+        public OrderRank rank() {
+            return NO_ORDER;
+        }
+
+        @Override
+        public MetadataRow toRow() {
+            MetadataRow waiver = new Waived(NO_ORDER).toRow();
+            return new MetadataRow(waiver.key(), before, waiver.value());
+        }
+    }
+
     private static MetadataRow line(OrderRank rank, String detail, RecordCodec.Out value) {
         return new MetadataRow(rank.key() + detail, STAMP, value.seal());
     }
@@ -102,7 +124,7 @@ public sealed interface Fact {
                             CopyTotals.read(in));
                 case 'e' -> new Elapsed(rank, detail);
                 case 'r' -> new Released(rank);
-                case 'w' -> new Waived(rank);
+                case 'w' -> rank.equals(Forgotten.NO_ORDER) ? new Forgotten((int) row.stamp()) : new Waived(rank);
                 case 't' -> new Toggled(rank, HexFormat.fromHexDigits(detail));
                 default -> throw new IllegalArgumentException("no kind of fact has the code " + kind);
             };

@@ -34,8 +34,11 @@ public record OrderRank(String key) implements Comparable<OrderRank> {
 
     /** 44 bits of milliseconds and 52 random bits. The time only makes the later of two racing orders likely to win. */
     public static String newId(ProtocolLoop loop) {
-        return HEX.toHexDigits(loop.wallMicros() / 1000, 11)
-                + HEX.toHexDigits(loop.random().nextLong(), 13);
+        return idAt(loop.wallMicros() / 1000, loop);
+    }
+
+    private static String idAt(long millis, ProtocolLoop loop) {
+        return HEX.toHexDigits(millis, 11) + HEX.toHexDigits(loop.random().nextLong(), 13);
     }
 
     /** Whether an id that a user gave could be one of ours. */
@@ -48,6 +51,11 @@ public record OrderRank(String key) implements Comparable<OrderRank> {
     /** Sorts below every rank of that incarnation, and above those of earlier incarnations. */
     public static String incarnationKey(int incarnation) {
         return HEX.toHexDigits(incarnation);
+    }
+
+    /** For a deletion that stands in for a lost one. It ranks below the real one, should that surface. */
+    public static OrderRank ofLostDeletion(int incarnation, ProtocolLoop loop) {
+        return of(incarnation, FINAL, idAt(0, loop));
     }
 
     /** For an order whose writer knows of none higher than this. */

@@ -1,5 +1,6 @@
 package dev.decant.protocol.catalog;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +17,17 @@ public record OrderState(Order order, Step step, List<Fact> facts) {
             }
         }
         return Optional.ofNullable(furthest).map(reached -> new OrderState(reached.order(), reached.step(), facts));
+    }
+
+    /** This order, with the step and the confirmations of an expiry in place of its own last ones. Only to be shown. */
+    OrderState endedBy(OrderState expiry) {
+        List<Fact> merged = new ArrayList<>(facts);
+        merged.removeIf(fact -> fact instanceof Fact.Confirmed it && it.step().isAtLeast(Step.EXPIRED));
+        merged.add(new Fact.Reached(order, expiry.step));
+        for (Fact.Confirmed it : expiry.confirmations()) {
+            merged.add(new Fact.Confirmed(rank(), it.step(), it.site(), it.micros(), it.primary(), it.tally()));
+        }
+        return new OrderState(order, expiry.step, merged);
     }
 
     public OrderRank rank() {

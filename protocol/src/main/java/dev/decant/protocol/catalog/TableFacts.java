@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -17,10 +18,12 @@ import java.util.stream.Stream;
 public record TableFacts(String table, List<TableIncarnation> incarnations) {
     public static TableFacts of(String table, Collection<? extends Fact> facts) {
         Map<OrderRank, List<Fact>> byRank = new TreeMap<>(Comparator.reverseOrder());
+        int first = 0;
         for (Fact fact : facts) {
+            first = fact instanceof Fact.Forgotten forgotten ? Math.max(first, forgotten.before()) : first;
             byRank.computeIfAbsent(fact.rank(), rank -> new ArrayList<>()).add(fact);
         }
-        Map<Integer, List<OrderState>> byIncarnation = new TreeMap<>(Comparator.reverseOrder());
+        NavigableMap<Integer, List<OrderState>> byIncarnation = new TreeMap<>(Comparator.reverseOrder());
         for (List<Fact> ofOneOrder : byRank.values()) {
             OrderState.of(ofOneOrder)
                     .ifPresent(orderState -> byIncarnation
@@ -29,7 +32,9 @@ public record TableFacts(String table, List<TableIncarnation> incarnations) {
         }
         return new TableFacts(
                 table,
-                byIncarnation.values().stream().map(TableIncarnation::new).toList());
+                byIncarnation.headMap(first, true).values().stream()
+                        .map(TableIncarnation::new)
+                        .toList());
     }
 
     public TableFacts with(Fact fact) {
@@ -73,9 +78,23 @@ public record TableFacts(String table, List<TableIncarnation> incarnations) {
                 .toList();
     }
 
+    /** The earlier incarnations whose deletion is not known here. It is on its way, or was lost with its site. */
+    public List<TableIncarnation> lackingDeletion() {
+        return incarnations.stream().skip(1).filter(it -> !it.isDeleted()).toList();
+    }
+
     public boolean isDriven(OrderRank rank) {
         return driven().stream()
                 .anyMatch(incarnation -> incarnation.top().rank().equals(rank));
+    }
+
+    /** Whether no later order has taken over from this one, as far as operators can see. */
+    public boolean isLatest(OrderRank rank, List<String> sites) {
+        return driven().stream().anyMatch(it -> it.latestMove(sites).rank().equals(rank));
+    }
+
+    public OrderState asShown(OrderState move, List<String> sites) {
+        return incarnationOf(move.rank()).map(it -> it.asShown(move, sites)).orElse(move);
     }
 
     public TableView view() {

@@ -71,6 +71,36 @@ class MergeTest {
     }
 
     @Test
+    void aReplacementThatSurfacesAfterItsRollbackWasPromotedIsVoid() {
+        Order rollback = backTo(created, 3, 2);
+        Order replacement = new Order(
+                rollback.rank().justAbove(1),
+                Order.Kind.REPLACEMENT,
+                first.target(),
+                first.target(),
+                first.terms(),
+                first.origin());
+        TableFacts facts =
+                facts(exists, reached(first, EXPIRED), reached(rollback, CREATED), reached(replacement, CREATED));
+        assertThat(facts.current().orElseThrow().isVoid(replacement)).isFalse();
+
+        TableIncarnation rolledBack =
+                facts.with(reached(rollback, PROMOTED)).current().orElseThrow();
+        assertThat(rolledBack.isVoid(replacement)).isTrue();
+        assertThat(rolledBack.primaryBelow(replacement.rank())).contains(target(created));
+    }
+
+    @Test
+    void theFactsOfAForgottenIncarnationMeanNothing() {
+        Fact forgotten = Fact.of(new Fact.Forgotten(2).toRow());
+        TableFacts facts = facts(exists, reached(creation(2, 7), PROMOTED));
+        assertThat(facts.lackingDeletion()).hasSize(1);
+        assertThat(facts.with(forgotten).incarnations())
+                .extracting(TableIncarnation::number)
+                .containsExactly(2);
+    }
+
+    @Test
     void aDeletionOutranksEveryOrderOfItsIncarnationAndNoneOfTheNext() {
         TableFacts deleted = facts(exists, reached(deletion(1), PROMOTED), reached(move(999, 1), PROMOTED));
         assertThat(deleted.current()).isEmpty();

@@ -103,6 +103,7 @@ public record TableRoutes(TableCommands tables) implements RouteGroup {
         return tables.delete(
                         InputValidation.table(call.table(), call.query("id")),
                         retain,
+                        call.idempotencyKey(),
                         call.grant().actor())
                 .thenApply(deleted -> Reply.json(202, new Deleted(call.table(), retain)));
     }

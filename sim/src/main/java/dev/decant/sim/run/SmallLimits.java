@@ -99,6 +99,11 @@ record SmallLimits(
     }
 
     @Override
+    public Duration lostDeletionRetain() {
+        return ofSeconds(3);
+    }
+
+    @Override
     public int batchWindow() {
         return 2;
     }

@@ -99,7 +99,7 @@ final class Requests {
             case "add" -> ok(role.plans().placements().add(new Placement(words.word(1), false, false)));
             case "retire" -> ok(role.sites().retire(List.of(words.word(1).split(","))));
             case "sites" -> CompletableFuture.completedFuture(describe(role.sites()));
-            case "drop" -> ok(role.tables().delete(tableIn(words), retain, BY));
+            case "drop" -> ok(role.tables().delete(tableIn(words), retain, words.option("key"), BY));
             case "table" -> role.tables().describe(TABLE).thenApply(Requests::describe);
             case "tables" ->
                 role.tables().list("", "", 10).thenApply(page -> page.items().size() + " listed");

@@ -252,7 +252,7 @@ class BatchTest {
     void higherPriorityGoesFirstAndALostTableIsReported() {
         start(1);
         apply(EAST, allToCold().replace("t11 ", "t11 priority=1 "));
-        ask(EAST, server -> server.tables().delete(TableRef.named("t10"), Duration.ZERO, "test"));
+        ask(EAST, server -> server.tables().delete(TableRef.named("t10"), Duration.ZERO, Optional.empty(), "test"));
         awaitPurged(TABLES - 1);
 
         assertThat(movesOrdered.subList(0, 3)).contains("t11");
@@ -265,7 +265,7 @@ class BatchTest {
     void aLineLeavesALaterTableOfItsNameAlone() {
         start(1);
         apply(EAST, allToCold());
-        ask(EAST, server -> server.tables().delete(TableRef.named("t11"), Duration.ZERO, "test"));
+        ask(EAST, server -> server.tables().delete(TableRef.named("t11"), Duration.ZERO, Optional.empty(), "test"));
         ask(EAST, server -> server.tables().create("t11", "hot", 1, Optional.empty(), "test"));
         awaitPurged(TABLES - 1);
 
