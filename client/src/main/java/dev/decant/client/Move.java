@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
  *
  * @param waitingFor what holds it up, in words, or null
  * @param undoable whether a cancel or rollback would still be taken
+ * @param sites those that it waits for, which are all but the retired. Null from a server of an earlier release
  */
 public record Move(
         String id,
@@ -29,15 +30,20 @@ public record Move(
         String orderedBy,
         String orderedIn,
         String orderedAt,
-        List<Confirmation> timeline) {
+        List<Confirmation> timeline,
+        List<String> sites) {
 
     /** Whether no server of any site reads the old copy any more. The state says so of the answering site only. */
     public boolean isPromotedEverywhere() {
-        Set<String> sites = timeline.stream().map(Confirmation::site).collect(Collectors.toSet());
-        long promoted =
-                timeline.stream().filter(fact -> fact.step() == State.PROMOTED).count();
-        // Every site confirmed the earlier steps, so the timeline names them all.
-        return state.hasReached(State.EXPIRED) || (state == State.PROMOTED && promoted > 0 && promoted == sites.size());
+        // Every site confirmed the earlier steps, so the timeline names them all, but also those retired since.
+        List<String> needed =
+                sites == null ? timeline.stream().map(Confirmation::site).toList() : sites;
+        Set<String> promoted = timeline.stream()
+                .filter(fact -> fact.step() == State.PROMOTED)
+                .map(Confirmation::site)
+                .collect(Collectors.toSet());
+        return state.hasReached(State.EXPIRED)
+                || (state == State.PROMOTED && !promoted.isEmpty() && promoted.containsAll(needed));
     }
 
     /** How far the copy has come. */

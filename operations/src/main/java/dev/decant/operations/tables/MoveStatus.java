@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param step how far it came; PURGED only once every site has confirmed that
  * @param undoable whether a cancel or rollback would still be taken
  * @param timeline when each site confirmed each step, by its own clock
+ * @param sites those that it waits for, which are all but the retired
  */
 public record MoveStatus(
         String table,
@@ -24,7 +25,8 @@ public record MoveStatus(
         boolean undoable,
         Optional<String> waitingFor,
         Progress progress,
-        List<Fact.Confirmed> timeline) {
+        List<Fact.Confirmed> timeline,
+        List<String> sites) {
     public static final String SUPERSEDED = "superseded";
 
     /** Of the copy, in logical rows and bytes: once, however many sites copy them. */

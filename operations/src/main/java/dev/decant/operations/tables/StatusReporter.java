@@ -86,7 +86,8 @@ final class StatusReporter {
                         ? waitingFor(facts.incarnationOf(move.rank()).orElseThrow(), move, obstacles)
                         : Optional.empty(),
                 progress(move, slices),
-                move.confirmations());
+                move.confirmations(),
+                settings.sites());
     }
 
     /** The storage that was primary before the order. Empty if the order is no move. */

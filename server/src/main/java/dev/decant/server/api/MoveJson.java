@@ -30,7 +30,8 @@ record MoveJson(
         String orderedBy,
         String orderedIn,
         Instant orderedAt,
-        List<Confirmation> timeline) {
+        List<Confirmation> timeline,
+        List<String> sites) {
 
     record Confirmation(Step step, String site, Instant at) {
         static Confirmation of(Fact.Confirmed fact) {
@@ -59,7 +60,8 @@ record MoveJson(
                 origin.by(),
                 origin.site(),
                 instant(origin.micros()),
-                move.timeline().stream().map(Confirmation::of).toList());
+                move.timeline().stream().map(Confirmation::of).toList(),
+                move.sites());
     }
 
     private static Instant instant(long micros) {
