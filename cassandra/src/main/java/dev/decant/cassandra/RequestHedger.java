@@ -141,10 +141,22 @@ final class RequestHedger<N, R> {
             this.peer = requireNonNull(peers.get(node));
         }
 
+        /**
+         * A process that wakes from a pause may read an answer before its timer fires. By then the coordinator may have counted
+         * a near replica for a far one: see {@link Schema#SPARE_REPAIR_AFTER}.
+         */
+        private boolean isTooLate() {
+            return call.profile == StatementProfile.FAR && loop.nanos() - sentAt > call.profile.timeout.toNanos();
+        }
+
         void ended(R answer, Throwable failure) {
             watched.remove(this);
             peer.owed--;
             call.open--;
+            if (failure == null && isTooLate()) {
+                call.result.completeExceptionally(new Unavailable("the answer of the other sites came too late"));
+                return;
+            }
             if (failure == null) {
                 peer.answered(loop.nanos());
                 // What a paused node says on waking has been answered by others, and tells nothing of the ring.

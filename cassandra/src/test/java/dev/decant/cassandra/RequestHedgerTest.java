@@ -111,6 +111,19 @@ class RequestHedgerTest {
         assertThat(sent).containsExactlyInAnyOrderElementsOf(NODES);
     }
 
+    /** As after a pause, when the driver reads the answer before its timer fires. */
+    @Test
+    void aSettlingIsNotBelievedOnceSpareReplicasMayHaveCounted() {
+        CompletableFuture<String> answer = new CompletableFuture<>();
+        CompletableFuture<String> settled = hedging.ask(List.of("a"), StatementProfile.FAR, node -> answer);
+
+        loop.runFor(Schema.SPARE_REPAIR_AFTER);
+        answer.complete("settled");
+        loop.runFor(Duration.ofMillis(5));
+
+        assertThat(settled).isCompletedExceptionally();
+    }
+
     private void askEachMillisecond(int calls) {
         for (int n = 0; n < calls; n++) {
             long start = loop.nanos();
