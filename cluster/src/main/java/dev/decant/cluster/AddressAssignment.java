@@ -29,6 +29,7 @@ final class AddressAssignment {
         return new Topology(
                 addresses.prefix(),
                 shape.siteNames(),
+                List.of(),
                 rings,
                 placements,
                 shape.ringOfCatalog(),

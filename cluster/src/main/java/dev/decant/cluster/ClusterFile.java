@@ -61,7 +61,7 @@ public record ClusterFile(
                         .map(authority -> authority.certificateFile().toString())
                         .orElse(null),
                 List.copyOf(topology.placements().keySet()),
-                topology.sites(),
+                topology.remainingSites(),
                 null,
                 Durations.format(topology.lease()),
                 topology.catalogRing(),

@@ -130,9 +130,10 @@ public final class ServerProcess {
         UdpWakeupChannel wakeup = new UdpWakeupChannel(loop, resolve(config.advertisedHost()));
         Ports ports = new Ports(
                 loop, store.metadata(), store.rows(), bulk, bulk.changeLog(), wakeup, new LoggingEventListener(meters));
-        PlacementKeyspaces keyspaces = new PlacementKeyspaces(loop, store, config.sites());
+        SiteRegistry sites = new SiteRegistry(ports, Limits.STANDARD, config.site(), config.sites());
+        PlacementKeyspaces keyspaces = new PlacementKeyspaces(loop, store, sites::remaining);
         Settings settings = new Settings(
-                new SiteRegistry(ports, Limits.STANDARD, config.site(), config.sites()),
+                sites,
                 config.name(),
                 config.lease(),
                 new PlacementRegistry(ports, Limits.STANDARD, keyspaces.configured()),

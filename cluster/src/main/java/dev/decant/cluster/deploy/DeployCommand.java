@@ -39,7 +39,9 @@ public final class DeployCommand {
         try {
             int hosts = new DeploymentWriter(file, out).write();
             int nodes = topology.rings().stream()
-                    .mapToInt(ring -> ring.nodes().size())
+                    .mapToInt(ring -> topology.remainingSites().stream()
+                            .mapToInt(site -> ring.nodesIn(site).size())
+                            .sum())
                     .sum();
             PrintWriter result = spec.commandLine().getOut();
             result.printf(

@@ -51,7 +51,9 @@ final class DeploymentWriter {
         replace(listing);
         for (Ring ring : topology.rings()) {
             for (Ring.Node node : ring.nodes()) {
-                writeNode(ring, node);
+                if (!topology.retired().contains(node.site())) {
+                    writeNode(ring, node);
+                }
             }
         }
         for (ServiceProcess service : topology.services()) {

@@ -30,6 +30,7 @@ import org.jspecify.annotations.NullUnmarked;
  *
  * @param placements the ring of each placement
  * @param sizes by the name of a ring, or {@code server} or {@code mover}
+ * @param retired those of the sites that are given up
  */
 record TopologyFile(
         String name,
@@ -39,7 +40,8 @@ record TopologyFile(
         Map<String, String> placements,
         String catalogRing,
         Map<String, JvmSize> sizes,
-        Map<String, Site> sites) {
+        Map<String, Site> sites,
+        List<String> retired) {
 
     private static final String NAME = "[a-z][a-z0-9-]{0,23}";
     private static final JvmSize NODE = new JvmSize(8192, 0, false);
@@ -87,6 +89,7 @@ record TopologyFile(
         lease = requireNonNullElse(lease, Duration.ofSeconds(10));
         paths = requireNonNullElse(paths, new Paths(null, null, null, null, null));
         sizes = requireNonNullElse(sizes, Map.of());
+        retired = requireNonNullElse(retired, List.of());
     }
 
     static TopologyFile read(Path file) {
@@ -113,8 +116,13 @@ record TopologyFile(
                 .forEach(word ->
                         require(word != null && word.matches(NAME), "the name " + word + " must match " + NAME));
         sites.forEach((site, parts) -> require(
-                parts != null && parts.rings().keySet().equals(Set.copyOf(rings)),
+                parts != null
+                        && (retired.contains(site) || parts.rings().keySet().equals(Set.copyOf(rings))),
                 "site " + site + " must have hosts for exactly the rings " + rings));
+        retired.forEach(site -> require(
+                sites.containsKey(site),
+                "leave the retired site " + site + " under sites as it was, since the others' tokens depend on it"));
+        require(!retired.containsAll(sites.keySet()), "not every site can be retired");
         sizes.keySet()
                 .forEach(key -> require(
                         rings.contains(key) != (key.equals("server") || key.equals("mover")),
@@ -133,11 +141,14 @@ record TopologyFile(
     Topology topology() {
         List<ServiceProcess> services = new ArrayList<>();
         sites.forEach((site, parts) -> {
-            services.addAll(services(ServiceProcess.Kind.SERVER, site, parts.servers()));
-            services.addAll(services(ServiceProcess.Kind.MOVER, site, parts.movers()));
+            if (!retired.contains(site)) {
+                services.addAll(services(ServiceProcess.Kind.SERVER, site, parts.servers()));
+                services.addAll(services(ServiceProcess.Kind.MOVER, site, parts.movers()));
+            }
         });
         List<Ring> rings = ringNames().stream().map(this::ring).toList();
-        return new Topology(name, List.copyOf(sites.keySet()), rings, placements, catalogRing, services, lease, true);
+        return new Topology(
+                name, List.copyOf(sites.keySet()), retired, rings, placements, catalogRing, services, lease, true);
     }
 
     private List<String> ringNames() {
@@ -151,7 +162,7 @@ record TopologyFile(
         sites.forEach((site, parts) -> {
             List<String> hosts =
                     HostRanges.expand(requireNonNullElse(parts.rings().get(ring), List.of()));
-            require(!hosts.isEmpty(), "ring " + ring + " has no host in site " + site);
+            require(!hosts.isEmpty() || retired.contains(site), "ring " + ring + " has no host in site " + site);
             // Callers learn of a node by its address, and check its certificate against that.
             require(
                     plaintext || hosts.stream().allMatch(IPAddress::isValidIPv4),

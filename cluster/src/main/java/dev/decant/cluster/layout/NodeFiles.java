@@ -54,7 +54,7 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
 
     private String nodeProperties() {
         Map<Boolean, List<Ring.Node>> inThisSite = ring.nodes().stream()
-                .filter(other -> !other.equals(node))
+                .filter(other -> !other.equals(node) && !topology.retired().contains(other.site()))
                 .collect(Collectors.partitioningBy(other -> other.site().equals(node.site())));
         return new Template("node.properties")
                 .with("name", clusterName() + "-" + node.address())

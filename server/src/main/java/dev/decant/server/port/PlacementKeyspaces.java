@@ -14,17 +14,19 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /** Where core's placements meet Cassandra's keyspaces. */
 public final class PlacementKeyspaces {
     private final ProtocolLoop loop;
     private final CassandraStore store;
-    private final List<String> sites;
+    private final Supplier<List<String>> sites;
 
     /** Making a schema blocks. The queue is bounded by the room for operators' requests. */
     private final Executor schemas = Executors.newSingleThreadExecutor(new DefaultThreadFactory("schema", true));
 
-    public PlacementKeyspaces(ProtocolLoop loop, CassandraStore store, List<String> sites) {
+    /** @param sites those that are not retired */
+    public PlacementKeyspaces(ProtocolLoop loop, CassandraStore store, Supplier<List<String>> sites) {
         this.loop = loop;
         this.store = store;
         this.sites = sites;
@@ -41,7 +43,8 @@ public final class PlacementKeyspaces {
     /** Refuses a ring that the configuration does not name. */
     public CompletableFuture<Void> create(Placement placement) {
         StoreConfig config = with(placement);
-        return CompletableFuture.runAsync(() -> Schema.create(config, placement.ring(), sites), schemas)
+        List<String> remaining = sites.get();
+        return CompletableFuture.runAsync(() -> Schema.create(config, placement.ring(), remaining), schemas)
                 .handleAsync(
                         (created, failure) -> {
                             if (failure != null) {
