@@ -8,10 +8,12 @@ import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.json.Json;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,9 @@ public final class SiteReports {
     public static final Duration EVERY = Duration.ofSeconds(3);
 
     private static final MetadataPartition PARTITION = MetadataPartition.everywhere("site-reports");
+    private static final Duration RECENT = Duration.ofSeconds(30);
+    private static final Duration LONGEST_WATCH = EVERY.multipliedBy(3);
+    private static final Duration WATCH_POLL = Duration.ofMillis(500);
     private static final int MOST_HEALTH_ROWS = 4096;
     private static final Duration SILENT_AFTER =
             ProcessHealth.EVERY.multipliedBy(2).plusSeconds(1);
@@ -82,6 +87,28 @@ public final class SiteReports {
                     line -> Json.readStored(line.value(), Report.class).ifPresent(it -> reports.put(line.key(), it)));
             reports.keySet().retainAll(settings.sites());
             return reports;
+        });
+    }
+
+    /**
+     * Those that send no news. A report whose time is not recent may come from a clock that is off, so its site is watched for a
+     * while: a new report is news, whatever time it gives.
+     */
+    public CompletableFuture<List<String>> silentAmong(List<String> sites) {
+        long began = ports.loop().nanos();
+        return read().thenCompose(first -> {
+            long now = ports.loop().wallMicros() / 1000;
+            List<String> silent = new ArrayList<>(sites);
+            silent.removeIf(site -> Optional.ofNullable(first.get(site))
+                    .filter(report -> Math.abs(now - report.atMillis()) <= RECENT.toMillis())
+                    .isPresent());
+            return Async.repeatWhile(
+                            () -> !silent.isEmpty() && ports.loop().nanos() - began < LONGEST_WATCH.toNanos(),
+                            () -> Async.sleep(ports.loop(), WATCH_POLL)
+                                    .thenCompose(slept -> read())
+                                    .thenAccept(later ->
+                                            silent.removeIf(site -> !Objects.equals(first.get(site), later.get(site)))))
+                    .thenApply(watched -> silent);
         });
     }
 
