@@ -807,7 +807,7 @@ paths:
       tags: [Sites]
       operationId: retireSites
       summary: Give sites up for good
-      description: It cannot be undone, and what those sites acknowledged after their `replicatedUpTo` may be lost. It needs all the other sites, and is refused with `site-silent` if one has sent no news for 30 s. It may be repeated.
+      description: It cannot be undone, and what those sites acknowledged after their `replicatedUpTo` may be lost. It needs all the other sites, and is refused with `site-silent` if one has sent no news for 30 s, and with `ring-has-no-fence` while a ring of stock Cassandra is not fenced by hand. It may be repeated.
       x-role: operator
       requestBody:
         required: true
@@ -979,6 +979,7 @@ components:
           type: array
           description: When each site confirmed each step, by its own clock.
           items: {type: object, properties: {step: {$ref: "#/components/schemas/State"}, site: {type: string}, at: {type: string, format: date-time}}}
+        sites: {type: array, items: {type: string}, description: "The sites that each step waits for: all but the retired."}
     Token:
       type: object
       required: [id, name, role, prefix, createdAt, createdBy, expiresAt, revoked]
@@ -1171,6 +1172,7 @@ components:
         - {const: no-destination, title: "409", description: No placement can take the tables.}
         - {const: placement-exists, title: "409", description: The name stands for another ring or profile.}
         - {const: placement-not-empty, title: "409", description: It still holds tables or retained copies.}
+        - {const: ring-has-no-fence, title: "409", description: "A retirement needs a ring of stock Cassandra to be fenced by hand first. The detail says how."}
         - {const: site-silent, title: "409", description: A retirement needs a site that has sent no recent news.}
         - {const: token-exists, title: "409", description: A valid token has that name.}
         - {const: too-many-tokens, title: "409", description: "There are 4,096 already."}

@@ -9,6 +9,7 @@ import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.RowStore;
 import dev.decant.protocol.port.SiteFence;
 import dev.decant.protocol.row.PlacementName;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -25,7 +26,7 @@ public final class CassandraStore {
     private final Map<String, RpcCredentials> bulkAccess = new HashMap<>();
     private final MetadataStore metadata;
     private final RowStore rows;
-    private final SiteFence fence;
+    private final CqlSiteFence fence;
     private final StoreConfig config;
 
     private CassandraStore(StoreConfig config, ProtocolLoop loop, DriverNetwork wiring) {
@@ -41,7 +42,7 @@ public final class CassandraStore {
                 new KeyspaceClient(Schema.CATALOG, catalog, loop, format::check),
                 new KeyspaceClient(Schema.catalogOf(config.site()), catalog, loop, format::check));
         rows = new CqlRowStore(loop, rings);
-        fence = new CqlSiteFence(config, loop, catalog);
+        fence = new CqlSiteFence(config, loop, catalog, wiring.beforeBulkCall());
     }
 
     /** Does not wait for any ring: calls to one fail until it answers. Any thread may open a store. */
@@ -55,6 +56,11 @@ public final class CassandraStore {
 
     public SiteFence fence() {
         return fence;
+    }
+
+    /** Refuses, and says what to do, if a ring cannot be fenced from those sites. It changes nothing. */
+    public CompletableFuture<Void> requireFenceable(Collection<String> sites) {
+        return fence.requireFenceable(sites);
     }
 
     public RowStore rows() {

@@ -7,6 +7,7 @@ import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
+import dev.decant.bulk.FenceMarkers;
 import dev.decant.protocol.row.PlacementName;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -14,11 +15,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -81,16 +82,7 @@ public final class Schema {
 
     /** The keyspace that only this site has. */
     public static String catalogOf(String site) {
-        return CATALOG + "_" + plain(site);
-    }
-
-    /** An empty keyspace, by which the storage nodes know that the site is retired. */
-    private static String markerOf(String site) {
-        return "decant_retired_" + plain(site);
-    }
-
-    private static String plain(String site) {
-        return site.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
+        return CATALOG + "_" + FenceMarkers.plain(site);
     }
 
     private static String createKeyspace(String name, Map<String, ?> replicas) {
@@ -147,39 +139,38 @@ public final class Schema {
             session.setSchemaMetadataEnabled(false);
             Node node = coordinator(session);
             parts(config, ring, session).forEach(part -> part.statements().forEach(cql -> run(session, node, cql)));
-            Set<String> keyspaces = keyspaces(session, node).keySet();
-            awaitAgreement(ring, session, node, site -> !keyspaces.contains(markerOf(site)));
+            Set<String> retired = FenceMarkers.retiredFor(config.site(), keyspaces(session, node));
+            awaitAgreement(ring, session, node, site -> !retired.contains(site));
         }
     }
 
-    /**
-     * Takes the sites out of every keyspace that this one shares. Their markers come first: a node that has them passes no
-     * schema to those sites. Blocks until the nodes that remain agree. Safe to repeat.
-     */
-    static void retire(StoreConfig config, String ring, Collection<String> sites) {
+    /** What still ties this site to those on a ring of stock nodes, which only an operator can fence. */
+    static List<String> tiesTo(StoreConfig config, String ring, Collection<String> sites) {
         try (CqlSession session = DriverSettings.connect(config, ring)) {
-            session.setSchemaMetadataEnabled(false);
-            Node node = coordinator(session);
-            sites.forEach(site -> run(session, node, createKeyspace(markerOf(site), Map.of(site, 1))));
-            awaitAgreement(ring, session, node, site -> !sites.contains(site));
-            keyspaces(session, node).forEach((name, replicas) -> {
-                if (name.startsWith("decant_")
-                        && replicas.containsKey(config.site())
-                        && replicas.keySet().removeAll(sites)) {
-                    run(session, node, "ALTER KEYSPACE " + name + replication(replicas));
+            List<String> ties = new ArrayList<>();
+            for (Node node : session.getMetadata().getNodes().values()) {
+                if (sites.contains(node.getDatacenter())) {
+                    ties.add("node " + node.getEndPoint());
+                } else if (config.site().equals(node.getDatacenter())) {
+                    keyspaces(session, node).forEach((name, replicas) -> {
+                        if (FenceMarkers.isShared(name, replicas, config.site(), sites)) {
+                            ties.add("keyspace " + name);
+                        }
+                    });
                 }
-            });
-            awaitAgreement(ring, session, node, site -> !sites.contains(site));
+            }
+            return ties.stream().distinct().sorted().toList();
         }
     }
 
-    /** Each with its replicas by site. */
-    private static Map<String, Map<String, String>> keyspaces(CqlSession session, @Nullable Node node) {
-        Map<String, Map<String, String>> keyspaces = new TreeMap<>();
+    /** Each with the sites that its replication names. */
+    private static Map<String, Set<String>> keyspaces(CqlSession session, @Nullable Node node) {
+        Map<String, Set<String>> keyspaces = new TreeMap<>();
         for (Row row : run(session, node, "SELECT keyspace_name, replication FROM system_schema.keyspaces")) {
-            Map<String, String> replicas = new TreeMap<>(row.getMap(1, String.class, String.class));
-            replicas.remove("class");
-            keyspaces.put(row.getString(0), replicas);
+            Set<String> sites =
+                    new TreeSet<>(row.getMap(1, String.class, String.class).keySet());
+            sites.remove("class");
+            keyspaces.put(row.getString(0), sites);
         }
         return keyspaces;
     }
@@ -224,8 +215,7 @@ public final class Schema {
         for (Node node : session.getMetadata().getNodes().values()) {
             replicas.merge(node.getDatacenter(), 1, (count, one) -> Math.min(REPLICAS, count + one));
         }
-        Set<String> keyspaces = keyspaces(session, null).keySet();
-        replicas.keySet().removeIf(site -> keyspaces.contains(markerOf(site)));
+        replicas.keySet().removeAll(FenceMarkers.retiredFor(config.site(), keyspaces(session, null)));
         List<Part> parts = new ArrayList<>();
         if (ring.equals(config.catalogRing())) {
             CatalogFormat.requireOursOrNone(session);

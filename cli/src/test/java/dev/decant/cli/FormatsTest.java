@@ -9,6 +9,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaMethod;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import dev.decant.bulk.BulkNode;
+import dev.decant.bulk.NodeFence;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.row.Coded;
 import dev.decant.protocol.support.RecordCodec;
@@ -110,7 +111,8 @@ class FormatsTest {
 
     /** A call's declared types decide its bytes, by the rules that the codec's own test holds. */
     private static Stream<String> bulkCalls() {
-        return Arrays.stream(BulkNode.class.getMethods())
+        return Stream.of(BulkNode.class, NodeFence.class)
+                .flatMap(service -> Arrays.stream(service.getMethods()))
                 .map(call -> "bulk " + call.getName()
                         + Arrays.stream(call.getGenericParameterTypes())
                                 .map(FormatsTest::layoutOf)

@@ -10,6 +10,8 @@ import dev.decant.node.catchup.RunStatus;
 import dev.decant.node.catchup.StaleDiskDetector;
 import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.compaction.Compactor;
+import dev.decant.node.fence.FenceKeeper;
+import dev.decant.node.fence.RetiredSites;
 import dev.decant.node.integrity.DiskErrorHandler;
 import dev.decant.node.integrity.SSTableVerifier;
 import dev.decant.node.internals.CommitLogInternals;
@@ -57,6 +59,8 @@ final class EmbeddedCassandra extends CassandraDaemon {
     private final ReadGate gate = new ReadGate();
     private @Nullable StaleDiskDetector staleDiskDetector;
     private @Nullable ChangeRecorder changes;
+    private @Nullable RetiredSites retiredSites;
+    private @Nullable FenceKeeper fence;
 
     private EmbeddedCassandra(NodeConfig config, DiskState disk, DiskErrorHandler errors, ChangeLogFolder changeLog) {
         super(true);
@@ -71,6 +75,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
             NodeConfig config, DiskState disk, DiskErrorHandler errors, ChangeLogFolder changeLog) {
         EmbeddedCassandra daemon = new EmbeddedCassandra(config, disk, errors, changeLog);
         daemon.activate();
+        daemon.fence().start();
         SSTableVerifier.start(config.dataDir(), errors);
         // Past this count, hints for a site that is cut off would make the node refuse its own site's writes.
         Overrides.liftLimitOnHintsInProgress();
@@ -97,7 +102,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
         gate.shut();
         startRememberingPeersDisks();
         RunStatus.publish(gate);
-        RetiredSiteFilter.install();
+        installFence();
         HintPolicy.install();
         Overrides.handleDiskErrorsWith(errors);
         super.runStartupChecks();
@@ -143,6 +148,27 @@ final class EmbeddedCassandra extends CassandraDaemon {
         }
     }
 
+    private void installFence() {
+        try {
+            retiredSites = RetiredSites.among(config.members());
+            fence = new FenceKeeper(
+                    retiredSites,
+                    PeerRequests.resolve(config.neighbours()),
+                    PeerRequests.resolve(config.distant()),
+                    disk == DiskState.INTACT);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    RetiredSites retiredSites() {
+        return requireNonNull(retiredSites);
+    }
+
+    FenceKeeper fence() {
+        return requireNonNull(fence);
+    }
+
     private void startRememberingPeersDisks() {
         try {
             staleDiskDetector = new StaleDiskDetector(
@@ -171,6 +197,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
         // Cassandra's first run of this comes some seconds later, and until then it would wait long for a silent
         // replica.
         Overrides.refreshSpeculationDelays();
+        fence().caughtUp();
         gate.open();
     }
 

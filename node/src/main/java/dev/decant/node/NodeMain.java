@@ -1,5 +1,6 @@
 package dev.decant.node;
 
+import dev.decant.node.bulk.BulkPort;
 import dev.decant.node.bulk.BulkService;
 import dev.decant.node.bulk.StatusGossip;
 import dev.decant.node.catchup.CatchUp;
@@ -84,7 +85,9 @@ public final class NodeMain {
         StatusGossip status = new StatusGossip(config.members(), quarantine::size, compactor::pending);
         List<InetAddressAndPort> neighbours = PeerRequests.resolve(config.neighbours());
         List<InetAddressAndPort> distant = PeerRequests.resolve(config.distant());
-        new CatchUp(marker, daemon.staleDiskDetector(), neighbours, distant).run(disk);
+        // Before the catch-up, which may wait for a lost site until a mover fences that.
+        BulkPort bulk = BulkPort.open(config.bulkPort(), config.secrets(), daemon.fence());
+        new CatchUp(marker, daemon.staleDiskDetector(), neighbours, distant, daemon.retiredSites()::contains).run(disk);
         progress.follow(CommitLog.instance);
         marker.start();
         daemon.staleDiskDetector().start();
@@ -95,7 +98,7 @@ public final class NodeMain {
         if (config.founding()) {
             daemon.awaitAlive(distant, FOR_EVER);
         }
-        BulkService.start(config.bulkPort(), config.secrets(), daemon.changes(), status);
+        BulkService.start(bulk, daemon.changes(), status);
         status.sayUp();
         daemon.openToClients();
     }

@@ -36,7 +36,8 @@ final class StartupProperties {
         System.setProperty("cassandra.gossip_quarantine_delay_ms", "60000");
         System.setProperty("cassandra.skip_wait_for_gossip_to_settle", "0");
         System.setProperty("cassandra.allow_unsafe_join", "true");
-        // No range ever moves, but Cassandra takes the nodes of a lost site for such as do, and would not retire it.
+        // No range ever moves, but Cassandra takes a lost site's nodes for such as do, and would refuse an ALTER
+        // KEYSPACE.
         System.setProperty("cassandra.allow_alter_rf_during_range_movement", "true");
         // An emptied node that misses the schema at its first try would otherwise wait a minute for the next.
         System.setProperty("cassandra.schema_pull_interval_ms", "1000");

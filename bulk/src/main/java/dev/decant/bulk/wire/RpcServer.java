@@ -16,7 +16,6 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +24,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 
 /** Answers {@link RpcClient}s' calls from one object, with a thread for each connection. */
 public final class RpcServer implements AutoCloseable {
@@ -36,9 +34,9 @@ public final class RpcServer implements AutoCloseable {
     private static final Duration TO_PROVE_THE_SECRET = Duration.ofSeconds(5);
     private static final Duration LONGEST_IDLE = Duration.ofMinutes(2);
 
-    private final Object target;
     private final BooleanSupplier isHeld;
-    private final Map<String, Method> methods;
+    private final Map<String, Method> methods = new ConcurrentHashMap<>();
+    private final Map<Method, Object> targets = new ConcurrentHashMap<>();
     private final List<String> secrets;
     private final ServerSocket server;
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
@@ -49,9 +47,8 @@ public final class RpcServer implements AutoCloseable {
     public <T> RpcServer(
             InetSocketAddress address, RpcCredentials access, Class<T> service, T target, BooleanSupplier isHeld)
             throws IOException {
-        this.target = target;
         this.isHeld = isHeld;
-        this.methods = Arrays.stream(service.getMethods()).collect(Collectors.toMap(Method::getName, method -> method));
+        serve(service, target);
         this.secrets = access.secrets();
         server = access.tls().isPresent()
                 ? access.tls().get().getServerSocketFactory().createServerSocket()
@@ -64,6 +61,14 @@ public final class RpcServer implements AutoCloseable {
                 KEEP_ALIVE_MILLIS,
                 TimeUnit.MILLISECONDS);
         RpcThreads.named("bulk-accept").newThread(this::accept).start();
+    }
+
+    /** From now on it takes these calls too. Until then, one of them ends its connection. */
+    public <T> void serve(Class<T> service, T target) {
+        for (Method method : service.getMethods()) {
+            targets.put(method, target);
+            methods.put(method.getName(), method);
+        }
     }
 
     public int port() {
@@ -149,7 +154,7 @@ public final class RpcServer implements AutoCloseable {
         private Object invoke(Method method, Object[] arguments) throws ReflectiveOperationException {
             setWorking(true);
             try {
-                return method.invoke(target, arguments);
+                return method.invoke(targets.get(method), arguments);
             } finally {
                 setWorking(false);
             }

@@ -144,6 +144,10 @@ public interface Limits extends ProtocolLimits {
         return 64;
     }
 
+    default Duration fenceAgainAfter() {
+        return Duration.ofSeconds(15);
+    }
+
     default Duration secondPurgeAfter() {
         return Duration.ofMinutes(10);
     }

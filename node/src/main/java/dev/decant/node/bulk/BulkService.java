@@ -10,7 +10,6 @@ import dev.decant.bulk.wire.ReusableBuffer;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.bulk.wire.RpcClient;
 import dev.decant.bulk.wire.RpcCredentials;
-import dev.decant.bulk.wire.RpcServer;
 import dev.decant.node.admission.BackgroundBudget;
 import dev.decant.node.repair.RowPusher;
 import dev.decant.protocol.port.BackgroundPolicy;
@@ -20,18 +19,12 @@ import dev.decant.protocol.port.ChangeLog.Mark;
 import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
-import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import javax.net.ssl.SSLContext;
-import org.apache.cassandra.config.DatabaseDescriptor;
-import org.apache.cassandra.config.EncryptionOptions;
 import org.apache.cassandra.db.ColumnFamilyStore;
-import org.apache.cassandra.security.SSLFactory;
 import org.apache.cassandra.service.StorageService;
 
 /** This node's answers to bulk calls: who may ask what, and on which threads the work is done. */
@@ -66,25 +59,14 @@ public final class BulkService implements BulkNode {
     }
 
     /**
-     * Listens where the node listens for CQL, and with the same TLS. Only once the node has caught up: until then it
-     * may lack rows that it acknowledged, and a comparison would take that for proof that the source has none.
+     * Only once the node has caught up: until then it may lack rows that it acknowledged, and a comparison would take that for
+     * proof that the source has none.
      */
-    public static void start(int port, List<String> secrets, ChangeRecorder changes, StatusGossip status)
-            throws IOException {
-        EncryptionOptions encryption = DatabaseDescriptor.getNativeProtocolEncryptionOptions();
-        Optional<SSLContext> tls =
-                encryption.getEnabled() ? Optional.of(SSLFactory.createSSLContext(encryption, true)) : Optional.empty();
-        RpcCredentials access = new RpcCredentials(secrets, tls);
-        InetSocketAddress address = new InetSocketAddress(DatabaseDescriptor.getRpcAddress(), port);
+    public static void start(BulkPort port, ChangeRecorder changes, StatusGossip status) {
         new FreeSpaceGossip().start();
         BackgroundBudget.NODE.start();
         StorageService.instance.addPreShutdownHook(BackgroundBudget.NODE::lift);
-        new RpcServer(
-                address,
-                access,
-                BulkNode.class,
-                new BulkService(port, access, changes, status),
-                BackgroundBudget.NODE::isHeld);
+        port.server().serve(BulkNode.class, new BulkService(port.server().port(), port.access(), changes, status));
     }
 
     @Override

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.locator.TokenMetadata;
@@ -39,6 +40,7 @@ public final class CatchUp implements ReplicaPeers {
     private final StaleDiskDetector staleDiskDetector;
     private final List<InetAddressAndPort> neighbours;
     private final List<InetAddressAndPort> distant;
+    private final Predicate<InetAddressAndPort> isRetired;
     private @Nullable UUID schema;
     private int missedDeadlines;
 
@@ -47,11 +49,13 @@ public final class CatchUp implements ReplicaPeers {
             DiskContinuityMarker marker,
             StaleDiskDetector staleDiskDetector,
             List<InetAddressAndPort> neighbours,
-            List<InetAddressAndPort> distant) {
+            List<InetAddressAndPort> distant,
+            Predicate<InetAddressAndPort> isRetired) {
         this.marker = marker;
         this.staleDiskDetector = staleDiskDetector;
         this.neighbours = neighbours;
         this.distant = distant;
+        this.isRetired = isRetired;
     }
 
     /** Returns when the node may answer reads, however long that takes. The log says what it waits for. */
@@ -93,7 +97,7 @@ public final class CatchUp implements ReplicaPeers {
 
     @Override
     public List<String> inOtherSites() {
-        return sourcesAmong(distant);
+        return sourcesAmong(distant.stream().filter(isRetired.negate()).toList());
     }
 
     /** In a large ring, only the few that share data with this node. Without a schema or their tokens, any might. */

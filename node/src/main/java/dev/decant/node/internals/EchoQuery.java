@@ -29,9 +29,18 @@ public record EchoQuery(String topic, Lane lane) {
 
     /** Empty if no answer comes in time. */
     public CompletableFuture<Optional<byte[]>> ask(InetAddressAndPort peer, byte[] question) {
+        return send(peer, question).thenApply(answer -> answer.flatMap(this::carriedBy));
+    }
+
+    /** The same, but a peer whose release does not know the topic answers with no bytes. */
+    public CompletableFuture<Optional<byte[]>> askAnyRelease(InetAddressAndPort peer, byte[] question) {
+        return send(peer, question)
+                .thenApply(answer -> answer.map(it -> carriedBy(it).orElse(new byte[0])));
+    }
+
+    private CompletableFuture<Optional<Message<?>>> send(InetAddressAndPort peer, byte[] question) {
         return PeerRequests.ask(
-                        peer, with(question, Message.out(Verb.ECHO_REQ, NoPayload.noPayload)), lane.connection())
-                .thenApply(answer -> answer.flatMap(this::carriedBy));
+                peer, with(question, Message.out(Verb.ECHO_REQ, NoPayload.noPayload)), lane.connection());
     }
 
     public void answerWith(BiFunction<InetAddressAndPort, byte[], byte[]> answerer) {

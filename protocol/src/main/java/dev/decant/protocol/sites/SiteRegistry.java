@@ -69,6 +69,11 @@ public final class SiteRegistry {
 
     /** An operator's order, which is this site's agreement. Movers do the rest. */
     public CompletableFuture<Void> retire(List<String> sites) {
+        requireRetirable(sites);
+        return record(List.of(known.agreeTo(sites)));
+    }
+
+    public void requireRetirable(List<String> sites) {
         if (sites.isEmpty() || sites.contains(known.site()) || !known.all().containsAll(sites)) {
             throw new RequestRefused(
                     RequestRefused.Kind.INVALID,
@@ -76,7 +81,6 @@ public final class SiteRegistry {
                     "name some of the sites " + known.all() + ", but not " + known.site() + ", which you are asking");
         }
         requireNotRetired();
-        return record(List.of(known.agreeTo(sites)));
     }
 
     Optional<SiteFact> notice() {

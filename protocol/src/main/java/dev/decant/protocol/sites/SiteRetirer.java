@@ -34,6 +34,12 @@ public record SiteRetirer(SiteRegistry sites, SiteFence fence, EventListener eve
                 .thenCompose(sent -> next.map(this::say).orElseGet(sites::settle));
     }
 
+    /** For ever, since all of this site's nodes in a ring may lose their disks, and then wait for a retired site. */
+    public CompletableFuture<?> keepFenced() {
+        List<String> retired = sites.facts().retired();
+        return retired.isEmpty() ? Async.done() : fence.fence(retired);
+    }
+
     /**
      * For ever, as a site may come back at any time. Of two sides that retire each other at most one hears it, and
      * perhaps only in one site. That passes it on, or the rest of its side would wait for its fence for good.

@@ -83,6 +83,10 @@ public record PlacementRoutes(PlanCommands plans, PlacementKeyspaces keyspaces) 
         if (!call.path("name").matches(NAME)) {
             throw Problem.invalid("invalid-placement", "a placement's name must match " + NAME);
         }
+        // Nodes of an earlier release would take its keyspace for the marker of a retired site.
+        if (call.path("name").startsWith("retired-")) {
+            throw Problem.invalid("invalid-placement", "a new placement's name must not begin with retired-");
+        }
         Placement wanted = call.body(Wanted.class).named(call.path("name"));
         PlacementRegistry placements = plans.placements();
         return placements

@@ -1,5 +1,6 @@
 package dev.decant.server.api;
 
+import dev.decant.cassandra.CassandraStore;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.repair.RepairRequests;
 import dev.decant.mover.repair.RepairWatermark;
@@ -13,7 +14,6 @@ import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import dev.decant.server.monitoring.SiteReports;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -21,9 +21,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Listing the sites, and retiring some for good. */
-public record SiteRoutes(ProtocolLoop loop, Settings settings, SiteReports reports, RepairRequests repairs)
+public record SiteRoutes(
+        ProtocolLoop loop, Settings settings, SiteReports reports, RepairRequests repairs, CassandraStore store)
         implements RouteGroup {
-    private static final Duration RECENT = Duration.ofSeconds(30);
 
     record WantedRetirement(List<String> sites) {
         WantedRetirement {
@@ -50,16 +50,14 @@ public record SiteRoutes(ProtocolLoop loop, Settings settings, SiteReports repor
     /** The order would wait safely, but it cannot be taken back, and would take effect whenever a cut heals. */
     private CompletableFuture<Reply> retire(ApiCall call) {
         List<String> leaving = call.body(WantedRetirement.class).sites();
-        long since = loop.wallMicros() / 1000 - RECENT.toMillis();
-        return reports.read()
-                .thenCompose(heard -> {
-                    List<String> silent = settings.sites().stream()
-                            .filter(it -> !it.equals(settings.site()) && !leaving.contains(it))
-                            .filter(it ->
-                                    !settings.siteRegistry().facts().leaving().contains(it))
-                            .filter(it ->
-                                    !heard.containsKey(it) || heard.get(it).atMillis() < since)
-                            .toList();
+        List<String> remaining = settings.sites().stream()
+                .filter(it -> !it.equals(settings.site()) && !leaving.contains(it))
+                .filter(it -> !settings.siteRegistry().facts().leaving().contains(it))
+                .toList();
+        settings.siteRegistry().requireRetirable(leaving);
+        return store.requireFenceable(leaving)
+                .thenCompose(fenceable -> reports.silentAmong(remaining))
+                .thenCompose(silent -> {
                     if (!silent.isEmpty()) {
                         throw new Problem(
                                 409,

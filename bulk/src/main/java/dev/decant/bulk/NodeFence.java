@@ -1,0 +1,13 @@
+package dev.decant.bulk;
+
+import java.util.List;
+
+/** The one call that a storage node takes on its bulk port even while it catches up, since that may wait for a lost site. */
+public interface NodeFence {
+
+    /**
+     * Returns once every node of the ring in this site takes nothing from those sites, and keeps no replica there. It may be
+     * repeated, and come late: a fence only grows.
+     */
+    void fence(List<String> sites);
+}
