@@ -91,6 +91,16 @@ public interface ProtocolLimits {
         return Duration.ofSeconds(Math.min(90, tableBytes / (8 << 20)));
     }
 
+    /** While a carry compares storages, it takes new marks in the target's logs so often. */
+    default Duration marksRenewedAfter() {
+        return Duration.ofSeconds(30);
+    }
+
+    /** How long a cancel waits for a destination that fails, and that may have been promoted. */
+    default Duration supersededPatience() {
+        return Duration.ofSeconds(10);
+    }
+
     /** A target has caught up with its source once a round of that has taken less than this. */
     default Duration shortRound() {
         return Duration.ofSeconds(5);

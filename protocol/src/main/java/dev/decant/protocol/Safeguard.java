@@ -69,7 +69,7 @@ public enum Safeguard {
     KEEP_DELETION_MARKERS,
     /** What digests leave in doubt is read at quorum and written again. {@code RangeCopier} */
     SWEEP_DOUBTS,
-    /** Rows that reached a node in a file count as changed. {@code MirrorSynchronizer} */
+    /** Rows that reached a node in a file count as changed. {@code MirrorSynchronizer}, {@code RowCarrier} */
     SWEEP_FILES,
     /** A sweep also gives the old storage what only the new one has. {@code KeyCopier} */
     SWEEP_BOTH_WAYS,
@@ -79,6 +79,16 @@ public enum Safeguard {
     SETTLE_BEFORE_MIRRORING,
     /** Its later ones are in every site's target before the move is consistent. {@code StepExecutor} */
     COMPARE_SITES,
+    /** A shard of the target is compared again if one of its replicas may have lost rows. {@code RowCarrier} */
+    TARGETS_LOGS,
+    /** A site carries once more before it promotes. {@code StepExecutor} */
+    CARRY_BEFORE_PROMOTION,
+    /** An order carries from a superseded target, whose promotion may have been forgotten. {@code StepCarries} */
+    CARRY_FROM_SUPERSEDED,
+    /** The others make up for a site that was retired before it had compared the sites. {@code MoveStateMachine} */
+    STAND_IN_FOR_RETIRED,
+    /** Every site carries from a storage before any purges it. {@code StepCarries} */
+    CARRY_BEFORE_PURGE,
     /** The sites exchange all facts before a purge, so that none overlooks a storage. {@code StepExecutor} */
     SETTLE_BEFORE_PURGE,
     /** A storage is purged once more, for writes that were on their way. {@code TwoPassPurger} */

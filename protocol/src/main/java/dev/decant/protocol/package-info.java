@@ -13,7 +13,8 @@
  *   <li>{@code lease}: how a mover knows that no server acts on old facts. {@code ServerLease}, then {@code
  *       InvalidationHandshake}.
  *   <li>{@code move}: {@code MoveStateMachine} says what comes next, {@code StepExecutor} does it, and {@code
- *       MirrorSynchronizer} makes the new storage whole, with the help of {@code changes}.
+ *       MirrorSynchronizer} makes the new storage whole, with the help of {@code changes}. {@code StepCarries} and {@code
+ *       RowCarrier} make sure that it still is, before it is promoted and before the old one is purged.
  *   <li>{@code sites}: how the others go on without a site that is lost. {@code SiteFacts}.
  *   <li>{@code catchup}: how a storage node gets back what it has forgotten.
  * </ol>

@@ -129,7 +129,8 @@ final class StatusReporter {
         }
         // A site that is cut off can leave no note, and is the one that most needs naming.
         List<String> silent = top.awaited(settings.sites()).stream()
-                .filter(site -> top.step() != Step.CONSISTENT && top.step() != Step.QUEUED)
+                .filter(site -> top.step() != Step.QUEUED
+                        && (top.step() != Step.CONSISTENT || !action.equals(new NextAction.Confirm(Step.PROMOTED))))
                 .filter(site -> obstacles.stream().noneMatch(note -> WaitReasons.isFrom(site, note)))
                 .toList();
         List<String> waits = new ArrayList<>(obstacles);
@@ -144,6 +145,7 @@ final class StatusReporter {
             case CREATED -> "finish the copy";
             case MIRRORING -> "finish the sweep";
             case COPIED -> "compare the sites";
+            case DROPPED -> "check that the table has all that its old copies hold";
             case PURGED -> "finish the purge";
             default -> "confirm \"" + step + "\"";
         };

@@ -25,7 +25,7 @@ public enum Step implements Coded {
     PROMOTED(0x60),
     /** The order retires every storage made below it but its target. A site confirms it if it sees no cancel. */
     EXPIRED(0x70),
-    /** No site saw a cancel, so the retired storages are given up for good. */
+    /** No site saw a cancel, so the retired storages are given up for good. A site confirms it once it has carried from them. */
     DROPPED(0x80),
     /** Each site deletes the retired storages that it knows. The only step that cannot be undone. */
     PURGED(0x90);

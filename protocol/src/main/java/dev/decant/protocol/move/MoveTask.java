@@ -4,6 +4,7 @@ import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.port.Unavailable;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -80,5 +81,11 @@ public final class MoveTask {
 
     public boolean isWanted() {
         return wanted;
+    }
+
+    void requireWanted() {
+        if (!wanted) {
+            throw new Unavailable("the work is no longer wanted");
+        }
     }
 }

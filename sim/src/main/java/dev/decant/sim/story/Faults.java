@@ -33,6 +33,9 @@ record Faults(StoryWorld stage, CallTraps traps) {
                         .forEach(replica ->
                                 store.ring(words.word(1)).logs().restart(stage.site(words.after("in")), replica));
             case "lose-site-catalog" -> store.loseSitePartitions(stage.site(words.after("in")));
+            case "lose-disks" -> store.loseDisks(stage.site(words.after("in")), storageOf(words.word(1)), false);
+            case "forget-facts" -> store.forgetOwnFacts(stage.site(words.after("in")), StoryWorld.TABLE);
+            case "lose-hints" -> store.replication().loseHints();
             case "silence" -> eachLog(words, (logs, site, node) -> logs.setSilent(site, node, true));
             case "overflow" -> eachLog(words, NodeLogs::trim);
             case "heal" -> store.heal();
@@ -48,14 +51,18 @@ record Faults(StoryWorld stage, CallTraps traps) {
     /** Damages the row's last byte, on every replica. */
     private void spoil(Key key, String shape) {
         Store store = stage.world().store();
-        Storage storage = store.storages().stream()
-                .filter(it -> StoryWorld.nameOf(it).equals(shape))
-                .findFirst()
-                .orElseThrow();
+        Storage storage = storageOf(shape);
         Row row = store.assured(0, storage, key).orElseThrow();
         byte[] cell = row.cell().clone();
         cell[cell.length - 1]++;
         store.plant(storage, new Row(key, row.micros(), cell));
+    }
+
+    private Storage storageOf(String shape) {
+        return stage.world().store().storages().stream()
+                .filter(it -> StoryWorld.nameOf(it).equals(shape))
+                .findFirst()
+                .orElseThrow();
     }
 
     private interface LogFault {
