@@ -13,6 +13,7 @@ import dev.decant.node.compaction.Compactor;
 import dev.decant.node.fence.FenceKeeper;
 import dev.decant.node.fence.RetiredSites;
 import dev.decant.node.integrity.DiskErrorHandler;
+import dev.decant.node.integrity.InventoryKeeper;
 import dev.decant.node.integrity.SSTableVerifier;
 import dev.decant.node.internals.CommitLogInternals;
 import dev.decant.node.internals.GroupCommit;
@@ -27,6 +28,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -56,14 +58,21 @@ final class EmbeddedCassandra extends CassandraDaemon {
     private final DiskState disk;
     private final DiskErrorHandler errors;
     private final ChangeLogFolder changeLog;
+    private final InventoryKeeper inventory;
     private final ReadGate gate = new ReadGate();
     private @Nullable StaleDiskDetector staleDiskDetector;
     private @Nullable ChangeRecorder changes;
     private @Nullable RetiredSites retiredSites;
     private @Nullable FenceKeeper fence;
 
-    private EmbeddedCassandra(NodeConfig config, DiskState disk, DiskErrorHandler errors, ChangeLogFolder changeLog) {
+    private EmbeddedCassandra(
+            NodeConfig config,
+            DiskState disk,
+            DiskErrorHandler errors,
+            ChangeLogFolder changeLog,
+            InventoryKeeper inventory) {
         super(true);
+        this.inventory = inventory;
         this.changeLog = changeLog;
         this.config = config;
         this.disk = disk;
@@ -72,8 +81,12 @@ final class EmbeddedCassandra extends CassandraDaemon {
 
     /** Replays the commit log and joins gossip. The node takes writes, but answers neither reads nor clients. */
     static EmbeddedCassandra joinRing(
-            NodeConfig config, DiskState disk, DiskErrorHandler errors, ChangeLogFolder changeLog) {
-        EmbeddedCassandra daemon = new EmbeddedCassandra(config, disk, errors, changeLog);
+            NodeConfig config,
+            DiskState disk,
+            DiskErrorHandler errors,
+            ChangeLogFolder changeLog,
+            InventoryKeeper inventory) {
+        EmbeddedCassandra daemon = new EmbeddedCassandra(config, disk, errors, changeLog, inventory);
         daemon.activate();
         daemon.fence().start();
         SSTableVerifier.start(config.dataDir(), errors);
@@ -119,6 +132,8 @@ final class EmbeddedCassandra extends CassandraDaemon {
         super.scrubDataDirectories();
         changes = ChangeRecorder.start(changeLog);
         Compactor.takeOverTables();
+        inventory.unopened().ifPresent(file -> errors.handleUnopened(file, disk));
+        inventory.start();
         if (disk == DiskState.DAMAGED) {
             replayAllButSystem();
             SSTableVerifier.rewriteUnchecked(config.dataDir());
@@ -171,10 +186,12 @@ final class EmbeddedCassandra extends CassandraDaemon {
 
     private void startRememberingPeersDisks() {
         try {
-            staleDiskDetector = new StaleDiskDetector(
-                    config.dataDir(),
-                    PeerRequests.resolve(config.neighbours()),
-                    PeerRequests.resolve(config.distant()));
+            List<List<InetAddressAndPort>> otherSites = new ArrayList<>();
+            for (List<String> site : config.distantBySite()) {
+                otherSites.add(PeerRequests.resolve(site));
+            }
+            staleDiskDetector =
+                    new StaleDiskDetector(config.dataDir(), PeerRequests.resolve(config.neighbours()), otherSites);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

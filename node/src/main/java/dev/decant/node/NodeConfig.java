@@ -1,12 +1,18 @@
 package dev.decant.node;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import dev.decant.node.bulk.StatusGossip.RingMember;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Properties;
+import java.util.TreeMap;
 
 /**
  * What a node needs beside {@code cassandra.yaml}: the {@code node.properties} of the same folder.
@@ -66,6 +72,13 @@ public record NodeConfig(
         }
         long share = Files.getFileStore(dataDir).getTotalSpace() / 100 * DEFAULT_CHANGE_LOG_PERCENT;
         return Math.min(share, MAX_DEFAULT_CHANGE_LOG_BYTES);
+    }
+
+    Collection<List<String>> distantBySite() {
+        return members.stream()
+                .filter(member -> distant.contains(member.address()))
+                .collect(groupingBy(RingMember::site, TreeMap::new, mapping(RingMember::address, toList())))
+                .values();
     }
 
     boolean hasPeers() {

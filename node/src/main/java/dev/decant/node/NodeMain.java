@@ -6,6 +6,8 @@ import dev.decant.node.bulk.StatusGossip;
 import dev.decant.node.catchup.CatchUp;
 import dev.decant.node.catchup.DiskContinuityMarker;
 import dev.decant.node.catchup.DiskState;
+import dev.decant.node.catchup.GossipGeneration;
+import dev.decant.node.catchup.OrderToGoOn;
 import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.changes.ChangeLogFolder.History;
 import dev.decant.node.compaction.Compactor;
@@ -13,6 +15,8 @@ import dev.decant.node.integrity.CommitLogProgress;
 import dev.decant.node.integrity.DiskCheck;
 import dev.decant.node.integrity.DiskErrorHandler;
 import dev.decant.node.integrity.DiskOwner;
+import dev.decant.node.integrity.Inventory;
+import dev.decant.node.integrity.InventoryKeeper;
 import dev.decant.node.integrity.Quarantine;
 import dev.decant.node.internals.Patches;
 import dev.decant.node.internals.PeerRequests;
@@ -57,7 +61,8 @@ public final class NodeMain {
         owner.refuseAnothersDisk();
         DiskContinuityMarker marker = DiskContinuityMarker.of(config.dataDir(), config.runDir());
         CommitLogProgress progress = new CommitLogProgress(config.runDir());
-        DiskCheck check = new DiskCheck(config.dataDir(), marker, progress, config.hasPeers());
+        Inventory inventory = new Inventory(config.dataDir(), config.runDir());
+        DiskCheck check = new DiskCheck(config.dataDir(), marker, progress, inventory, config.hasPeers());
         boolean isFounding = config.founding() && isEmpty(config.dataDir());
         DiskState disk = isFounding ? DiskState.INTACT : check.run(marker.judge());
         owner.claim();
@@ -69,7 +74,12 @@ public final class NodeMain {
         DiskErrorHandler errors = new DiskErrorHandler(marker, quarantine, restart, config.hasPeers());
         EmbeddedCassandra daemon;
         try {
-            daemon = EmbeddedCassandra.joinRing(config, disk, errors, openChangeLog(config, isFounding, disk));
+            daemon = EmbeddedCassandra.joinRing(
+                    config,
+                    disk,
+                    errors,
+                    openChangeLog(config, isFounding, disk),
+                    new InventoryKeeper(config.dataDir(), inventory));
         } catch (RuntimeException failure) {
             // Damage in a system table comes out here, and this hands it to the handler.
             JVMStabilityInspector.inspectThrowable(failure);
@@ -87,10 +97,16 @@ public final class NodeMain {
         List<InetAddressAndPort> distant = PeerRequests.resolve(config.distant());
         // Before the catch-up, which may wait for a lost site until a mover fences that.
         BulkPort bulk = BulkPort.open(config.bulkPort(), config.secrets(), daemon.fence());
-        new CatchUp(marker, daemon.staleDiskDetector(), neighbours, distant, daemon.retiredSites()::contains).run(disk);
+        GossipGeneration.keepAheadOfEarlierRuns();
+        daemon.staleDiskDetector().start(isFounding || disk == DiskState.UNPROVEN ? errors::restartDamaged : why -> {});
+        if (isFounding) {
+            daemon.staleDiskDetector().awaitEveryWitness();
+        }
+        OrderToGoOn goOn = new OrderToGoOn(config.runDir());
+        new CatchUp(daemon.staleDiskDetector(), goOn, neighbours, distant, daemon.retiredSites()::contains).run(disk);
         progress.follow(CommitLog.instance);
         marker.start();
-        daemon.staleDiskDetector().start();
+        daemon.staleDiskDetector().caughtUp();
         daemon.openToReplicas();
 
         // Until it has seen its neighbours, the node could only refuse its clients.

@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # Runs this host's Decant processes without systemd. Written by `decant deploy render`.
 #
-#   control start|stop|status|wait [--founding] [storage|server|mover|NAME]
+#   control start|stop|status|wait|go-on [--founding] [storage|server|mover|NAME]
 #
 # status fails unless each process listens; wait waits up to 10 minutes for that.
+# go-on has a storage node that is catching up do without the other sites' nodes that are down: read the runbook first.
 # --founding is for a ring's very first start and no other: it tells a node that its empty disk lacks nothing.
 set -euo pipefail
 
@@ -44,6 +45,8 @@ await_port() {
   done
 }
 
+go_on() { if [ "$role" = storage ] && running && ! listening; then touch "${state}/$name/go-on"; echo "$name goes on"; fi; }
+
 failed=0
 report() {
   local now=listening
@@ -63,6 +66,7 @@ case $verb in
   stop) each signal; each await_end ;;
   status) each report ;;
   wait) each await_port; each report ;;
-  *) sed -n '4,7s/^# \?//p' "$0" >&2; exit 2 ;;
+  go-on) each go_on ;;
+  *) sed -n '4,8s/^# \?//p' "$0" >&2; exit 2 ;;
 esac
 exit $failed

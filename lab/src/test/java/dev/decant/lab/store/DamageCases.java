@@ -158,6 +158,32 @@ abstract class DamageCases extends SiteCases {
     }
 
     @Test
+    void aCommitLogThatIsDeletedBeforeAKillIsMissed() {
+        writeEverywhere();
+        deleteUnseen("commitlog/[^/]*");
+        assertEveryRowIsOn(a);
+    }
+
+    @Test
+    void anSSTableThatIsDeletedBeforeAKillIsMissed() {
+        writeEverywhere();
+        flush(a);
+        deleteUnseen(ROWS + "[^/]*Data.db");
+        assertEveryRowIsOn(a);
+    }
+
+    /** The marker beats once more afterwards, so the folders' times show nothing. */
+    private void deleteUnseen(String files) {
+        cluster.pause(a.name());
+        new DataFolderFaults(a).files(files).forEach(DataFolderFaults::delete);
+        cluster.resume(a.name());
+        RetryingCalls.sleep(Duration.ofMillis(100));
+        kill(a);
+        start(a);
+        awaitReady(a);
+    }
+
+    @Test
     void aNodeStartsWithoutAPartOfItsSchema() {
         writeEverywhere();
         kill(a);

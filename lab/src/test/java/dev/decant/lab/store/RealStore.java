@@ -147,8 +147,14 @@ final class RealStore implements Subject, AutoCloseable {
     /** Nothing on the machine vouches for the disk any more. */
     void reboot(ClusterProcess... nodes) throws IOException {
         for (ClusterProcess node : nodes) {
-            Files.delete(cluster.dir().resolve("run").resolve(node.name()).resolve("pulse"));
+            Files.delete(runDir(node).resolve("pulse"));
+            // Or this would show an old disk by itself.
+            Files.deleteIfExists(runDir(node).resolve("inventory"));
         }
+    }
+
+    Path runDir(ClusterProcess node) {
+        return cluster.dir().resolve("run").resolve(node.name());
     }
 
     void awaitSettling() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.decant.cassandra.Schema;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.lab.faults.DataFolderFaults;
+import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.load.RetryingCalls;
 import dev.decant.protocol.port.Unavailable;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The three replicas of one site die and return, with their disks as a careless operator might leave them. */
 abstract class RestartCases extends SiteCases {
     private static final Duration UNTIL_PEERS_KNOW_GENERATION = Duration.ofSeconds(3);
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
 
     RestartCases(RealStore store) {
         super(store);
@@ -69,15 +71,34 @@ abstract class RestartCases extends SiteCases {
     }
 
     @Test
-    void aSiteThatLosesPowerWhileCutOffComesBackByItself() throws IOException {
+    void aSiteThatLosesPowerWhileCutOffComesBackByItselfOnceItHearsAnother() throws IOException {
+        losePowerInACut();
+        cluster.heal();
+        assertEveryRowIsRead();
+        awaitReady(a, b, c);
+    }
+
+    @Test
+    void aSiteThatLosesPowerWhileCutOffComesBackInTheCutOnAnOperatorsWord() throws IOException {
+        losePowerInACut();
+        for (ClusterProcess node : List.of(a, b, c)) {
+            Files.createFile(store.runDir(node).resolve("go-on"));
+        }
+        assertEveryRowIsRead();
+        awaitReady(a, b, c);
+    }
+
+    /** Returns once each node has said what it waits for. */
+    private void losePowerInACut() throws IOException {
         write();
         cluster.cut(a.site());
         kill(a, b, c);
         store.reboot(a, b, c);
+        List<ProcessLogs> logs = Stream.of(a, b, c).map(this::logOf).toList();
 
         start(a, b, c);
-        assertEveryRowIsRead();
-        awaitReady(a, b, c);
+        logs.forEach(log -> awaitInLog(log, "waiting for the witnesses"));
+        assertThat(List.of(a, b, c)).noneMatch(node -> cluster.isReady(node.name()));
     }
 
     @Test
@@ -100,7 +121,12 @@ abstract class RestartCases extends SiteCases {
         cluster.cut(a.site());
         store.reboot(c);
 
+        List<ProcessLogs> logs = Stream.of(a, b).map(this::logOf).toList();
+
         start(a, b, c);
+        logs.forEach(log -> awaitInLog(log, "has seen this node get further"));
+        // The third waits for the other site too. If it goes on, it alone makes no quorum.
+        Files.createFile(store.runDir(c).resolve("go-on"));
         awaitReady(c);
         // Long enough for the two to have caught up from their own site, had they been content with that.
         cluster.awaitReadyFor(Duration.ofSeconds(5), a.name());
@@ -109,6 +135,47 @@ abstract class RestartCases extends SiteCases {
                 .hasCauseInstanceOf(Unavailable.class);
         cluster.heal();
         assertEveryRowIsRead();
+    }
+
+    @Test
+    void threeOldDisksAfterARebootInACutWaitForTheOtherSite() throws IOException {
+        kill(c);
+        writeAndPutBack(snapshots(a, b));
+        cluster.cut(a.site());
+        store.reboot(c);
+        ProcessLogs log = logOf(a);
+
+        start(a, b, c);
+        awaitInLog(log, "waiting for the witnesses");
+        cluster.heal();
+        assertEveryRowIsRead();
+    }
+
+    @Test
+    void anOldDiskFromACleanStopBeginsANewChangeLog() throws IOException {
+        cluster.terminate(a.name());
+        Path old = new DataFolderFaults(a).snapshot();
+        start(a);
+        awaitReady(a);
+        RetryingCalls.sleep(UNTIL_PEERS_KNOW_GENERATION);
+        kill(a);
+        new DataFolderFaults(a).putBack(old);
+        store.reboot(a);
+        List<Path> oldLog = new DataFolderFaults(a).files("changes/v1-.*");
+
+        start(a);
+        awaitReady(a);
+        assertThat(oldLog).isNotEmpty().noneMatch(Files::exists);
+    }
+
+    private ProcessLogs logOf(ClusterProcess node) {
+        return new ProcessLogs(cluster, List.of(node));
+    }
+
+    private static void awaitInLog(ProcessLogs log, String text) {
+        assertThat(RetryingCalls.await(PATIENCE, () -> log.contain(text)))
+                .as(text)
+                .isTrue();
     }
 
     private List<Path> snapshots(ClusterProcess... nodes) {

@@ -8,7 +8,6 @@ import dev.decant.node.replication.QuorumDeadline;
 import dev.decant.protocol.catchup.ReplicaCatchUp;
 import dev.decant.protocol.port.ReplicaPeers;
 import dev.decant.protocol.port.Unavailable;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.cassandra.gms.Gossiper;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.locator.TokenMetadata;
 import org.apache.cassandra.schema.Schema;
@@ -36,8 +36,8 @@ public final class CatchUp implements ReplicaPeers {
     private static final NoSpamLogger NOW_AND_THEN = NoSpamLogger.getLogger(LOG, 10, TimeUnit.SECONDS);
     private static final Duration PAUSE = Duration.ofMillis(250);
 
-    private final DiskContinuityMarker marker;
     private final StaleDiskDetector staleDiskDetector;
+    private final OrderToGoOn goOn;
     private final List<InetAddressAndPort> neighbours;
     private final List<InetAddressAndPort> distant;
     private final Predicate<InetAddressAndPort> isRetired;
@@ -46,12 +46,12 @@ public final class CatchUp implements ReplicaPeers {
 
     /** Neighbours are the other nodes of this site; the distant are those of all other sites. */
     public CatchUp(
-            DiskContinuityMarker marker,
             StaleDiskDetector staleDiskDetector,
+            OrderToGoOn goOn,
             List<InetAddressAndPort> neighbours,
             List<InetAddressAndPort> distant,
             Predicate<InetAddressAndPort> isRetired) {
-        this.marker = marker;
+        this.goOn = goOn;
         this.staleDiskDetector = staleDiskDetector;
         this.neighbours = neighbours;
         this.distant = distant;
@@ -72,7 +72,7 @@ public final class CatchUp implements ReplicaPeers {
         while (!succeeds(protocol)) {
             Thread.sleep(PAUSE.toMillis());
         }
-        LOG.info("Caught up");
+        LOG.info(goOn.isGiven() ? "Caught up, as far as that went without the nodes that are down" : "Caught up");
     }
 
     private boolean succeeds(ReplicaCatchUp protocol) throws InterruptedException {
@@ -97,7 +97,10 @@ public final class CatchUp implements ReplicaPeers {
 
     @Override
     public List<String> inOtherSites() {
-        return sourcesAmong(distant.stream().filter(isRetired.negate()).toList());
+        return sourcesAmong(distant.stream()
+                .filter(isRetired.negate())
+                .filter(peer -> !goOn.isGiven() || Gossiper.instance.isAlive(peer))
+                .toList());
     }
 
     /** In a large ring, only the few that share data with this node. Without a schema or their tokens, any might. */
@@ -171,17 +174,14 @@ public final class CatchUp implements ReplicaPeers {
     }
 
     @Override
-    public CompletableFuture<Boolean> haveSeenALaterDisk() {
-        if (!staleDiskDetector.haveSeenALaterDisk()) {
-            return completedFuture(false);
+    public CompletableFuture<Void> hearWitnesses(List<String> inTheSitesOf) {
+        List<InetAddressAndPort> silent = staleDiskDetector.stillToHear(
+                inTheSitesOf.stream().map(this::addressOf).toList());
+        if (!silent.isEmpty() && !goOn.isGiven()) {
+            throw new Unavailable("waiting for the witnesses " + silent
+                    + " in other sites, to tell a loss of power from an old disk. " + goOn.howToGive());
         }
-        LOG.warn("The disk is an old one: another node has seen this one get further");
-        try {
-            marker.markDamaged();
-            return completedFuture(true);
-        } catch (IOException e) {
-            return CompletableFuture.failedFuture(e);
-        }
+        return completedFuture(null);
     }
 
     @Override

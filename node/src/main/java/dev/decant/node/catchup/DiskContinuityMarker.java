@@ -23,9 +23,11 @@ import java.util.stream.Stream;
  * Proves that a disk is as the node left it, even after {@code kill -9}, so that it need not be compared with its peers.
  *
  * <p>A node that has caught up writes the time a hundred times a second, both on its data disk and to a second file
- * elsewhere on the machine. An older copy of the disk has an older time than the second file. Files that were restored,
- * edited or deleted in place have a change time, which no program can set, later than the last beat. A reboot voids the
- * second file, since the whole machine may have been restored.
+ * elsewhere on the machine. An older copy of the disk has an older time than the second file. A reboot voids the second file,
+ * since the whole machine may have been restored.
+ *
+ * <p>Files that were restored, edited or deleted in place mostly have a change time later than the last beat, and that
+ * condemns the disk too. It proves nothing, as it rests on the clock: the inventory and the checksums do that.
  */
 public final class DiskContinuityMarker implements AutoCloseable {
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
@@ -101,10 +103,12 @@ public final class DiskContinuityMarker implements AutoCloseable {
         if (kept.isEmpty() || (last.isPresent() && changedAfter(last.get().wallMillis()))) {
             return DiskState.DAMAGED;
         }
-        boolean current = last.isPresent()
-                && kept.get().boot().equals(boot)
+        if (last.isEmpty()) {
+            return DiskState.UNPROVEN;
+        }
+        boolean current = kept.get().boot().equals(boot)
                 && kept.get().nanos() - last.get().nanos() >= 0;
-        return current ? DiskState.INTACT : DiskState.UNPROVEN;
+        return current ? DiskState.INTACT : DiskState.DAMAGED;
     }
 
     private boolean changedAfter(long millis) throws IOException {

@@ -6,11 +6,12 @@ import dev.decant.node.internals.EchoQuery;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.apache.cassandra.concurrent.ExecutorFactory;
 import org.apache.cassandra.gms.Gossiper;
 import org.apache.cassandra.locator.InetAddressAndPort;
@@ -19,29 +20,41 @@ import org.apache.cassandra.utils.FBUtilities;
 /**
  * Tells an old disk from one that merely lost its power, which after a reboot nothing on the machine can.
  *
- * <p>A node that has caught up raises a number on its disk, its <em>generation</em>, syncs it, and only then tells a few
- * peers, of this site and of others. So a disk that kept what it synced is never behind a peer, and one that is
- * behind has been put back. Every node remembers for its peers, also while it catches up.
+ * <p>A node raises a number on its disk, its <em>generation</em>, syncs it, and only then tells its <em>witnesses</em>: a
+ * few peers in each site. So a disk that kept what it synced is never behind a witness, and one that is behind has been
+ * put back. Every node remembers for its peers, also while it catches up.
  */
 public final class StaleDiskDetector {
     private static final EchoQuery GENERATION = new EchoQuery("decant.mileage");
     private static final long TICK_MILLIS = 250;
     private static final int NEAR = 4;
-    private static final int FAR = 9;
+    private static final int IN_EACH_OTHER_SITE = 3;
 
     private final DiskGenerations generations;
     private final long self = idOf(FBUtilities.getBroadcastAddressAndPort());
+    private final long atStart;
+    private final Testimony<InetAddressAndPort> testimony = new Testimony<>();
+    private final Collection<List<InetAddressAndPort>> otherSites;
     private final List<InetAddressAndPort> near;
     private final List<InetAddressAndPort> far;
+    private volatile Consumer<String> ifOld = why -> {};
+    private volatile boolean isCaughtUp;
     private int ticks;
 
     /** Call it before the node listens: without the book, it would answer as if it had never heard of anyone. */
-    public StaleDiskDetector(Path dataDir, List<InetAddressAndPort> neighbours, List<InetAddressAndPort> distant)
+    public StaleDiskDetector(
+            Path dataDir, List<InetAddressAndPort> neighbours, Collection<List<InetAddressAndPort>> otherSites)
             throws IOException {
         generations = new DiskGenerations(dataDir.resolve("mileage"));
-        generations.raise(self, 0);
+        atStart = generations.of(self);
+        // The node takes writes while it catches up. But just one step, or an old disk would overtake its witnesses.
+        generations.raise(self, atStart + 1);
+        generations.sync();
+        this.otherSites = otherSites;
         near = some(neighbours, NEAR);
-        far = some(distant, FAR);
+        far = otherSites.stream()
+                .flatMap(site -> some(site, IN_EACH_OTHER_SITE).stream())
+                .toList();
         GENERATION.answerWith(this::remember);
     }
 
@@ -53,44 +66,89 @@ public final class StaleDiskDetector {
                 .toList();
     }
 
-    /** Whether a peer that answers in time has seen this node get further than this disk did. */
-    boolean haveSeenALaterDisk() {
-        List<CompletableFuture<Long>> answers = Stream.concat(near.stream(), far.stream())
-                .map(peer -> tell(peer, 0))
-                .toList();
-        return answers.stream().anyMatch(seen -> seen.join() > generations.of(self));
-    }
-
-    /** From now until the process ends, the disk lacks nothing. */
-    public void start() {
+    /** @param ifOld ends this run, or does nothing. It is called whenever a witness turns out to have seen a later disk */
+    public void start(Consumer<String> ifOld) {
+        this.ifOld = ifOld;
         ExecutorFactory.Global.executorFactory()
                 .scheduled(false, "DiskGeneration")
                 .scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** By the clock where it can, so that a disk that was emptied or old is at once ahead of the one before it. */
-    private void tick() {
-        long generation = Math.max(generations.of(self) + 1, System.currentTimeMillis());
-        generations.raise(self, generation);
-        // Before anyone is told, or a loss of power would look like an old disk, and keep a cut-off site down.
-        generations.sync();
-        ticks++;
-        for (List<InetAddressAndPort> group : List.of(near, far)) {
-            List<InetAddressAndPort> alive =
-                    group.stream().filter(Gossiper.instance::isAlive).toList();
-            if (!alive.isEmpty()) {
-                // The answer matters if an earlier disk ran by a clock that was ahead.
-                tell(alive.get(Math.floorMod(ticks, alive.size())), generation)
-                        .thenAccept(seen -> generations.raise(self, seen));
-            }
+    /** For a node that is said never to have run: whichever witness knows better may be the last to come up. */
+    public void awaitEveryWitness() throws InterruptedException {
+        while (!testimony.silentAmong(near).isEmpty()
+                || !testimony.silentAmong(far).isEmpty()) {
+            Thread.sleep(TICK_MILLIS / 5);
         }
     }
 
-    /** Gives the most that the peer has been told. */
-    private static CompletableFuture<Long> tell(InetAddressAndPort peer, long generation) {
-        return GENERATION
-                .ask(peer, Longs.toByteArray(generation))
-                .thenApply(answer -> answer.map(Longs::fromByteArray).orElse(0L));
+    /** Asks this site's witnesses, and gives those that are still needed to speak for the sites of these peers. */
+    List<InetAddressAndPort> stillToHear(Collection<InetAddressAndPort> peers) {
+        ask(near).join();
+        return otherSites.stream()
+                .filter(site -> site.stream().anyMatch(peers::contains))
+                .map(site -> some(site, IN_EACH_OTHER_SITE))
+                .filter(witnesses -> !testimony.speaksFor(witnesses))
+                .flatMap(witnesses -> testimony.silentAmong(witnesses).stream())
+                .toList();
+    }
+
+    /** From now until the process ends, the disk lacks nothing. */
+    public void caughtUp() {
+        isCaughtUp = true;
+    }
+
+    private void tick() {
+        ask(near);
+        ask(far);
+        if (isCaughtUp) {
+            advance();
+        }
+    }
+
+    private CompletableFuture<Void> ask(List<InetAddressAndPort> witnesses) {
+        return CompletableFuture.allOf(testimony.silentAmong(witnesses).stream()
+                .filter(Gossiper.instance::isAlive)
+                .map(witness -> GENERATION
+                        .ask(witness, Longs.toByteArray(0))
+                        .thenAccept(answer -> answer.ifPresent(seen -> hear(witness, Longs.fromByteArray(seen)))))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private synchronized void hear(InetAddressAndPort witness, long seen) {
+        if (testimony.silentAmong(List.of(witness)).isEmpty()) {
+            return;
+        }
+        if (seen > atStart) {
+            // Before the answer counts, and before the disk takes a generation that would clear it at the next start.
+            ifOld.accept("the disk is an old or emptied one: " + witness + " has seen this node get further");
+            generations.raise(self, seen);
+            generations.sync();
+        }
+        testimony.take(witness, seen);
+        tell(witness, atStart + 1);
+    }
+
+    /** By the clock where it can, so that a disk that was emptied or old is at once ahead of the one before it. */
+    private void advance() {
+        long generation = Math.max(generations.of(self) + 1, System.currentTimeMillis());
+        generations.raise(self, generation);
+        // Before anyone is told, or a loss of power would look like an old disk.
+        generations.sync();
+        for (List<InetAddressAndPort> group : List.of(near, far)) {
+            List<InetAddressAndPort> silent = testimony.silentAmong(group);
+            List<InetAddressAndPort> ready = group.stream()
+                    .filter(witness -> !silent.contains(witness) && Gossiper.instance.isAlive(witness))
+                    .toList();
+            if (!ready.isEmpty()) {
+                tell(ready.get(Math.floorMod(ticks, ready.size())), generation);
+            }
+        }
+        ticks++;
+    }
+
+    private static void tell(InetAddressAndPort witness, long generation) {
+        GENERATION.ask(witness, Longs.toByteArray(generation));
     }
 
     private byte[] remember(InetAddressAndPort peer, byte[] generation) {

@@ -41,14 +41,21 @@ public final class DiskCheck {
     private final Path dataDir;
     private final DiskContinuityMarker marker;
     private final CommitLogProgress progress;
+    private final Inventory inventory;
     private final Quarantine quarantine;
     private final boolean hasPeers;
 
     /** @param hasPeers whether the ring has any other node, from which to get what a damaged file held */
-    public DiskCheck(Path dataDir, DiskContinuityMarker marker, CommitLogProgress progress, boolean hasPeers) {
+    public DiskCheck(
+            Path dataDir,
+            DiskContinuityMarker marker,
+            CommitLogProgress progress,
+            Inventory inventory,
+            boolean hasPeers) {
         this.dataDir = dataDir;
         this.marker = marker;
         this.progress = progress;
+        this.inventory = inventory;
         this.quarantine = new Quarantine(dataDir);
         this.hasPeers = hasPeers;
     }
@@ -57,10 +64,12 @@ public final class DiskCheck {
     public DiskState run(DiskState judged) throws IOException {
         setAsideUnreadableHints();
         restoreBlankContents();
-        boolean damaged = hasDamagedCommitLog(judged) || judged == DiskState.DAMAGED || hasDamagedSSTable();
+        boolean damaged =
+                lacksFiles() || hasDamagedCommitLog(judged) || judged == DiskState.DAMAGED || hasDamagedSSTable();
         if (damaged) {
             // First, so that a start which ends halfway is not taken for one that found nothing.
             marker.markDamaged();
+            inventory.replace(List.of());
             forgetUnfinishedCompactions();
             setAsideBadSSTables();
             setAsideCommitLogWithoutSchema();
@@ -84,6 +93,20 @@ public final class DiskCheck {
                 sstable.listContents();
             }
         }
+    }
+
+    private boolean lacksFiles() throws IOException {
+        Optional<Path> missing = inventory.missing("");
+        if (missing.isPresent() && !hasPeers) {
+            throw new IOException(missing.get() + " is gone, and no other node has a copy."
+                    + " Restore it, or delete the file inventory to do without");
+        }
+        if (missing.isPresent()) {
+            LOG.error("{} is gone: what it held will come from other nodes", missing.get());
+        } else if (!inventory.isCurrent()) {
+            LOG.error("The list of this disk's files is damaged, gone, or not the last that this node wrote");
+        }
+        return missing.isPresent() || !inventory.isCurrent();
     }
 
     private boolean hasDamagedCommitLog(DiskState judged) throws IOException {

@@ -2,6 +2,7 @@ package dev.decant.node.integrity;
 
 import com.google.common.base.Throwables;
 import dev.decant.node.catchup.DiskContinuityMarker;
+import dev.decant.node.catchup.DiskState;
 import dev.decant.os.ProcessRestart;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -79,6 +80,20 @@ public final class DiskErrorHandler implements FSErrorHandler {
         } else {
             NOW_AND_THEN.error("{} is damaged, and no other node has a copy: {}", sstable, why);
         }
+    }
+
+    /**
+     * Does not return. The failure may pass, and the file may hold the last copy of a row, so it is set aside only if it
+     * also fails at a start that has read it through.
+     */
+    public void handleUnopened(Path file, DiskState disk) {
+        if (!hasPeers) {
+            throw new IllegalStateException(file + " cannot be opened, and no other node has a copy");
+        }
+        if (disk == DiskState.DAMAGED) {
+            SSTableFiles.of(file).ifPresent(sstable -> handleDamaged(sstable, "it cannot be opened"));
+        }
+        restartDamaged(file + " cannot be opened");
     }
 
     /** Does not return if the start failed on a schema of which a part is missing, and other nodes have the whole. */

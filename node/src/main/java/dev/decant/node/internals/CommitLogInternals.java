@@ -9,10 +9,15 @@ import java.lang.reflect.Field;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.cassandra.config.Config.DiskAccessMode;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.commitlog.CommitLog;
+import org.apache.cassandra.db.commitlog.CommitLogArchiver;
+import org.apache.cassandra.db.commitlog.CommitLogPosition;
 import org.apache.cassandra.db.commitlog.CommitLogSegment;
+import org.apache.cassandra.db.commitlog.SharedSyncService;
 import org.apache.cassandra.utils.FBUtilities;
 
 /** What Cassandra keeps to itself about its commit log. */
@@ -47,6 +52,29 @@ public final class CommitLogInternals {
             }
         } catch (IOException | UnsupportedOperationException refused) {
             return false;
+        }
+    }
+
+    /** The action gets the segment of each write, which cannot be deleted until it returns. */
+    public static void beforeEachAcknowledgement(Consumer<CommitLogSegment> action) {
+        SharedSyncService.beforeEachWait(action);
+    }
+
+    /** The action gets the segment's name. It takes the place of the archiver, which Decant does not use. */
+    public static void beforeDeletingSegment(Consumer<String> action) {
+        CommitLogArchiver none =
+                new CommitLogArchiver(null, null, null, Long.MAX_VALUE, CommitLogPosition.NONE, TimeUnit.MICROSECONDS) {
+                    /** Cassandra deletes the file after a yes, and would end if it is not there. */
+                    @Override
+                    public boolean maybeWaitForArchiving(String name) {
+                        action.accept(name);
+                        return Files.exists(Path.of(DatabaseDescriptor.getCommitLogLocation(), name));
+                    }
+                };
+        try {
+            FBUtilities.getProtectedField(CommitLog.class, "archiver").set(CommitLog.instance, none);
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
         }
     }
 

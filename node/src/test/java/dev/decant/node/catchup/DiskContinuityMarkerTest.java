@@ -72,14 +72,14 @@ class DiskContinuityMarkerTest {
     }
 
     @Test
-    void aDiskRolledBackBeneathTheFileSystemIsNotIntact() throws Exception {
+    void aDiskRolledBackBeneathTheFileSystemIsDamaged() throws Exception {
         runAndDie();
         // A later run on another disk moves the second file on, and leaves this disk's files and their times as they
         // were.
         try (DiskContinuityMarker later = new DiskContinuityMarker(elsewhere, run, boot)) {
             later.start();
         }
-        assertThat(judge()).isEqualTo(DiskState.UNPROVEN);
+        assertThat(judge()).isEqualTo(DiskState.DAMAGED);
     }
 
     @Test

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskCheckTest {
     private static final List<String> BESIDE_THE_DATA = List.of(
@@ -151,6 +152,28 @@ class DiskCheckTest {
         assertThat(only.file("Data.db")).exists();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"data/hot/table/da-1-bti-Data.db", "commitlog/CommitLog-8-1.log", "inventory"})
+    void aListedFileThatIsGoneCondemnsTheDiskWhateverTheClockSays(String gone) throws IOException {
+        sstable("hot", 1);
+        Files.createFile(Files.createDirectory(disk.resolve("commitlog")).resolve("CommitLog-8-1.log"));
+        Files.writeString(disk.resolve("pulse"), "");
+        new Inventory(disk, run).replace(List.of("data/hot/table/da-1-bti-Data.db", "commitlog/CommitLog-8-1.log"));
+        assertThat(check(DiskState.INTACT)).isEqualTo(DiskState.INTACT);
+
+        Files.delete(disk.resolve(gone));
+        assertThat(check(DiskState.INTACT)).isEqualTo(DiskState.DAMAGED);
+        assertThat(disk.resolve("pulse")).doesNotExist();
+    }
+
+    @Test
+    void aRingsOnlyNodeDoesNotStartWithoutAListedFile() throws IOException {
+        new Inventory(disk, run).replace(List.of("commitlog/CommitLog-8-1.log"));
+        assertThatThrownBy(() -> check(DiskState.INTACT, false)).hasMessageContaining("no other node has a copy");
+        Files.delete(disk.resolve("inventory"));
+        assertThat(check(DiskState.INTACT, false)).isEqualTo(DiskState.DAMAGED);
+    }
+
     @Test
     void anotherNodesDiskIsRefused() throws IOException {
         new DiskOwner(disk, "hot-10.0.0.1").claim();
@@ -164,7 +187,12 @@ class DiskCheckTest {
     }
 
     private DiskState check(DiskState judged, boolean hasPeers) throws IOException {
-        return new DiskCheck(disk, DiskContinuityMarker.of(disk, run), new CommitLogProgress(run), hasPeers)
+        return new DiskCheck(
+                        disk,
+                        DiskContinuityMarker.of(disk, run),
+                        new CommitLogProgress(run),
+                        new Inventory(disk, run),
+                        hasPeers)
                 .run(judged);
     }
 

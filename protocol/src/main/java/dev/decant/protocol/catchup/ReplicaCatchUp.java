@@ -15,14 +15,15 @@ import java.util.stream.Stream;
  *
  * <p>Such a write is on one more replica of its site, and nobody knows which, so the node pulls from <em>all</em> of them.
  * That is enough unless the other replica forgot it too. So a damaged node beside one that is itself behind, like a node
- * that is alone in its site, pulls from the other sites as well. Nodes that merely lost their power never wait for
- * another site.
+ * that is alone in its site, pulls from the other sites as well. A node that may merely have lost its power need
+ * not pull from them, but beside one that is behind it waits for their word that its disk is not an old one. Their silence
+ * says nothing, however long it lasts.
  */
 public final class ReplicaCatchUp {
     private record Source(String peer, Status status) {}
 
     private final ReplicaPeers peers;
-    private boolean damaged;
+    private final boolean damaged;
 
     /** @param damaged whether the node knows that it has lost something, rather than being unable to prove that it has not */
     public ReplicaCatchUp(ReplicaPeers peers, boolean damaged) {
@@ -38,7 +39,7 @@ public final class ReplicaCatchUp {
             return CompletableFuture.failedFuture(new Unavailable("waiting for writes that were under way"));
         }
         return Async.call(() -> ask(peers.inThisSite()))
-                .thenCompose(near -> askWhetherDiskIsOld().thenCompose(asked -> withOtherSitesIfNeeded(near)))
+                .thenCompose(this::withOtherSitesIfNeeded)
                 .thenCompose(sources -> Async.forEach(sources, 1, this::pull));
     }
 
@@ -47,13 +48,13 @@ public final class ReplicaCatchUp {
         return Async.map(names, peer -> peers.status(peer).thenApply(status -> new Source(peer, status)));
     }
 
-    private CompletableFuture<Void> askWhetherDiskIsOld() {
-        return damaged ? Async.done() : peers.haveSeenALaterDisk().thenAccept(seen -> damaged = seen);
-    }
-
     private CompletableFuture<List<Source>> withOtherSitesIfNeeded(List<Source> near) {
         boolean allCaughtUp = near.stream().allMatch(source -> source.status().caughtUp());
-        if (!near.isEmpty() && (allCaughtUp || !damaged)) {
+        if (!near.isEmpty() && !damaged) {
+            return peers.hearWitnesses(allCaughtUp ? List.of() : peers.inOtherSites())
+                    .thenApply(heard -> near);
+        }
+        if (!near.isEmpty() && allCaughtUp) {
             return completedFuture(near);
         }
         return ask(peers.inOtherSites())

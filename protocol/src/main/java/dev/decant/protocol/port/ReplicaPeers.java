@@ -29,8 +29,12 @@ public interface ReplicaPeers {
     /** Brings here, for good, all that this node should hold and that the peer held throughout the call. */
     CompletableFuture<Void> pull(String peer);
 
-    /** Whether some peer has seen this node get further than its disk did. After a yes, every later run knows it too. */
-    CompletableFuture<Boolean> haveSeenALaterDisk();
+    /**
+     * Asks the peers that remember how far this node's disk had got. It succeeds once those of this site that are up have
+     * answered, and most of those in each site of these peers. If any has seen a later disk, this run ends instead, and
+     * every later run knows that the disk is damaged.
+     */
+    CompletableFuture<Void> hearWitnesses(List<String> inTheSitesOf);
 
     /** How long this run has lasted. */
     Duration uptime();

@@ -21,7 +21,8 @@ final class CatchUpSimulation {
         A_PEER_RESTARTED,
         A_PEER_IS_BEHIND,
         WRITES_ARE_UNDER_WAY,
-        GENERATIONS
+        GENERATIONS,
+        WITNESSES_ARE_SILENT
     }
 
     static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(4);

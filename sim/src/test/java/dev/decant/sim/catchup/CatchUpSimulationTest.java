@@ -26,11 +26,14 @@ class CatchUpSimulationTest {
     }
 
     @Test
-    void aSiteThatLosesPowerWhileCutOffComesBackByItself() {
+    void aSiteThatLosesPowerWhileCutOffComesBackByItselfOnceItHearsAnother() {
         CatchUpSimulation world = new CatchUpSimulation(1, null);
         List<SimulatedReplica> site = world.sameSite(world.replicas.get(0));
         world.cut = true;
         site.forEach(SimulatedReplica::losePower);
+        world.pass(Duration.ofMinutes(5));
+        assertThat(site).noneMatch(SimulatedReplica::answersReads);
+        world.cut = false;
         world.pass(Duration.ofMinutes(5));
         assertThat(site).allMatch(SimulatedReplica::answersReads);
     }

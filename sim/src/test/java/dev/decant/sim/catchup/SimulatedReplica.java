@@ -160,13 +160,20 @@ final class SimulatedReplica {
                     .thenAccept(given -> disk.or(given));
         }
 
-        /** Some peer always answers. Where none can, docs/storage.md says that an old disk goes unnoticed. */
+        /** The other site has always seen the later disk. This one's nodes may have been down, or put back too. */
         @Override
-        public CompletableFuture<Boolean> haveSeenALaterDisk() {
+        public CompletableFuture<Void> hearWitnesses(List<String> inTheSitesOf) {
             return later(SLOWEST_MESSAGE, () -> {
-                boolean seen = lacksWhatItHad && world.hidden != Evidence.GENERATIONS;
-                proof = seen ? Proof.DAMAGED : proof;
-                return seen;
+                boolean isSeen = !world.cut || world.random.chance(0.3);
+                if (lacksWhatItHad && isSeen && world.hidden != Evidence.GENERATIONS) {
+                    proof = Proof.DAMAGED;
+                    kill();
+                    throw new Unavailable("this run has ended");
+                }
+                if (world.cut && !inTheSitesOf.isEmpty() && world.hidden != Evidence.WITNESSES_ARE_SILENT) {
+                    throw new Unavailable("waiting for a witness");
+                }
+                return null;
             });
         }
 

@@ -2,6 +2,7 @@ package org.apache.cassandra.db.commitlog;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.cassandra.db.commitlog.CommitLogSegment.Allocation;
 
 /**
@@ -11,8 +12,15 @@ import org.apache.cassandra.db.commitlog.CommitLogSegment.Allocation;
 public final class SharedSyncService extends BatchCommitLogService {
     private static final ThreadLocal<List<Allocation>> UNSYNCED = new ThreadLocal<>();
 
+    private static volatile Consumer<CommitLogSegment> beforeEachWait = segment -> {};
+
     public SharedSyncService(CommitLog log) {
         super(log);
+    }
+
+    /** It is told of each entry's segment, on the thread that writes. */
+    public static void beforeEachWait(Consumer<CommitLogSegment> action) {
+        beforeEachWait = action;
     }
 
     /** Returns once all that {@code appends} has added to the commit log on this thread is synced. */
@@ -31,6 +39,7 @@ public final class SharedSyncService extends BatchCommitLogService {
 
     @Override
     protected void maybeWaitForSync(Allocation entry) {
+        beforeEachWait.accept(entry.getSegment());
         List<Allocation> entries = UNSYNCED.get();
         if (entries == null) {
             super.maybeWaitForSync(entry);

@@ -1,0 +1,152 @@
+package dev.decant.node.integrity;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.cassandra.io.util.File;
+import org.apache.cassandra.utils.SyncUtil;
+
+/**
+ * The files that a disk must have, by their paths in the data folder. A file is added only once it is safely there, and
+ * removed before anything may delete it, so no kill or loss of power leaves a listed file missing.
+ *
+ * <p>Each change is one synced line of the file {@code inventory}: a checksum, a rising number, and paths after {@code +}
+ * or {@code -}. The last number is also noted apart from the data, which shows a list that is itself old or gone.
+ */
+public final class Inventory {
+    private static final String FILE = "inventory";
+    private static final int CHECKSUM_CHARS = 8;
+    private static final int MOST_LINES = 4_096;
+
+    private final Path dataDir;
+    private final Path file;
+    private final ByteBuffer noted;
+    private final Set<String> paths = new TreeSet<>();
+    private long number;
+    private int lines;
+    private boolean isWhole = true;
+
+    /** Changes nothing in the data folder. One that has never had a list has an empty one. */
+    public Inventory(Path dataDir, Path runDir) throws IOException {
+        this.dataDir = dataDir;
+        this.file = dataDir.resolve(FILE);
+        try (FileChannel note = FileChannel.open(runDir.resolve(FILE), CREATE, READ, WRITE)) {
+            noted = note.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES);
+        }
+        if (Files.exists(file)) {
+            load(Files.readString(file, ISO_8859_1).split("\n", 0));
+        }
+    }
+
+    private void load(String[] stored) {
+        for (int i = 0; i < stored.length; i++) {
+            String change = stored[i].substring(Math.min(CHECKSUM_CHARS + 1, stored[i].length()));
+            if (stored[i].equals(withChecksum(change))) {
+                apply(change);
+            } else if (i == 0 || i < stored.length - 1) {
+                // The first line was synced before the file had its name, and only the last can be torn.
+                isWhole = false;
+            }
+        }
+    }
+
+    /** Whether the list, as it was found, is the last that this node wrote, as far as anything shows. */
+    synchronized boolean isCurrent() {
+        return isWhole && number >= noted.getLong(0);
+    }
+
+    /** Some listed file that is gone, of those whose paths begin so. */
+    synchronized Optional<Path> missing(String prefix) {
+        return paths.stream()
+                .filter(path -> path.startsWith(prefix))
+                .map(dataDir::resolve)
+                .filter(Files::notExists)
+                .findFirst();
+    }
+
+    /** A run must begin with this, since no line may follow a torn one. */
+    synchronized void replace(Collection<String> all) throws IOException {
+        String change = changeOf("+", all);
+        Path next = dataDir.resolve(FILE + ".new");
+        write(next, change, /* append= */ false);
+        Files.move(next, file, ATOMIC_MOVE);
+        SyncUtil.trySyncDir(new File(dataDir));
+        paths.clear();
+        lines = 0;
+        isWhole = true;
+        note(change);
+    }
+
+    synchronized void add(Collection<String> more) throws IOException {
+        if (!paths.containsAll(more)) {
+            append(changeOf("+", more));
+        }
+    }
+
+    synchronized void remove(String path) throws IOException {
+        if (paths.contains(path)) {
+            append(changeOf("-", List.of(path)));
+        }
+    }
+
+    private void append(String change) throws IOException {
+        write(file, change, /* append= */ true);
+        note(change);
+        if (lines > MOST_LINES) {
+            replace(paths);
+        }
+    }
+
+    private String changeOf(String sign, Collection<String> changed) {
+        long next = Math.max(number, noted.getLong(0)) + 1;
+        return next + changed.stream().map(path -> " " + sign + path).collect(Collectors.joining());
+    }
+
+    /** Only after the sync, or a loss of power could leave the note ahead of the list. */
+    private void note(String change) {
+        apply(change);
+        noted.putLong(0, number);
+    }
+
+    private void apply(String change) {
+        List<String> words = List.of(change.split(" ", -1));
+        number = Long.parseLong(words.get(0));
+        lines++;
+        for (String word : words.subList(1, words.size())) {
+            if (word.startsWith("+")) {
+                paths.add(word.substring(1));
+            } else {
+                paths.remove(word.substring(1));
+            }
+        }
+    }
+
+    /** Not through a channel, which an interrupt would close. */
+    private static void write(Path to, String change, boolean append) throws IOException {
+        try (FileOutputStream out = new FileOutputStream(to.toFile(), append)) {
+            out.write((withChecksum(change) + "\n").getBytes(ISO_8859_1));
+            out.getFD().sync();
+        }
+    }
+
+    private static String withChecksum(String change) {
+        int crc = ComponentChecksums.crc(ByteBuffer.wrap(change.getBytes(ISO_8859_1)));
+        return HexFormat.of().toHexDigits(crc) + " " + change;
+    }
+}
