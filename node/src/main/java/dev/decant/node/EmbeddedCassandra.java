@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.decant.node.bulk.ChangeRecorder;
 import dev.decant.node.bulk.WriteHook;
 import dev.decant.node.catchup.DiskState;
+import dev.decant.node.catchup.MissingRows;
 import dev.decant.node.catchup.ReadGate;
 import dev.decant.node.catchup.RunStatus;
 import dev.decant.node.catchup.StaleDiskDetector;
@@ -18,6 +19,7 @@ import dev.decant.node.integrity.SSTableVerifier;
 import dev.decant.node.internals.CommitLogInternals;
 import dev.decant.node.internals.GroupCommit;
 import dev.decant.node.internals.Overrides;
+import dev.decant.node.internals.Patches;
 import dev.decant.node.internals.PeerRequests;
 import dev.decant.node.internals.Stages;
 import dev.decant.node.reads.BoundedQueryHandler;
@@ -117,6 +119,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
         RunStatus.publish(gate);
         installFence();
         HintPolicy.install();
+        Patches.filterStreams(MissingRows::new);
         Overrides.handleDiskErrorsWith(errors);
         super.runStartupChecks();
         if (SystemKeyspace.getLocalHostId() == null) {

@@ -52,6 +52,8 @@ public final class StorageEngine {
         GroupCommit.install();
         CommitLog.instance.start();
         Keyspace.setInitialized();
+        // Or a compaction of the schema could still be under way when the test's folder is deleted.
+        Keyspace.open("system_schema").getColumnFamilyStores().forEach(ColumnFamilyStore::disableAutoCompaction);
     }
 
     public static RowTable createRowTable() {

@@ -3,6 +3,9 @@ package dev.decant.lab.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import dev.decant.cassandra.Schema;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.lab.faults.DataFolderFaults;
@@ -166,6 +169,23 @@ abstract class RestartCases extends SiteCases {
         start(a);
         awaitReady(a);
         assertThat(oldLog).isNotEmpty().noneMatch(Files::exists);
+    }
+
+    /** Each of those writes would wait for a node of any site, which made a catch-up take minutes in a distant one. */
+    @Test
+    void aCatchUpWritesNoRepairHistory() throws IOException {
+        kill(a);
+        store.reboot(a);
+        ProcessLogs log = logOf(a);
+        start(a);
+        awaitReady(a);
+
+        assertThat(log.contain("Starting repair command")).isTrue();
+        try (CqlSession session = store.connect()) {
+            assertThat(session.execute(SimpleStatement.newInstance("SELECT id FROM system_distributed.repair_history")
+                            .setConsistencyLevel(ConsistencyLevel.ONE)))
+                    .isEmpty();
+        }
     }
 
     private ProcessLogs logOf(ClusterProcess node) {

@@ -8,10 +8,25 @@ import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.cql3.UntypedResultSet;
+import org.apache.cassandra.db.ConsistencyLevel;
+import org.apache.cassandra.db.Directories;
+import org.apache.cassandra.db.rows.UnfilteredRowIterator;
+import org.apache.cassandra.db.streaming.IStreamReader;
+import org.apache.cassandra.io.sstable.SSTableMultiWriter;
 import org.apache.cassandra.io.util.DataPosition;
 import org.apache.cassandra.net.ForwardingInfo;
+import org.apache.cassandra.schema.SchemaChangeListener;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
@@ -20,14 +35,15 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
 /**
- * Mends faults of Cassandra that no hook reaches. A patch loads one of its classes with one call redirected to a method
- * of this class, which has the same name and takes the receiver first. The jar stays as it is.
+ * Mends faults of Cassandra that no hook reaches. A patch loads one of its classes with a call redirected to a method
+ * of this class, which has the same name and takes any receiver first. The jar stays as it is.
  */
 public final class Patches {
     /** The wall clock as the process starts, and the steady one from then on. */
     private static final long EPOCH_NANOS = MILLISECONDS.toNanos(System.currentTimeMillis()) - System.nanoTime();
 
     private static final AtomicLong LAST_MESSAGE_ID = new AtomicLong();
+    private static volatile UnaryOperator<UnfilteredRowIterator> ofStreams = UnaryOperator.identity();
 
     private Patches() {}
 
@@ -35,6 +51,11 @@ public final class Patches {
     public static void install() throws IOException {
         redirect(DataPosition.class, "FileUtils", "write", "newLine");
         redirect(ForwardingInfo.class, "Message", "nextId", "incrementAndGet");
+        redirect(SchemaChangeListener.class, "SystemDistributedKeyspace", "processSilent", "process");
+        redirect(
+                IStreamReader.class,
+                "CassandraStreamReader",
+                Map.of("writePartition", "append", "createWriter", "getWriteableLocation"));
     }
 
     /**
@@ -57,23 +78,54 @@ public final class Patches {
         return (int) LAST_MESSAGE_ID.updateAndGet(last -> Math.max(last + 1, micros)) & Integer.MAX_VALUE;
     }
 
+    /**
+     * A repair writes its history, many times over, to nodes of any site, and waits for each write. Nothing reads it.
+     * Decant uses nothing else that is written this way.
+     */
+    public static @Nullable UntypedResultSet process(String history, ConsistencyLevel level, List<ByteBuffer> values) {
+        return null;
+    }
+
+    /** Of each partition that is streamed here, only what the filter gives is kept. It must see to the room for that. */
+    public static void filterStreams(UnaryOperator<UnfilteredRowIterator> filter) {
+        ofStreams = filter;
+        DatabaseDescriptor.setSkipStreamDiskSpaceCheck(true);
+    }
+
+    public static void append(SSTableMultiWriter file, UnfilteredRowIterator streamed) {
+        UnfilteredRowIterator kept = ofStreams.apply(streamed);
+        if (!kept.isEmpty()) {
+            file.append(kept);
+        }
+    }
+
+    public static Directories.DataDirectory getWriteableLocation(Directories folders, long streamedBytes) {
+        return folders.getWriteableLocation(0);
+    }
+
     /** @param neighbour any other class of the same package, since to name the class itself would load it */
     private static void redirect(Class<?> neighbour, String simpleName, String caller, String callee)
             throws IOException {
+        redirect(neighbour, simpleName, Map.of(caller, callee));
+    }
+
+    private static void redirect(Class<?> neighbour, String simpleName, Map<String, String> calleeByCaller)
+            throws IOException {
         ClassWriter patched = new ClassWriter(0);
-        AtomicInteger calls = new AtomicInteger();
+        Set<String> unseen = new HashSet<>(calleeByCaller.values());
         ClassVisitor patch = new ClassVisitor(Opcodes.ASM9, patched) {
             @Override
             public MethodVisitor visitMethod(int access, String name, String type, String generic, String[] thrown) {
                 MethodVisitor method = super.visitMethod(access, name, type, generic, thrown);
-                return name.equals(caller) ? new Redirection(method, callee, calls) : method;
+                String callee = calleeByCaller.get(name);
+                return callee == null ? method : new Redirection(method, callee, unseen);
             }
         };
         try (InputStream original = requireNonNull(neighbour.getResourceAsStream(simpleName + ".class"))) {
             new ClassReader(original).accept(patch, 0);
         }
-        if (calls.get() == 0) {
-            throw new IllegalStateException(simpleName + "." + caller + " does not call " + callee);
+        if (!unseen.isEmpty()) {
+            throw new IllegalStateException(simpleName + " does not call " + unseen);
         }
         try {
             MethodHandles.privateLookupIn(neighbour, MethodHandles.lookup()).defineClass(patched.toByteArray());
@@ -84,19 +136,19 @@ public final class Patches {
 
     private static final class Redirection extends MethodVisitor {
         private final String callee;
-        private final AtomicInteger calls;
+        private final Set<String> unseen;
 
-        Redirection(MethodVisitor method, String callee, AtomicInteger calls) {
+        Redirection(MethodVisitor method, String callee, Set<String> unseen) {
             super(Opcodes.ASM9, method);
             this.callee = callee;
-            this.calls = calls;
+            this.unseen = unseen;
         }
 
         @Override
         public void visitMethodInsn(int opcode, String owner, String name, String type, boolean isInterface) {
             if (name.equals(callee)) {
-                calls.incrementAndGet();
-                String withReceiver = "(L" + owner + ";" + type.substring(1);
+                unseen.remove(callee);
+                String withReceiver = opcode == Opcodes.INVOKESTATIC ? type : "(L" + owner + ";" + type.substring(1);
                 super.visitMethodInsn(
                         Opcodes.INVOKESTATIC, Type.getInternalName(Patches.class), name, withReceiver, false);
             } else {

@@ -18,6 +18,7 @@ import org.apache.cassandra.db.commitlog.CommitLog;
 import org.apache.cassandra.db.lifecycle.LifecycleTransaction;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.notifications.SSTableListChangedNotification;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,6 +41,13 @@ class InventoryKeeperTest {
         ChangeRecorder.start(new ChangeLogFolder(dir.resolve("changes"), 1 << 20, ChangeLogFolder.History.FOUNDING));
         keeper = new InventoryKeeper(disk, new Inventory(disk, run));
         keeper.start();
+    }
+
+    /** Or the keeper would miss a segment when the test's folder is deleted. */
+    @AfterAll
+    static void emptyTheCommitLog() {
+        LifecycleTransaction.waitForDeletions();
+        CommitLog.instance.forceRecycleAllSegments();
     }
 
     @Test
