@@ -131,7 +131,7 @@ paths:
       tags: [Documents]
       operationId: executeOps
       summary: Get, put and delete many documents
-      description: At most 1,000 ops and 16 MiB. Not atomic. An invalid op fails alone, and ops on one key apply in order. A put, delete or reserve takes a writer. Reservations for one key rise in the order of their ops. A restore takes an operator, and stores a document with the version that it had, unless its key has a greater one. While the site has a backlog of writes that the other sites have yet to get, batches of 100 writes or more are slowed, or refused with 429.
+      description: At most 1,000 ops and 16 MiB. Not atomic. An invalid op fails alone, and ops on one key apply in order. A put, delete or reserve takes a writer. Reservations for one key rise in the order of their ops. A restore takes an operator, and stores a document with the version that it had, unless its key has a greater one, or that one with another text. While the site has a backlog of writes that the other sites have yet to get, batches of 100 writes or more are slowed, or refused with 429.
       x-role: reader
       parameters:
         - {name: reserved, in: query, description: Every put and delete has a `reservation`., schema: {type: boolean, default: false}}
@@ -228,7 +228,13 @@ paths:
         required: true
         content:
           application/json:
-            schema: {$ref: "#/components/schemas/Shape"}
+            schema:
+              type: object
+              required: [placement, shards]
+              properties:
+                placement: {type: string}
+                shards: {$ref: "#/components/schemas/Shards"}
+                versionFloor: {$ref: "#/components/schemas/Version", description: "For a restore: every put and delete goes above this version. With it, a table that is there gets `409`, unless the same `Idempotency-Key` created it."}
       responses:
         "200": {$ref: "#/components/responses/Table"}
         "202": {$ref: "#/components/responses/Table"}
@@ -1158,7 +1164,9 @@ components:
         - {const: unknown-path, title: "404", description: There is no such call.}
         - {const: method-not-allowed, title: "405", description: The path takes other methods.}
         - {const: body-too-slow, title: "408", description: The body did not arrive within a minute.}
-        - {const: table-exists, title: "409", description: "It is there, with another shape."}
+        - {const: table-exists, title: "409", description: "It is there, with another shape or before a restore."}
+        - {const: version-taken, title: "409", description: A restore gave the key's present version with another text.}
+        - {const: no-greater-version, title: "409", description: The table's `versionFloor` has left no room for a write.}
         - {const: table-not-ready, title: "409", description: It is still being created.}
         - {const: table-deleted, title: "409", description: The table that this idempotency key created has been deleted.}
         - {const: idempotency-key-reused, title: "409", description: The key came with another request before.}

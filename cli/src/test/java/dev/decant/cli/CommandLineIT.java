@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.decant.client.DecantClient;
 import dev.decant.client.Document;
+import dev.decant.client.Op;
 import dev.decant.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -124,6 +126,50 @@ class CommandLineIT {
         decant("repair start reviews --wait").exits(OK);
         assertThat(decant("doc get reviews r1 --site us-west").exits(OK).out()).isEqualTo("{\"stars\":5}\n");
         assertThat(decant("audit reviews").exits(OK).out()).contains("/promote", "/cancel");
+    }
+
+    @Test
+    void theOldCopyOfAnEarlierMoveIsExpired() {
+        decant("table create twice --placement hot --shards 1").exits(OK);
+        JsonNode first =
+                decant("move start twice --shards 2 --wait --json").exits(OK).json();
+        decant("move start twice --shards 4 --retain 0s --wait").exits(OK);
+
+        decant("move expire twice %s --yes --wait", first.get("id").asText()).exits(OK);
+
+        assertThat(decant("table show twice").exits(OK).out())
+                .doesNotContain(first.at("/from/id").asText());
+    }
+
+    @Test
+    void aWriteDuringARestoreStaysThoughTheBackupsVersionsAreTheGreatestAndTheTableMoves() throws IOException {
+        DecantClient client = cluster.client("us-east");
+        decant("table create ahead --placement hot --shards 1").exits(OK);
+        Document greatest = new Document("k", "0" + "f".repeat(31), "\"{}\"");
+        assertThat(client.batch(List.of(Op.restore("ahead", greatest))).execute())
+                .allMatch(Op.Result::succeeded);
+        String saved = client.documents("ahead").put("k", "{}").execute();
+        Path backup = folder.resolve("backup");
+        decant("backup %s --table ahead", backup).exits(OK);
+        String restore = "restore %s --table ahead --as behind";
+
+        decant(restore, backup).exits(OK);
+        assertThat(decant(restore, backup).exits(OK).out()).contains("copied 0 documents");
+        decant("move start behind --shards 2 --retain 0s").exits(OK);
+        decant("move watch behind --until purged").exits(OK);
+        assertThat(client.documents("behind").put("other", "{}").execute()).isGreaterThan(saved);
+        assertThat(decant(restore, backup).exits(REFUSED).err()).contains("differs from the backup");
+
+        // As if it had stopped just after its creation was sent.
+        Path progress = backup.resolve("restores");
+        Files.write(progress, Files.readAllLines(progress).subList(0, 1));
+        assertThat(decant(restore, backup).exits(OK).out()).contains("copied 1 document");
+        // And as if it had stopped after its last part, which another site may lack.
+        Files.write(progress, Files.readAllLines(progress).subList(0, 2));
+        assertThat(decant(restore + " --site us-west", backup).exits(OK).out()).contains("copied 1 document");
+
+        decant("table delete ahead --yes --retain 1h").exits(OK);
+        decant("table delete behind --yes --retain 1h").exits(OK);
     }
 
     @Test

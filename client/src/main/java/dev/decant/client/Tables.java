@@ -32,6 +32,19 @@ public final class Tables {
                 Table.class);
     }
 
+    /**
+     * Creates a table in which every put and delete goes above the version, so that none is undone by {@link Op#restore}.
+     * A table that is there is refused, unless a call with the same key created it.
+     */
+    public Call<Table> createForRestore(String name, Shape shape, String greatestVersion, String idempotencyKey) {
+        record Creation(String placement, int shards, String versionFloor) {}
+        return transport.call(
+                Request.put("tables", name)
+                        .body(new Creation(shape.placement(), shape.shards(), greatestVersion))
+                        .idempotencyKey(idempotencyKey),
+                Table.class);
+    }
+
     public Call<Table> get(String name) {
         return transport.call(Request.get("tables", name), Table.class);
     }

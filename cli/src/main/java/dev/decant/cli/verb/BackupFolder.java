@@ -1,16 +1,14 @@
 package dev.decant.cli.verb;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.decant.cli.terminal.ExitCode;
+import dev.decant.client.Document;
 import dev.decant.client.Shape;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,14 +88,9 @@ final class BackupFolder {
     /** The file and its name are on disk before the manifest speaks of it. */
     void add(SavedTable table, byte[] gzipped, List<String> cursors) throws IOException {
         Part part = new Part(table.name(), ChecksummedLog.sha256(gzipped), cursors);
-        Path partial = folder.resolve(ProcessHandle.current().pid() + ".partial");
-        try (var out = new FileOutputStream(partial.toFile())) {
+        try (var out = new PartialFile(fileOf(part))) {
             out.write(gzipped);
-            out.getFD().sync();
-        }
-        Files.move(partial, fileOf(part), ATOMIC_MOVE);
-        try (FileChannel names = FileChannel.open(folder)) {
-            names.force(true);
+            out.finish();
         }
         append(new Entry(null, part, null));
     }
@@ -110,6 +104,18 @@ final class BackupFolder {
         for (SavedTable table : tables) {
             for (Part part : partsOf(table)) {
                 bytesOf(part);
+            }
+        }
+    }
+
+    /** Shows every document of the table, as an exact scan gave it. */
+    void forEach(SavedTable table, Consumer<Document> visitor) throws IOException {
+        for (Part part : partsOf(table)) {
+            try (BufferedReader text = open(part)) {
+                JsonLines lines = JsonLines.exact(text);
+                for (JsonLines.Line line = lines.next(); line != null; line = lines.next()) {
+                    visitor.accept(line.document());
+                }
             }
         }
     }

@@ -65,6 +65,9 @@ final class ChecksummedLog<T> {
             }
             out.force(true);
         }
+        if (records.isEmpty()) {
+            PartialFile.syncName(file);
+        }
         lengthOnDisk = length;
         records.add(record);
     }

@@ -1,15 +1,11 @@
 package dev.decant.cli.verb;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import dev.decant.cli.terminal.Terminal;
 import dev.decant.client.Document;
 import dev.decant.client.Listing;
 import dev.decant.client.Listing.Page;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,17 +48,14 @@ final class Export {
 
     /** Half an export looks just like a whole one, so the file gets its name only once all of it is on disk. */
     void to(Path file, Terminal terminal) throws IOException {
-        Path partial = file.resolveSibling(file.getFileName() + ".partial");
-        try (var out = new FileOutputStream(partial.toFile())) {
+        try (var out = new PartialFile(file)) {
             to(lines -> {
                 out.write((lines + "\n").getBytes(StandardCharsets.UTF_8));
                 terminal.progress("exporting", tally.total().toString());
             });
-            out.getFD().sync();
-            Files.move(partial, file, ATOMIC_MOVE);
+            out.finish();
         } finally {
             terminal.endProgress();
-            Files.deleteIfExists(partial);
         }
     }
 

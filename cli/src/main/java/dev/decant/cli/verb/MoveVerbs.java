@@ -1,6 +1,7 @@
 package dev.decant.cli.verb;
 
 import dev.decant.cli.terminal.ExitCode;
+import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Batches.Preview;
 import dev.decant.client.DecantException.Refused;
 import dev.decant.client.Move;
@@ -131,13 +132,30 @@ public final class MoveVerbs {
     @Command(description = "Erase a promoted move's old copy now, and give up the rollback.")
     void expire(@Mixin Which which, @Mixin ProgressWatcher.IfAsked watch, @Mixin ChangeSession.Destructive change) {
         Move move = which.find(change);
-        if (!move.state().hasReached(State.PROMOTED)) {
+        boolean isEarlier = move.state() == State.SUPERSEDED && move.undoable();
+        if (!isEarlier && !move.state().hasReached(State.PROMOTED)) {
             throw ExitCode.REFUSED.because(
                     "only a promoted move has an old copy, and this one is " + MoveText.state(move));
         }
         if (change.proceedsTo("erase the old copy of " + move.table() + " on "
                 + move.from().shape() + ", and give up the rollback")) {
-            report(change, watch, moves(change).expire(move.table(), move.id()).execute(), State.PURGED);
+            Move expired = moves(change).expire(move.table(), move.id()).execute();
+            if (expired.state() == State.SUPERSEDED && watch.isAsked()) {
+                // Its state stays as it is, so only the table shows when the copy is gone.
+                watch.until(
+                        change.terminal(),
+                        change.client()
+                                .tables()
+                                .get(move.table())
+                                .map(table -> table.storages().contains(move.from())),
+                        isKept -> !isKept,
+                        isKept -> isKept
+                                ? new Reading("expiring", null, "later moves must end, and expire, first")
+                                : Reading.of("purged"));
+                change.show(moves(change).get(move.table(), move.id()).execute(), MoveText::details);
+            } else {
+                report(change, watch, expired, State.PURGED);
+            }
         }
     }
 

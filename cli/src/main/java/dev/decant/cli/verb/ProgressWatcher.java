@@ -1,10 +1,12 @@
 package dev.decant.cli.verb;
 
 import dev.decant.cli.terminal.ExitCode;
+import dev.decant.cli.terminal.FailureMessages;
 import dev.decant.cli.terminal.ProgressBar;
 import dev.decant.cli.terminal.Terminal;
 import dev.decant.cli.terminal.Units;
 import dev.decant.client.Call;
+import dev.decant.client.DecantException.Refused;
 import dev.decant.client.DecantException.Unanswered;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -53,6 +55,8 @@ class ProgressWatcher {
                         throw ExitCode.STILL_RUNNING.because("still at '" + reading.phase() + "' after "
                                 + Units.seconds(timeout.toSeconds()) + ". It goes on without this command");
                     }
+                } catch (Refused refused) {
+                    throw this instanceof IfAsked ? FailureMessages.afterChanges(refused) : refused;
                 } catch (Unanswered silence) {
                     long now = System.nanoTime();
                     if (now - heard > LONGEST_SILENCE.toNanos()

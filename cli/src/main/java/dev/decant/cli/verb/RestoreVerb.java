@@ -1,25 +1,32 @@
 package dev.decant.cli.verb;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 
 import dev.decant.cli.terminal.ExitCode;
+import dev.decant.cli.terminal.FailureMessages;
 import dev.decant.cli.terminal.Units;
 import dev.decant.cli.verb.BackupFolder.Part;
 import dev.decant.cli.verb.BackupFolder.SavedTable;
+import dev.decant.cli.verb.RestoreLog.Progress;
+import dev.decant.client.DecantException.Refused;
+import dev.decant.client.DecantException.Unanswered;
+import dev.decant.client.Document;
 import dev.decant.client.Op;
-import dev.decant.client.Storage;
 import dev.decant.client.Table;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,11 +41,11 @@ import picocli.CommandLine.Option;
                   decant restore /backups/2027-01-05 --check
                   decant restore /backups/2027-01-05 --table reviews --as reviews-restored""")
 public final class RestoreVerb implements Callable<Void> {
-    /**
-     * So many parts of a saved table are in a new one. That is known by the storage that it was created with, whose id,
-     * unlike a table's, no other cluster has.
-     */
-    private record Progress(String table, String storage, int parts) {}
+    /** Below that of any document. */
+    private static final String LEAST_VERSION = "0".repeat(15) + "1" + "0".repeat(16);
+
+    /** A table that a restore has created, and how far it is filled. */
+    private record Target(Table table, Progress progress) {}
 
     private record Result(int tables, DocumentCounter.Total copied) {}
 
@@ -67,7 +74,12 @@ public final class RestoreVerb implements Callable<Void> {
     private BackupFolder backup;
 
     @SuppressWarnings("NullAway.Init") // likewise
-    private ChecksummedLog<Progress> log;
+    private RestoreLog log;
+
+    @SuppressWarnings("NullAway.Init") // likewise
+    private String site;
+
+    private boolean hasChanged;
 
     @Override
     public Void call() throws IOException {
@@ -76,32 +88,46 @@ public final class RestoreVerb implements Callable<Void> {
         if (onlyCheck) {
             change.show(tables, all -> "Found no damage in " + Units.count(all.size(), "table") + ".");
         } else {
-            restore(tables, progressFile == null ? options.folder.resolve("restores") : progressFile, tally);
+            log = new RestoreLog(progressFile == null ? options.folder.resolve("restores") : progressFile);
+            site = change.client().status().execute().site();
+            try {
+                restore(tables, tally);
+            } catch (RuntimeException failure) {
+                throw hasChanged ? FailureMessages.afterChanges(failure) : failure;
+            }
         }
         return null;
     }
 
-    private void restore(List<SavedTable> tables, Path progress, DocumentCounter tally) throws IOException {
-        log = new ChecksummedLog<>(progress, Progress.class);
-        Map<String, Progress> byStorage = new HashMap<>();
-        log.records().forEach(it -> byStorage.put(it.storage(), it));
-        Map<SavedTable, Progress> begun = new LinkedHashMap<>();
-        tables.forEach(table -> earlierProgress(table, byStorage).ifPresent(it -> begun.put(table, it)));
+    private void restore(List<SavedTable> tables, DocumentCounter tally) throws IOException {
+        Map<SavedTable, Target> targets = new LinkedHashMap<>();
+        for (SavedTable saved : tables) {
+            Optional<Target> begun = begunEarlier(saved);
+            if (begun.isPresent() && log.hasEnded(begun.get().progress())) {
+                requireUnchanged(saved, begun.get().table());
+            }
+            begun.ifPresent(it -> targets.put(saved, it));
+        }
+        List<SavedTable> missing =
+                tables.stream().filter(it -> !targets.containsKey(it)).toList();
+        requirePlacements(missing);
         if (!change.proceedsTo("restore " + Units.count(tables.size(), "table") + " from "
                 + backup.header().began())) {
             return;
         }
-        // A table that was created and could not be noted would be refused as somebody else's.
-        Files.write(progress, new byte[0], CREATE, APPEND);
         // All are ordered first, as each creation waits for every site.
-        for (SavedTable table : tables) {
-            if (!begun.containsKey(table)) {
-                begun.put(table, create(table));
+        for (SavedTable saved : missing) {
+            targets.put(saved, create(saved));
+            hasChanged = true;
+        }
+        for (SavedTable saved : tables) {
+            Target target = requireNonNull(targets.get(saved));
+            if (!log.hasEnded(target.progress())) {
+                hasChanged = true;
+                fill(saved, target, tally);
             }
         }
-        for (SavedTable table : tables) {
-            fill(table, requireNonNull(begun.get(table)), tally);
-        }
+        log.end(targets.values().stream().map(Target::progress).toList());
         change.show(
                 new Result(tables.size(), tally.total()),
                 it -> "Restored %s. This run copied %s.".formatted(Units.count(it.tables(), "table"), it.copied()));
@@ -134,40 +160,111 @@ public final class RestoreVerb implements Callable<Void> {
     }
 
     /** A table that no restore made is refused: its later writes and deletions would hide what is restored. */
-    private Optional<Progress> earlierProgress(SavedTable saved, Map<String, Progress> byStorage) {
+    private Optional<Target> begunEarlier(SavedTable saved) {
         return TableVerbs.find(change, nameOf(saved))
                 .execute()
-                .map(table -> table.storages().stream()
-                        .map(storage -> byStorage.get(storage.id()))
-                        .filter(it -> it != null && it.table().equals(keyOf(saved)))
+                .map(table -> log.attemptsAt(subjectOf(saved)).stream()
+                        .filter(attempt -> hasCreated(attempt, saved, table))
+                        .map(attempt -> new Target(table, attempt))
                         .findFirst()
-                        .orElseThrow(() -> ExitCode.REFUSED.because(
-                                "table " + table.name() + " exists. Delete it, or give --table and --as")));
+                        .orElseThrow(() -> inUse(table, "exists")));
     }
 
-    private Progress create(SavedTable saved) throws IOException {
-        Table table = change.client()
+    /** The cluster knows: for a table that is there, only the key that created it is taken. */
+    private boolean hasCreated(Progress attempt, SavedTable saved, Table table) {
+        try {
+            return order(saved, LEAST_VERSION, attempt).id().equals(table.id());
+        } catch (Refused refused) {
+            if (refused.status() != HTTP_CONFLICT) {
+                throw refused;
+            }
+            return false;
+        }
+    }
+
+    /** The same command again may be a repeat that missed the end, or a wish for documents that have been lost since. */
+    private void requireUnchanged(SavedTable saved, Table table) throws IOException {
+        long[] difference = {0};
+        backup.forEach(saved, document -> difference[0] += hashOf(document));
+        DocumentCounter pace = options.newTally();
+        for (Document document :
+                change.client().documents(table.name(), table.id()).scanExact(0, 1)) {
+            difference[0] -= hashOf(document);
+            pace.add(document.json());
+            pace.keepToRate();
+        }
+        if (difference[0] != 0) {
+            throw inUse(table, "was restored before, and now differs from the backup");
+        }
+    }
+
+    private static long hashOf(Document document) {
+        String digest = ChecksummedLog.sha256((document.version() + document.key()).getBytes(UTF_8));
+        return HexFormat.fromHexDigitsToLong(digest, 0, 16);
+    }
+
+    private static ExitCode.Stop inUse(Table table, String how) {
+        return ExitCode.REFUSED.because("table " + table.name() + " " + how + ". Delete it, or give --table and --as");
+    }
+
+    /** So that a missing one leaves no empty tables behind. The first creation checks its own, if there is no other. */
+    private void requirePlacements(List<SavedTable> tables) {
+        Set<String> lacking = tables.stream().map(it -> it.shape().placement()).collect(toCollection(TreeSet::new));
+        if (lacking.size() < (change.isDryRun() ? 1 : 2)) {
+            return;
+        }
+        try {
+            change.client().placements().list().execute().stream()
+                    .filter(it -> it.state().equals("ready"))
+                    .forEach(it -> lacking.remove(it.name()));
+        } catch (Refused | Unanswered unknown) {
+            // A token with a prefix may not list them, and the list needs every ring.
+            return;
+        }
+        if (!lacking.isEmpty()) {
+            throw ExitCode.REFUSED.because(
+                    "first add the placements that the backup needs: " + String.join(", ", lacking));
+        }
+    }
+
+    private Target create(SavedTable saved) throws IOException {
+        String[] greatest = {LEAST_VERSION};
+        backup.forEach(saved, document -> {
+            String version = requireNonNull(document.version());
+            greatest[0] = version.compareTo(greatest[0]) > 0 ? version : greatest[0];
+        });
+        var attempt = new Progress(subjectOf(saved), UUID.randomUUID().toString(), site, 0);
+        // Noted first, or a stop in between would leave a table that is refused as somebody else's.
+        log.note(attempt);
+        try {
+            return new Target(order(saved, greatest[0], attempt), attempt);
+        } catch (Refused refused) {
+            // The creation of a run that was stopped may only just have arrived.
+            return begunEarlier(saved).orElseThrow(() -> refused);
+        }
+    }
+
+    private Table order(SavedTable saved, String greatestVersion, Progress attempt) {
+        return change.client()
                 .tables()
-                .create(nameOf(saved), saved.shape().placement(), saved.shape().shards())
+                .createForRestore(nameOf(saved), saved.shape(), greatestVersion, attempt.creation())
                 .execute();
-        var progress = new Progress(keyOf(saved), table.storages().get(0).id(), 0);
-        log.append(progress);
-        return progress;
     }
 
-    private void fill(SavedTable saved, Progress from, DocumentCounter tally) throws IOException {
-        Table table = TableVerbs.awaitReady(change, watch, nameOf(saved));
-        if (table.storages().stream().map(Storage::id).noneMatch(from.storage()::equals)) {
-            throw ExitCode.FAILED.because(
-                    table.name() + " was replaced or moved during the restore. Delete it, and run this again");
+    private void fill(SavedTable saved, Target target, DocumentCounter tally) throws IOException {
+        Table table = TableVerbs.awaitReady(change, watch, target.table());
+        if (table.move() == null) {
+            TableVerbs.requireShape(table, saved.shape());
         }
         var writer = new Import(change, entry -> Op.restore(table.name(), entry).onlyIn(table.id()), tally);
         List<Part> parts = backup.partsOf(saved);
-        for (int done = from.parts(); done < parts.size(); done++) {
+        Progress from = target.progress();
+        // What another site took may never get here.
+        for (int done = from.site().equals(site) ? from.parts() : 0; done < parts.size(); done++) {
             try (BufferedReader lines = backup.open(parts.get(done))) {
                 writer.run(JsonLines.exact(lines));
             }
-            log.append(new Progress(from.table(), from.storage(), done + 1));
+            log.note(new Progress(from.subject(), from.creation(), site, done + 1));
         }
     }
 
@@ -175,8 +272,7 @@ public final class RestoreVerb implements Callable<Void> {
         return newName == null ? saved.name() : newName;
     }
 
-    /** One file of progress may serve several backups of a table. */
-    private String keyOf(SavedTable saved) {
-        return saved.name() + " " + backup.header().began();
+    private String subjectOf(SavedTable saved) {
+        return saved.name() + " " + backup.header().began() + " as " + nameOf(saved);
     }
 }

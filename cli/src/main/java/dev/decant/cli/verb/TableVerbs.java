@@ -2,6 +2,7 @@ package dev.decant.cli.verb;
 
 import dev.decant.cli.terminal.Columns;
 import dev.decant.cli.terminal.ExitCode;
+import dev.decant.cli.terminal.FailureMessages;
 import dev.decant.cli.terminal.Units;
 import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Call;
@@ -59,8 +60,9 @@ public final class TableVerbs {
         }
         Table table = tables.create(name, placement, shards).execute();
         if (!noWait && table.primary() == null) {
-            table = awaitReady(change, watch, name);
+            table = awaitReady(change, watch, table);
         }
+        requireShape(table, shape);
         change.show(table, t -> name + (t.primary() == null ? " is being created on " : " is ready on ") + shape);
     }
 
@@ -135,12 +137,25 @@ public final class TableVerbs {
         return present.isPresent() ? "leave " + name + " as it is, on " + shape : "create " + name + " on " + shape;
     }
 
-    static Table awaitReady(CommandSession session, ProgressWatcher watch, String name) {
-        return watch.until(
-                session.terminal(),
-                session.client().tables().get(name),
-                t -> t.primary() != null,
-                TableVerbs::creation);
+    /** For a table whose creation has been ordered, so whatever stops the wait is no refusal. */
+    static Table awaitReady(CommandSession session, ProgressWatcher watch, Table ordered) {
+        Call<Table> same = find(session, ordered.name())
+                .map(now -> now.filter(it -> it.id().equals(ordered.id()))
+                        .orElseThrow(() -> ExitCode.FAILED.because(ordered.name() + " has been deleted meanwhile")));
+        try {
+            return watch.until(session.terminal(), same, t -> t.primary() != null, TableVerbs::creation);
+        } catch (Refused refused) {
+            throw FailureMessages.afterChanges(refused);
+        }
+    }
+
+    /** Creations that race are all accepted, and make one table. */
+    static void requireShape(Table table, Shape asked) {
+        if (table.primary() != null && !table.primary().shape().equals(asked)) {
+            throw ExitCode.FAILED.because(
+                    "%s is on %s, and not on %s: another order for it came at the same time. To change that, move it"
+                            .formatted(table.name(), table.primary().shape(), asked));
+        }
     }
 
     static Call<Optional<Table>> find(CommandSession session, String name) {

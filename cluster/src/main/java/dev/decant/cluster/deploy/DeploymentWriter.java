@@ -69,6 +69,12 @@ final class DeploymentWriter {
     private void replace(ClusterFile listing) throws IOException {
         Path listed = out.resolve("cluster.json");
         if (Files.exists(listed)) {
+            String catalogRing = ClusterFile.read(listed).catalogRing();
+            if (!catalogRing.equals(listing.catalogRing())) {
+                throw new ClusterException("the catalog was on ring " + catalogRing + " when " + out
+                        + " was rendered, and nothing carries it to another. Keep catalogRing; or, if it never ran,"
+                        + " render into a new folder");
+            }
             Map<String, List<String>> after = nodesByRing(listing);
             nodesByRing(ClusterFile.read(listed)).forEach((ring, before) -> {
                 if (!before.equals(after.getOrDefault(ring, before))) {

@@ -120,6 +120,18 @@ abstract class DocumentCases {
     }
 
     @Test
+    void aRestoreCannotGiveAVersionAnotherText() {
+        String table = sites.create("rewritten", 1);
+        String version =
+                api.put(doc(table, "k"), "{}").expect(200).get("version").asText();
+        String restore = "{'op':'restore','table':'rewritten','key':'k','version':'" + version + "','doc':'%s'}";
+
+        assertThat(api.batch(List.of(restore.formatted("{}"), restore.formatted("{ }"))))
+                .extracting(it -> it.path("code").asText())
+                .containsExactly("", "version-taken");
+    }
+
+    @Test
     void allTriesWithOneReservationAreOneWriteAndNoneCanBeForged() {
         String table = sites.create("reserved", 1);
         String first = api.put(doc(table, "k"), "{}").expect(200).get("version").asText();

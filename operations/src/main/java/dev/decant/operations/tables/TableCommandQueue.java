@@ -77,7 +77,10 @@ public final class TableCommandQueue {
     }
 
     CompletableFuture<TableFacts> place(TableFacts facts, Order order, Step first) {
-        Fact.Reached fact = new Fact.Reached(order, first);
+        long floor = facts.incarnationOf(order.rank())
+                .map(TableIncarnation::versionFloor)
+                .orElse(order.versionFloor());
+        Fact.Reached fact = new Fact.Reached(order.withVersionFloor(floor), first);
         // A site that got a creation without the deletion before it would not know how long to retain that table.
         List<Fact.Reached> deletions = facts.incarnations().stream()
                 .limit(1)

@@ -42,6 +42,12 @@ public final class TableCommands {
     /** With an idempotency key, a repeat that comes after the table was deleted does not create it again. */
     public CompletableFuture<Created> create(
             String table, String placement, int shards, Optional<String> idempotencyKey, String by) {
+        return create(table, placement, shards, 0, idempotencyKey, by);
+    }
+
+    /** @param versionFloor see {@link Order}. A table that is there cannot be given one, and is refused */
+    public CompletableFuture<Created> create(
+            String table, String placement, int shards, long versionFloor, Optional<String> idempotencyKey, String by) {
         String key = TableCommandQueue.digest("creation", idempotencyKey);
         return commandQueue.change(table, facts -> {
             String fullName = commandQueue.resolve(placement);
@@ -54,8 +60,8 @@ public final class TableCommands {
                             return repeated(facts, earlier.get());
                         }
                         return facts.current().isPresent()
-                                ? existing(facts, placement, shards)
-                                : begin(facts, fullName, shards, commandQueue.origin(by, key));
+                                ? existing(facts, placement, shards, versionFloor)
+                                : begin(facts, fullName, shards, versionFloor, commandQueue.origin(by, key));
                     });
         });
     }
@@ -107,7 +113,8 @@ public final class TableCommands {
                         .toList());
     }
 
-    private CompletableFuture<Created> begin(TableFacts facts, String placement, int shards, Order.Origin origin) {
+    private CompletableFuture<Created> begin(
+            TableFacts facts, String placement, int shards, long versionFloor, Order.Origin origin) {
         int incarnation =
                 facts.incarnations().isEmpty() ? 1 : facts.incarnations().get(0).number() + 1;
         OrderRank rank = OrderRank.of(incarnation, 1, OrderRank.newId(ports.loop()));
@@ -121,7 +128,7 @@ public final class TableCommands {
         // There is nothing to copy, but MIRRORING must be confirmed: a racing creation may already hold writes.
         Step first = Safeguard.CREATION_CONFIRMS_MIRRORING.holds() ? Step.MIRRORING : Step.PROMOTED;
         return commandQueue
-                .place(facts, order, first)
+                .place(facts, order.withVersionFloor(versionFloor), first)
                 .thenCompose(statuses::ofTable)
                 .thenApply(it -> new Created(it, true));
     }
@@ -151,7 +158,11 @@ public final class TableCommands {
         return statuses.ofTable(facts).thenApply(it -> new Created(it, false));
     }
 
-    private CompletableFuture<Created> existing(TableFacts facts, String placement, int shards) {
+    private CompletableFuture<Created> existing(TableFacts facts, String placement, int shards, long versionFloor) {
+        if (versionFloor != 0) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.CONFLICT, "table-exists", "table " + facts.table() + " is there already");
+        }
         TableIncarnation incarnation = facts.current().orElseThrow();
         Storage has =
                 incarnation.primary().or(incarnation.top().order()::target).orElseThrow();

@@ -14,6 +14,8 @@ import java.util.Optional;
  *     may be unknown or pruned: which one is the primary, the facts say
  * @param target absent for a deletion
  * @param spared the old copies that earlier orders still retain, and that this one therefore does not retire
+ * @param versionFloor 0, or a timestamp that all new writes go above, as the table is restored with versions up to it.
+ *     Every later order repeats it, since the creation is pruned
  */
 public record Order(
         OrderRank rank,
@@ -22,7 +24,8 @@ public record Order(
         Optional<Storage> target,
         Terms terms,
         Origin origin,
-        List<Spared> spared) {
+        List<Spared> spared,
+        long versionFloor) {
 
     /** An old copy, and the order whose {@code retain} it is kept for. */
     public record Spared(Storage storage, OrderRank by) {}
@@ -31,6 +34,18 @@ public record Order(
             OrderRank rank, Kind kind, Optional<Storage> from, Optional<Storage> target, Terms terms, Origin origin) {
         this(rank, kind, from, target, terms, origin, List.of());
     }
+
+    public Order(
+            OrderRank rank,
+            Kind kind,
+            Optional<Storage> from,
+            Optional<Storage> target,
+            Terms terms,
+            Origin origin,
+            List<Spared> spared) {
+        this(rank, kind, from, target, terms, origin, spared, 0);
+    }
+
     /** Why the order was given. */
     public enum Kind implements Coded {
         CREATION(1),
@@ -75,6 +90,10 @@ public record Order(
      */
     public record Origin(String site, String by, long micros, String idempotencyKey) {}
 
+    public Order withVersionFloor(long micros) {
+        return new Order(rank, kind, from, target, terms, origin, spared, micros);
+    }
+
     public String moveId() {
         return rank.moveId();
     }
@@ -95,7 +114,7 @@ public record Order(
     }
 
     RecordCodec.Out write(RecordCodec.Out out) {
-        return out.code(kind)
+        out.code(kind)
                 .optional(from, RecordCodec.Out::storage)
                 .optional(target, RecordCodec.Out::storage)
                 .number(terms.retain.toMillis())
@@ -107,6 +126,7 @@ public record Order(
                 .number(origin.micros)
                 .text(origin.idempotencyKey)
                 .list(spared, (each, it) -> each.storage(it.storage).text(it.by.key()));
+        return versionFloor == 0 ? out : out.number(versionFloor);
     }
 
     static Order read(OrderRank rank, RecordCodec.In in) {
@@ -117,6 +137,7 @@ public record Order(
                 in.optional(RecordCodec.In::storage),
                 new Terms(Duration.ofMillis(in.number()), in.flag(), in.integer(), in.text()),
                 new Origin(in.text(), in.text(), in.number(), in.text()),
-                in.list(each -> new Spared(each.storage(), new OrderRank(each.text()))));
+                in.list(each -> new Spared(each.storage(), new OrderRank(each.text()))),
+                in.hasMore() ? in.number() : 0);
     }
 }

@@ -8,9 +8,10 @@ import java.util.Optional;
  * All that a request needs to know of a table.
  *
  * @param live the primary first; empty while the table has no primary
+ * @param versionFloor see {@link Order}
  */
-public record TableView(int incarnation, List<Storage> live) {
-    public static final TableView NONE = new TableView(0, List.of());
+public record TableView(int incarnation, List<Storage> live, long versionFloor) {
+    public static final TableView NONE = new TableView(0, List.of(), 0);
 
     public Optional<Storage> primary() {
         return live.stream().findFirst();

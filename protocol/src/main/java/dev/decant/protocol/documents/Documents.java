@@ -30,6 +30,9 @@ public final class Documents {
     /** Bounds the work for one page of a scan, where most rows are deletion markers or most shards are empty. */
     private static final int STORE_PAGES_PER_SCAN = 6;
 
+    /** Leaves a key room for any number of later writes. Only a table that was made for greater versions takes them. */
+    private static final long GREATEST_RESTORED_MICROS = Version.GREATEST_MICROS / 4;
+
     /** A page, and the table that it came from, which is the only one that the scan may go on in. */
     public record Scanned(TableRef table, RowPage page) {}
 
@@ -98,7 +101,9 @@ public final class Documents {
 
     /** Stores a document from a backup, with the version that it had. Like any copy of a row, it yields to a greater one. */
     public CompletableFuture<Version> restore(TableRef table, Key key, Version version, byte[] document) {
-        return reserve(table, key, 0).thenCompose(it -> put(new Reservation(it.table(), key, version), document));
+        Row row = Row.document(key, version, document);
+        return guard.run(table, view -> checkRestore(view, row).thenApply(fits -> view.incarnation()))
+                .thenCompose(incarnation -> store(TableRef.of(table.name(), incarnation), row));
     }
 
     /** The first documents of a range. The scan goes on at the page's end, on any server and in any later storage. */
@@ -131,9 +136,33 @@ public final class Documents {
             long present = newest.filter(row -> Safeguard.VERSION_READ.holds())
                     .map(Row::micros)
                     .orElse(0L);
+            // A restore may yet bring any version up to the floor, from a clock that was ahead.
+            long below = Math.max(Math.max(present, afterMicros), view.versionFloor());
+            if (below >= Version.GREATEST_MICROS) {
+                throw new RequestRefused(
+                        RequestRefused.Kind.CONFLICT,
+                        "no-greater-version",
+                        "this table was restored with the greatest version; export it, and import it into another");
+            }
             return new Version(
-                    Math.max(Math.max(present, afterMicros) + 1, ports.loop().wallMicros()),
+                    Math.max(below + 1, ports.loop().wallMicros()),
                     ports.loop().random().nextLong());
+        });
+    }
+
+    private CompletableFuture<Void> checkRestore(TableView view, Row row) {
+        if (row.micros() > Math.max(GREATEST_RESTORED_MICROS, view.versionFloor())) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.INVALID, "invalid-version", "so great a version needs a table with that floor");
+        }
+        return serving(view).newest(row.key()).thenAccept(newest -> {
+            if (newest.filter(it -> it.version().equals(row.version()) && !it.equals(row) && it.isIntact())
+                    .isPresent()) {
+                throw new RequestRefused(
+                        RequestRefused.Kind.CONFLICT,
+                        "version-taken",
+                        "the key has this version with another text; to change the text, put it");
+            }
         });
     }
 

@@ -66,8 +66,10 @@ public record Row(Key key, long micros, byte[] cell) {
                 micros, cell.length < Long.BYTES ? 0 : ByteBuffer.wrap(cell).getLong());
     }
 
+    /** Restores can give two texts one version. Then the store keeps the greater bytes, and so must every copy. */
     public boolean isNewerThan(Row other) {
-        return version().compareTo(other.version()) > 0;
+        int order = version().compareTo(other.version());
+        return order > 0 || (order == 0 && Arrays.compareUnsigned(cell, other.cell) > 0 && isIntact());
     }
 
     /** Those of the wanted rows that are missing from the others, or older there. Both lists are in key order. */

@@ -4,6 +4,9 @@ import java.util.HexFormat;
 
 /** Orders the writes to one key: by the cell's timestamp, then by a tag unique to the write. */
 public record Version(long micros, long tag) implements Comparable<Version> {
+    /** No version's timestamp is above this, so a purge can go above them all, and a restore can take them all. */
+    public static final long GREATEST_MICROS = (1L << 62) - 1;
+
     @Override
     public int compareTo(Version other) {
         return micros != other.micros ? Long.compare(micros, other.micros) : Long.compareUnsigned(tag, other.tag);

@@ -140,6 +140,11 @@ public final class RecordCodec {
             }
         }
 
+        /** For a last field that was added later, and is left out where it is not needed. */
+        public boolean hasMore() {
+            return bytes.hasRemaining();
+        }
+
         public int integer() {
             return Math.toIntExact(number());
         }

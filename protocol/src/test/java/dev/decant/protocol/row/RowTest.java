@@ -56,6 +56,13 @@ class RowTest {
     }
 
     @Property
+    void twoTextsOfOneVersionAreOrderedAsTheStoreOrdersThem(@ForAll byte[] text, @ForAll byte[] otherText) {
+        Row one = Row.document(KEY, new Version(1, 1), text);
+        Row other = Row.document(KEY, new Version(1, 1), otherText);
+        assertThat(one.isNewerThan(other)).isEqualTo(Arrays.compareUnsigned(one.cell(), other.cell()) > 0);
+    }
+
+    @Property
     void anyChangeBreaksTheChecksum(@ForAll byte[] document, @ForAll Random random) {
         Row row = Row.document(KEY, new Version(7, random.nextLong()), document);
         assertThat(row.isIntact()).isTrue();

@@ -20,6 +20,16 @@ class RecordCodecTest {
             Orders.reached(Orders.move(2, 7), Step.PROMOTED).toRow();
 
     @Test
+    void anOrderKeepsItsVersionFloorAndWithoutOneItsOldBytes() {
+        Fact floored = Orders.reached(Orders.move(2, 7).withVersionFloor(1), Step.PROMOTED);
+        byte[] bytes = floored.toRow().value();
+        int fields = PROMOTION.value().length - Integer.BYTES;
+
+        assertThat(Fact.of(floored.toRow())).isEqualTo(floored);
+        assertThat(bytes).hasSize(PROMOTION.value().length + 1).startsWith(Arrays.copyOf(PROMOTION.value(), fields));
+    }
+
+    @Test
     void aRecordOfTheFirstReleaseIsRefusedByName() {
         // What 0.1 stored for a fact without fields.
         assertRefused(() -> RecordCodec.read(HexFormat.of().parseHex("ffffffff"), in -> ""), "Decant 0.1");

@@ -26,8 +26,8 @@ final class InputValidation {
     private static final int LARGEST_PAGE = 1000;
     private static final int USUAL_PAGE = 100;
 
-    /** With a timestamp that is positive, and low enough that later writes and a purge can go above it. */
-    private static final Pattern VERSION = Pattern.compile("(?!0{16})0[0-9a-f]{31}");
+    /** With a timestamp that is positive, and at most {@link Version#GREATEST_MICROS}. */
+    private static final Pattern VERSION = Pattern.compile("(?!0{16})[0-3][0-9a-f]{31}");
 
     private InputValidation() {}
 

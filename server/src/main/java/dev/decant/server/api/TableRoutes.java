@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record TableRoutes(TableCommands tables) implements RouteGroup {
     private static final TablePrefixFilter LISTING = new TablePrefixFilter("tables");
 
-    record Shape(String placement, Integer shards) {
+    record Shape(String placement, Integer shards, @Nullable String versionFloor) {
         Shape {
             if (placement == null || shards == null) {
                 throw new IllegalArgumentException("give both \"placement\" and \"shards\"");
@@ -90,6 +90,9 @@ public record TableRoutes(TableCommands tables) implements RouteGroup {
                         call.table(),
                         shape.placement(),
                         shape.shards(),
+                        shape.versionFloor() == null
+                                ? 0
+                                : InputValidation.version(shape.versionFloor()).micros(),
                         call.idempotencyKey(),
                         call.grant().actor())
                 .thenApply(created ->
