@@ -7,7 +7,8 @@ the key again. The server woke and gave the first try a new version, which undid
 
 **Fix.** A write always had two halves: choose a version, and store the row. A client can now ask for them separately. The first gives a *reservation* and
 changes nothing, so it can be repeated freely. Every try of the second carries it. The Java client does so whenever it may retry, and an import keeps an op's
-reservation when it sends the op again. A write without one is dropped if its connection has closed by the time that its version is chosen.
+reservation when it sends the op again. A write without one is dropped if its connection has closed by the time that its version is chosen. For that the loop polls its sockets once more:
+asking only what it already knew let 31 of 40 such writes through, as a server that wakes may meet the store's answer before the connection's end.
 
 | option | why not |
 | --- | --- |
@@ -21,10 +22,11 @@ So reservations are signed, with a secret in the site's catalog. The version's t
 A server of an earlier release refuses both halves. If no try has arrived anywhere, the client then sends a plain write, and does not repeat it once it
 may have arrived. If one may have, it looks for a server that knows reservations.
 
-**Tests.** `DecantClientTest` (four, from `allTriesOfAWriteCarryOneReservation`), `DocumentWritesTest`, two in `DocumentCases`, the story
+**Tests.** `DecantClientTest` (four, from `allTriesOfAWriteCarryOneReservation`), `DocumentWritesTest`, `HttpListenerTest.aHandlerLearnsOfAHangUp…`, two in `DocumentCases`, the story
 `a-try-that-was-given-up-arrives-late`, and the case itself. 15% of the simulator's writes now have a first try that arrives late.
 
-**Cost.** A second HTTP request for each put, delete or writing batch of the Java client, but no further call to the store. A batch grows by 65 bytes a write,
+**Cost.** A second HTTP request for each put, delete or writing batch of the Java client, but no further call to the store. On a busy machine, with a new connection
+for each request, 1,000 puts took 5.6 ms each with a reservation and 4.2 ms without. A plain write waits for one more turn of the loop. A batch grows by 65 bytes a write,
 which count toward its 16 MiB. During an upgrade a write that meets a silent old server fails as unanswered, where it used to fail over. A new
 partition, `reservation-secrets`. The client refuses a batch that restores a key and then writes it.
 

@@ -19,7 +19,7 @@ final class RestoreLog {
      * @param subject which table of which backup, and under what name
      * @param creation the idempotency key of the new table's creation, by which a cluster knows that table
      */
-    record Progress(String subject, String creation, String site, int parts) {}
+    record Progress(String subject, String creation, String versionFloor, String site, int parts) {}
 
     /** Has one of these. Lines of an earlier release have neither: their tables have no version floor, and do not count. */
     @JsonIgnoreProperties({"table", "storage", "parts"})

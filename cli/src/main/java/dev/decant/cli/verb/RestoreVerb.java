@@ -173,7 +173,7 @@ public final class RestoreVerb implements Callable<Void> {
     /** The cluster knows: for a table that is there, only the key that created it is taken. */
     private boolean hasCreated(Progress attempt, SavedTable saved, Table table) {
         try {
-            return order(saved, LEAST_VERSION, attempt).id().equals(table.id());
+            return order(saved, attempt).id().equals(table.id());
         } catch (Refused refused) {
             if (refused.status() != HTTP_CONFLICT) {
                 throw refused;
@@ -233,21 +233,21 @@ public final class RestoreVerb implements Callable<Void> {
             String version = requireNonNull(document.version());
             greatest[0] = version.compareTo(greatest[0]) > 0 ? version : greatest[0];
         });
-        var attempt = new Progress(subjectOf(saved), UUID.randomUUID().toString(), site, 0);
+        var attempt = new Progress(subjectOf(saved), UUID.randomUUID().toString(), greatest[0], site, 0);
         // Noted first, or a stop in between would leave a table that is refused as somebody else's.
         log.note(attempt);
         try {
-            return new Target(order(saved, greatest[0], attempt), attempt);
+            return new Target(order(saved, attempt), attempt);
         } catch (Refused refused) {
             // The creation of a run that was stopped may only just have arrived.
             return begunEarlier(saved).orElseThrow(() -> refused);
         }
     }
 
-    private Table order(SavedTable saved, String greatestVersion, Progress attempt) {
+    private Table order(SavedTable saved, Progress attempt) {
         return change.client()
                 .tables()
-                .createForRestore(nameOf(saved), saved.shape(), greatestVersion, attempt.creation())
+                .createForRestore(nameOf(saved), saved.shape(), attempt.versionFloor(), attempt.creation())
                 .execute();
     }
 
@@ -264,7 +264,7 @@ public final class RestoreVerb implements Callable<Void> {
             try (BufferedReader lines = backup.open(parts.get(done))) {
                 writer.run(JsonLines.exact(lines));
             }
-            log.note(new Progress(from.subject(), from.creation(), site, done + 1));
+            log.note(new Progress(from.subject(), from.creation(), from.versionFloor(), site, done + 1));
         }
     }
 

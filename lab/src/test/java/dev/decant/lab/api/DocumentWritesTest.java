@@ -1,5 +1,6 @@
 package dev.decant.lab.api;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -68,7 +69,8 @@ class DocumentWritesTest {
     @Test
     void aPlainWriteIsDroppedIfItsClientHangsUpWhileTheVersionIsRead() {
         boolean[] isConnected = {true};
-        CompletableFuture<Version> written = one.write(TABLE, KEY, DOCUMENT, null, () -> isConnected[0]);
+        CompletableFuture<Version> written =
+                one.write(TABLE, KEY, DOCUMENT, null, () -> completedFuture(isConnected[0]));
         isConnected[0] = false;
 
         assertThatThrownBy(() -> world.await(written)).hasMessageContaining("hung up");
@@ -88,6 +90,6 @@ class DocumentWritesTest {
     }
 
     private Version put(DocumentWrites writes, String reservation) {
-        return world.await(writes.write(TABLE, KEY, DOCUMENT, reservation, () -> true));
+        return world.await(writes.write(TABLE, KEY, DOCUMENT, reservation, () -> completedFuture(true)));
     }
 }

@@ -19,7 +19,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -60,7 +60,7 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
             Key key,
             byte @Nullable [] document,
             @Nullable String reservation,
-            BooleanSupplier isConnected) {
+            Supplier<CompletableFuture<Boolean>> isConnected) {
         return (reservation == null ? reserveNow(table, key, isConnected) : open(reservation, table, key, document))
                 .thenCompose(it -> document == null ? documents.delete(it) : documents.put(it, document));
     }
@@ -69,13 +69,16 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
      * A client that has hung up may have written again elsewhere, and this version would undo that. The look at the
      * connection comes after the version is chosen, or the server could stall between the two.
      */
-    private CompletableFuture<Reservation> reserveNow(TableRef table, Key key, BooleanSupplier isConnected) {
-        return documents.reserve(table, key, 0).thenApply(reservation -> {
-            if (!isConnected.getAsBoolean()) {
-                throw new Unavailable("the client hung up, so its write was dropped");
-            }
-            return reservation;
-        });
+    private CompletableFuture<Reservation> reserveNow(
+            TableRef table, Key key, Supplier<CompletableFuture<Boolean>> isConnected) {
+        return documents
+                .reserve(table, key, 0)
+                .thenCompose(reservation -> isConnected.get().thenApply(waits -> {
+                    if (!waits) {
+                        throw new Unavailable("the client hung up, so its write was dropped");
+                    }
+                    return reservation;
+                }));
     }
 
     private CompletableFuture<Reservation> open(String text, TableRef table, Key key, byte @Nullable [] document) {

@@ -88,8 +88,8 @@ public final class ApiCall {
         }
     }
 
-    /** False once the client is known to have hung up. */
-    public boolean isConnected() {
+    /** False if the end of the connection had reached this machine before this call. */
+    public CompletableFuture<Boolean> isConnected() {
         return exchange.isConnected();
     }
 

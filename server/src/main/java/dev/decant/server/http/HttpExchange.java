@@ -312,8 +312,8 @@ final class HttpExchange {
                 .map(raw -> RequestTarget.decode(raw, name));
     }
 
-    boolean isConnected() {
-        return connection.isOpen();
+    CompletableFuture<Boolean> isConnected() {
+        return connection.isStillOpen();
     }
 
     HttpRequest head() {

@@ -35,6 +35,7 @@ class HttpListenerTest {
 
     private final NettyLoop loop = new NettyLoop(Clock.systemUTC());
     private final CompletableFuture<Void> release = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> wasConnected = new CompletableFuture<>();
     private final Semaphore waiting = new Semaphore(0);
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
     private final HttpListener listener = new HttpListener(
@@ -57,6 +58,11 @@ class HttpListenerTest {
                 })
                 .in(Route.Lane.MANY_DOCUMENTS);
         routes.getWithoutToken("/page", call -> completedFuture(Reply.of(200, "text/plain", new byte[HEAP_BYTES / 2])));
+        routes.get("/stall", Role.READER, call -> {
+            waiting.release();
+            release.join();
+            return call.isConnected().thenApply(isConnected -> Reply.json(200, wasConnected.complete(isConnected)));
+        });
         routes.get("/bug", Role.READER, call -> {
             throw new IllegalStateException("private detail");
         });
@@ -88,6 +94,17 @@ class HttpListenerTest {
     @Test
     void aBugIsA500ThatTellsNothing() throws IOException {
         assertThat(ask(get("/bug")).body()).contains("internal-error").doesNotContain("private detail");
+    }
+
+    @Test
+    void aHandlerLearnsOfAHangUpThatCameWhileTheLoopStoodStill() throws Exception {
+        try (RawClient client = new RawClient(address)) {
+            client.send(get("/stall"));
+            waiting.acquire();
+        }
+        release.complete(null);
+
+        assertThat(wasConnected.get()).isFalse();
     }
 
     @Test
