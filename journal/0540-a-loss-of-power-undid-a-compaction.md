@@ -14,3 +14,6 @@ and on 800 lines that are not ours. The patch fails the start if the class is lo
 **Test.** `PatchesTest.aFlushAndACompaction…` records every write and sync of two flushes and a compaction, and demands that each file's last write is followed by a sync. Without the patch it names the three logs and the three `TOC.txt`, and no other file.
 
 **Cost.** The same number of syncs, of which the last in each log now has something to write. Cassandra is no longer run wholly as it is released. A ring of stock Cassandra 5.0.9 keeps the fault.
+
+**On real processes.** The case is in `lab/src/test/cases`, and said ok. So is `power-loss`, which cuts the power of whole sites amid writes and moves, on loop devices that forget what was not flushed: it found all of 3,202 writes.
+`power-loss-control` plays it with the commit log's sync turned off, and demands that writes are lost. Without root or loop devices all three are skipped.

@@ -15,6 +15,7 @@ import dev.decant.node.integrity.CommitLogProgress;
 import dev.decant.node.integrity.DiskCheck;
 import dev.decant.node.integrity.DiskErrorHandler;
 import dev.decant.node.integrity.DiskOwner;
+import dev.decant.node.integrity.DiskWatchdog;
 import dev.decant.node.integrity.Inventory;
 import dev.decant.node.integrity.InventoryKeeper;
 import dev.decant.node.integrity.Quarantine;
@@ -90,6 +91,7 @@ public final class NodeMain {
             throw failure;
         }
 
+        DiskWatchdog.NODE.start();
         Compactor compactor = new Compactor();
         compactor.start();
         StatusGossip status = new StatusGossip(config.members(), quarantine::size, compactor::pending);

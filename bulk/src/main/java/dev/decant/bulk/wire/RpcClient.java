@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes calls to {@link RpcServer}s. Every call must be safe to repeat, and fails with {@link Unavailable}. */
 public final class RpcClient implements AutoCloseable {
     /** A callee that has said nothing for this long is paused or cut off: a busy one keeps saying so. */
-    private static final int SILENCE_MILLIS = 8 * RpcServer.KEEP_ALIVE_MILLIS;
+    static final int SILENCE_MILLIS = 8 * RpcServer.KEEP_ALIVE_MILLIS;
 
     private static final int MAX_IDLE_CONNECTIONS = 64;
 

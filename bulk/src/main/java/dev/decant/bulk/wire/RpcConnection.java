@@ -62,7 +62,9 @@ final class RpcConnection implements AutoCloseable {
         this.socket = socket;
         socket.setTcpNoDelay(true);
         in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-        out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+        // A callee's answers have the deadline of an idle connection.
+        out = new DataOutputStream(
+                new BufferedOutputStream(end == End.CALLER ? new TimedOutput(socket) : socket.getOutputStream()));
 
         byte[] mine = new byte[NONCE_BYTES];
         RANDOM.nextBytes(mine);

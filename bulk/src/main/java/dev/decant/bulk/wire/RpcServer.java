@@ -43,6 +43,8 @@ public final class RpcServer implements AutoCloseable {
     private final ScheduledExecutorService keepAlive =
             Executors.newSingleThreadScheduledExecutor(RpcThreads.named("bulk-keep-alive"));
 
+    private volatile BooleanSupplier isStalled = () -> false;
+
     /** @param isHeld whether an operator holds the work, so that the time must not count against a call */
     public <T> RpcServer(
             InetSocketAddress address, RpcCredentials access, Class<T> service, T target, BooleanSupplier isHeld)
@@ -69,6 +71,11 @@ public final class RpcServer implements AutoCloseable {
             targets.put(method, target);
             methods.put(method.getName(), method);
         }
+    }
+
+    /** For as long as this is true, calls fail, also those in hand. Or their callers would be told to wait for ever. */
+    public void hangUpWhile(BooleanSupplier isStalled) {
+        this.isStalled = isStalled;
     }
 
     public int port() {
@@ -122,6 +129,9 @@ public final class RpcServer implements AutoCloseable {
                     CallPriority.set(Coded.of(WorkPriority.class, header.getInt()));
                     if (method == null) {
                         throw new NoSuchMethodException("the caller asked for a call that this node lacks");
+                    }
+                    if (isStalled.getAsBoolean()) {
+                        return;
                     }
                     answer(method, RpcCodec.readAll(method.getGenericParameterTypes(), connection.receiveValues()));
                     connection.flush();
@@ -182,7 +192,9 @@ public final class RpcServer implements AutoCloseable {
         /** Tells a waiting caller that its call is in hand, and lets go of a caller that is idle or stuck. */
         synchronized void keepAlive() {
             try {
-                if (working) {
+                if (working && isStalled.getAsBoolean()) {
+                    close();
+                } else if (working) {
                     connection.send(isHeld.getAsBoolean() ? Signal.HELD : Signal.WORKING);
                     connection.flush();
                 } else if (System.nanoTime() - deadline > 0) {

@@ -3,6 +3,7 @@ package dev.decant.bulk.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
@@ -13,13 +14,16 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 public class WireTest {
     public interface Echo {
@@ -55,6 +59,36 @@ public class WireTest {
                     .isInstanceOf(Unavailable.class)
                     .hasMessageContaining("did not answer");
         }
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = SEPARATE_THREAD)
+    void aCalleeThatStopsReadingFailsACallThatFillsItsSocket() throws Exception {
+        try (ServerSocket port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            FutureTask<RpcConnection> paused = new FutureTask<>(
+                    () -> new RpcConnection(port.accept(), RpcConnection.End.CALLEE, ACCESS.secrets()));
+            new Thread(paused).start();
+            List<HashRange> many = Collections.nCopies(1 << 20, HashRange.ALL);
+
+            assertThatThrownBy(() -> dial(ACCESS, port.getLocalPort()).twice(many, "", new ReusableBuffer()))
+                    .isInstanceOf(Unavailable.class)
+                    .hasMessageContaining("Write timed out");
+            paused.get().close();
+        }
+    }
+
+    @Test
+    void aStalledCalleeFailsTheCallInHandAndTakesNoneUntilItIsWellAgain() {
+        Echo echo = dial(ACCESS, listener.port());
+        listener.hangUpWhile(() -> calls.get() == 1);
+
+        assertThatThrownBy(() -> echo.twice(RANGES, "slowly", new ReusableBuffer()))
+                .isInstanceOf(Unavailable.class);
+        assertThatThrownBy(() -> echo.twice(RANGES, "", new ReusableBuffer())).isInstanceOf(Unavailable.class);
+        assertThat(calls).hasValue(1);
+
+        calls.incrementAndGet();
+        assertThat(echo.twice(RANGES, "", new ReusableBuffer())).hasSize(2);
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.bulk.wire.RpcClient;
 import dev.decant.bulk.wire.RpcCredentials;
 import dev.decant.node.admission.BackgroundBudget;
+import dev.decant.node.integrity.DiskWatchdog;
 import dev.decant.node.repair.RowPusher;
 import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.BulkTransfer.Disk;
@@ -66,6 +67,7 @@ public final class BulkService implements BulkNode {
         new FreeSpaceGossip().start();
         BackgroundBudget.NODE.start();
         StorageService.instance.addPreShutdownHook(BackgroundBudget.NODE::lift);
+        port.server().hangUpWhile(DiskWatchdog.NODE::isStalled);
         port.server().serve(BulkNode.class, new BulkService(port.server().port(), port.access(), changes, status));
     }
 

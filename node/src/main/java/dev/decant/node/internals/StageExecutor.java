@@ -5,6 +5,7 @@ import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.apache.cassandra.concurrent.LocalAwareExecutorPlus;
 import org.apache.cassandra.concurrent.NamedThreadFactory;
@@ -22,12 +23,19 @@ public final class StageExecutor extends ThreadPoolExecutorBase implements Local
     /** Cassandra's limits on the bytes in flight come first. Past this, whoever submits a task runs it. */
     static final int MAX_QUEUED = 1 << 16;
 
+    /**
+     * A client's request ends once two other replicas have its write, so those limits no longer count what this node has yet
+     * to write itself. Past this, the coordinator does that in place, which holds the request and its bytes.
+     */
+    static final long MAX_OWN_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
     private static final int IDLE_SECONDS = 60;
     private static final TaskFactory TASKS = TaskFactory.localAware();
 
     private final int concurrency;
     private final Predicate<Runnable> diverted;
     private final Queue<Runnable> queued = new ArrayDeque<>();
+    private final AtomicLong ownBytes = new AtomicLong();
     private int running;
 
     /** @param diverted sees the task of each message from another node, and is true if it has taken that task over */
@@ -86,10 +94,25 @@ public final class StageExecutor extends ThreadPoolExecutorBase implements Local
         });
     }
 
-    /** Never in place, where a coordinator would sync its own replica before it had sent the write to any other. */
+    /** If it can be helped not in place, where a coordinator would sync its own replica before it had sent the write to any other. */
     @Override
     public void maybeExecuteImmediately(Runnable task) {
-        execute(task);
+        executeOwn(task, Stages.bytesOfOwnWrite(task));
+    }
+
+    void executeOwn(Runnable task, long bytes) {
+        Runnable counted = () -> {
+            try {
+                task.run();
+            } finally {
+                ownBytes.addAndGet(-bytes);
+            }
+        };
+        if (ownBytes.getAndAdd(bytes) < MAX_OWN_BYTES) {
+            execute(counted);
+        } else {
+            TASKS.toExecute(counted).run();
+        }
     }
 
     @Override

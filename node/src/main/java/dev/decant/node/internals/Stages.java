@@ -7,8 +7,11 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.apache.cassandra.concurrent.Stage;
 import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.db.Mutation;
 import org.apache.cassandra.net.InboundMessageHandler;
 import org.apache.cassandra.net.Message;
+import org.apache.cassandra.net.MessagingService;
+import org.apache.cassandra.service.StorageProxy;
 import org.apache.cassandra.transport.Dispatcher;
 import org.apache.cassandra.utils.FBUtilities;
 
@@ -19,6 +22,15 @@ public final class Stages {
             FBUtilities.classForName(InboundMessageHandler.class.getName() + "$ProcessSmallMessage", "task");
 
     private static final Field MESSAGE = FBUtilities.getProtectedField(SMALL_MESSAGE_TASK, "message");
+
+    /** The task by which a coordinator writes to its own replica. It holds the write, to describe itself by. */
+    private static final Class<?> OWN_WRITE_TASK =
+            FBUtilities.classForName(StorageProxy.class.getName() + "$4", "task");
+
+    private static final Field OWN_WRITE = FBUtilities.getProtectedField(OWN_WRITE_TASK, "val$description");
+
+    /** The objects around a write's rows, and its handler. */
+    private static final int OWN_WRITE_OVERHEAD_BYTES = 1 << 10;
 
     private Stages() {}
 
@@ -38,6 +50,13 @@ public final class Stages {
 
     private static void replace(Stage stage, int concurrency, Predicate<Runnable> diverted) {
         stage.unsafeSetExecutor(new StageExecutor(stage.jmxName, concurrency, diverted));
+    }
+
+    /** 0 for any other task. */
+    static long bytesOfOwnWrite(Runnable task) {
+        return OWN_WRITE_TASK.isInstance(task) && read(OWN_WRITE, task) instanceof Mutation write
+                ? OWN_WRITE_OVERHEAD_BYTES + write.serializedSize(MessagingService.current_version)
+                : 0;
     }
 
     private static Predicate<Runnable> ifSmallMessage(BiPredicate<Message<?>, Runnable> diverts) {

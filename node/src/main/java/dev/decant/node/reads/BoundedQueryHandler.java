@@ -1,5 +1,6 @@
 package dev.decant.node.reads;
 
+import dev.decant.node.integrity.DiskWatchdog;
 import dev.decant.node.replication.QuorumDeadline;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.apache.cassandra.cql3.statements.ModificationStatement;
 import org.apache.cassandra.cql3.statements.SelectStatement;
 import org.apache.cassandra.db.ConsistencyLevel;
 import org.apache.cassandra.db.WriteType;
+import org.apache.cassandra.exceptions.OverloadedException;
 import org.apache.cassandra.exceptions.ReadTimeoutException;
 import org.apache.cassandra.exceptions.WriteTimeoutException;
 import org.apache.cassandra.service.ClientState;
@@ -44,6 +46,7 @@ public final class BoundedQueryHandler implements QueryHandler {
             QueryOptions options,
             Map<String, ByteBuffer> payload,
             RequestTime time) {
+        refuseIfStalled();
         ResultMessage result = statement instanceof SelectStatement select && BoundedReads.covers(select, options)
                 ? reads.execute(select, state, options, time)
                 : QueryProcessor.instance.processPrepared(statement, state, options, payload, time);
@@ -68,8 +71,16 @@ public final class BoundedQueryHandler implements QueryHandler {
             BatchQueryOptions options,
             Map<String, ByteBuffer> payload,
             RequestTime time) {
+        refuseIfStalled();
         ResultMessage result = QueryProcessor.instance.processBatch(statement, state, options, payload, time);
         return ifInTime(result, statement, options.getConsistency(), time);
+    }
+
+    /** Not for plain statements: by those a driver learns of the ring, and it may have only this node to ask. */
+    private static void refuseIfStalled() {
+        if (DiskWatchdog.NODE.isStalled()) {
+            throw new OverloadedException("its disk has stalled");
+        }
     }
 
     /** A change of the schema counts no replicas, and may take as long as it likes. */

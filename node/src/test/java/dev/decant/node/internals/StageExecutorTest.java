@@ -24,6 +24,21 @@ class StageExecutorTest {
     }
 
     @Test
+    void aCoordinatorWritesInPlaceForAsLongAsItsOwnReplicaIsTooManyBytesBehind() throws Exception {
+        executor.executeOwn(released::join, StageExecutor.MAX_OWN_BYTES / 2 + 1);
+        executor.executeOwn(() -> {}, StageExecutor.MAX_OWN_BYTES / 2);
+
+        executor.executeOwn(() -> threads.add(Thread.currentThread()), 1);
+        assertThat(threads).containsExactly(Thread.currentThread());
+
+        released.complete(null);
+        executor.submit(() -> {}).get(10, SECONDS);
+        executor.executeOwn(() -> threads.add(Thread.currentThread()), 1);
+        executor.submit(() -> {}).get(10, SECONDS);
+        assertThat(threads).hasSize(2).containsOnlyOnce(Thread.currentThread());
+    }
+
+    @Test
     void pastTheBoundTheCallerRunsItsTaskAndAShutdownLosesNone() throws InterruptedException {
         AtomicInteger ran = new AtomicInteger();
         executor.execute(released::join);

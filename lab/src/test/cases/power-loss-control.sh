@@ -1,0 +1,16 @@
+# Shows that `power-loss` can fail: with the commit log's sync turned off, it must find acknowledged writes gone.
+# A loss of power may come just after some other sync, so it has six tries.
+said=$(CONTROL=periodic ROUNDS=3 "$(dirname "$0")/run" power-loss 2>&1)
+status=$?
+sed 's/^/  /' <<<"$said"
+logs=$(sed -n 's/^the logs are in //p' <<<"$said")
+if [ $status = 1 ] && grep -q '^FAIL .* are gone there' <<<"$said"; then
+  rm -rf "$logs"
+  echo "ok power-loss-control"
+elif [ $status = 0 ]; then
+  echo "FAIL power-loss-control: nodes that do not sync lost nothing, so power-loss proves nothing"
+  exit 1
+else
+  echo "UNSURE power-loss-control: it never got to compare the writes"
+  exit 2
+fi
