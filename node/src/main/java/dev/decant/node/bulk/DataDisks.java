@@ -13,6 +13,7 @@ import org.apache.cassandra.db.Directories;
 import org.apache.cassandra.db.memtable.Memtable;
 import org.apache.cassandra.io.util.File;
 import org.apache.cassandra.locator.NetworkTopologyStrategy;
+import org.apache.cassandra.metrics.StorageMetrics;
 
 /** The room on this node's disks, and how much of it each kind of work must leave. */
 public final class DataDisks {
@@ -43,6 +44,11 @@ public final class DataDisks {
         }
     }
 
+    /** What the files of all tables take. */
+    public static long usedBytes() {
+        return StorageMetrics.load.getCount();
+    }
+
     static Disk of(ColumnFamilyStore store) {
         int copies = ((NetworkTopologyStrategy) store.keyspace.getReplicationStrategy())
                 .getReplicationFactor(DatabaseDescriptor.getLocalDataCenter())
@@ -50,7 +56,7 @@ public final class DataDisks {
         return new Disk(store.metric.totalDiskSpaceUsed.getCount(), freeBytes(), copies);
     }
 
-    static long freeBytes() {
+    public static long freeBytes() {
         return sum(FileStore::getUsableSpace);
     }
 

@@ -49,6 +49,12 @@ public final class DiskSpace {
             }
         }
 
+        /** For a writer that has learnt better how much more it will write. Fails if that does not fit. */
+        public void expect(long bytes) {
+            hold(Math.max(bytes, PIECE_BYTES));
+            written = 0;
+        }
+
         private void hold(long bytes) {
             long least = toLeave.getAsLong();
             synchronized (DiskSpace.this) {

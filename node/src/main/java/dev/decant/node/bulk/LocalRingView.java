@@ -1,5 +1,6 @@
 package dev.decant.node.bulk;
 
+import com.google.common.collect.Iterables;
 import dev.decant.bulk.RangeLists;
 import dev.decant.bulk.RangeOwnership;
 import dev.decant.bulk.RangeOwnership.Run;
@@ -76,10 +77,10 @@ record LocalRingView(int port) {
         AbstractReplicationStrategy strategy = table.store().keyspace.getReplicationStrategy();
         int nodes = StorageService.instance.getTokenMetadata().getSizeOfAllEndpoints();
         Set<InetAddressAndPort> replicas = new TreeSet<>();
-        for (HashRange ofShard : RangeLists.byShard(ranges, storage)) {
-            if (replicas.size() < nodes) {
-                Token token = table.partition(storage, storage.shardOf(ofShard.from()))
-                        .getToken();
+        for (HashRange range : Iterables.filter(ranges, it -> !it.isEmpty())) {
+            int last = storage.shardOf(range.to() - 1);
+            for (int shard = storage.shardOf(range.from()); shard <= last && replicas.size() < nodes; shard++) {
+                Token token = table.partition(storage, shard).getToken();
                 replicas.addAll(strategy.getNaturalReplicasForToken(token).endpoints());
             }
         }

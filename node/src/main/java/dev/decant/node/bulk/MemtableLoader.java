@@ -24,7 +24,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.zip.CRC32C;
 import org.apache.cassandra.db.Mutation;
 import org.apache.cassandra.db.partitions.PartitionUpdate;
@@ -46,6 +45,10 @@ import org.apache.cassandra.utils.FBUtilities;
  */
 final class MemtableLoader {
     private static final int BATCH_BYTES = 1 << 20;
+
+    /** Each shard of a batch is a mutation of its own. */
+    private static final int BYTES_A_SHARD = 256;
+
     private static final int FORMAT = MessagingService.VERSION_50;
 
     /** The flush will not ask the budget. */
@@ -59,8 +62,7 @@ final class MemtableLoader {
     private final Executor callers =
             CallPriority.inheritedBy(Executors.newCachedThreadPool(RpcThreads.named("bulk-write")));
 
-    /** A load holds a page, a batch, and that batch once more for each replica. */
-    private final Semaphore memory = new Semaphore((int) (Runtime.getRuntime().maxMemory() / 8 / (6 * BATCH_BYTES)));
+    private final LoadMemory memory = new LoadMemory(Runtime.getRuntime().maxMemory() / 8);
 
     MemtableLoader(LocalRingView site, NodeConnections nodes, SourceReader reader) {
         this.reader = reader;
@@ -69,12 +71,8 @@ final class MemtableLoader {
     }
 
     Tally load(RowTable table, SmallLoad load) {
-        memory.acquireUninterruptibly();
-        try {
-            return loadInBatches(table, load);
-        } finally {
-            memory.release();
-        }
+        // A page, a batch, and that batch once more for each replica.
+        return memory.holding(6 * BATCH_BYTES, () -> loadInBatches(table, load));
     }
 
     private Tally loadInBatches(RowTable table, SmallLoad load) {
@@ -86,7 +84,7 @@ final class MemtableLoader {
         SourceRowStream rows = new SourceRowStream(load.from(), load.sources(), ranges, reader, ReusableBuffer::new);
         while (rows.hasNext()) {
             Map<Integer, PartitionUpdate.Builder> shards = new HashMap<>();
-            for (long bytes = 0; bytes < BATCH_BYTES && rows.hasNext(); ) {
+            for (long bytes = 0; bytes + (long) BYTES_A_SHARD * shards.size() < BATCH_BYTES && rows.hasNext(); ) {
                 SourceRowStream.Entry entry = rows.next();
                 Row row = entry.asRowOf(table);
                 shards.computeIfAbsent(

@@ -17,8 +17,15 @@ import java.util.TreeMap;
 import org.apache.cassandra.db.DecoratedKey;
 import org.apache.cassandra.db.rows.Row;
 
-/** Streams a load into an SSTable of its own, in constant memory. */
+/** Streams a load into an SSTable of its own, in memory that grows with its shards, but not with its rows. */
 final class SSTableLoader {
+    /** A page, and the writer's buffers. */
+    private static final int BYTES_A_LOAD = 2 << 20;
+
+    /** Every shard is put in the order of its token beforehand, whether it has rows or not. */
+    private static final int BYTES_A_SHARD = 512;
+
+    private final LoadMemory memory = new LoadMemory(Runtime.getRuntime().maxMemory() / 8);
     private final LocalRingView site;
     private final NodeConnections nodes;
     private final SourceReader reader;
@@ -32,6 +39,14 @@ final class SSTableLoader {
     }
 
     Tally load(Load load) {
+        Storage to = load.to().storage();
+        long shards = load.ranges().stream()
+                .mapToLong(range -> to.shardOf(range.to() - 1) - to.shardOf(range.from()) + 1L)
+                .sum();
+        return memory.holding(BYTES_A_LOAD + BYTES_A_SHARD * shards, () -> build(load));
+    }
+
+    private Tally build(Load load) {
         List<RpcAddress> replicas = load.targets().replicas();
         List<Option> compression =
                 nodes.askAny(replicas, node -> node.prepare(load.to(), load.ranges(), load.expectedBytes()));

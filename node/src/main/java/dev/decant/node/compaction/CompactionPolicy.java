@@ -3,6 +3,7 @@ package dev.decant.node.compaction;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
 
 import com.google.common.collect.Lists;
 import dev.decant.node.bulk.RowTable;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.cassandra.db.DecoratedKey;
 
@@ -47,6 +49,27 @@ final class CompactionPolicy {
     /** Less than that is freed once purges have stopped, and less than this only by the file's next merge. */
     private static final double LEAST_TRIMMED = 1.0 / 32;
 
+    /** On a tight disk two files are merged, if each holds this share of what their owner has in its range. */
+    private static final double WORTH_MERGING = 1.0 / 6;
+
+    /** A smaller file frees too little, and may have so few rows that its density is chance. */
+    private static final long LEAST_WORTH_MERGING_BYTES = 8 << 20;
+
+    /** How much room is left, beside what the node's files take. Until a merge, they may hold each key many times. */
+    enum Room {
+        AMPLE,
+        TIGHT,
+        /** Merges no longer wait for the budget: a slow node is better than a full one. */
+        SCARCE;
+
+        static Room of(long freeBytes, long usedBytes) {
+            if (freeBytes >= usedBytes) {
+                return AMPLE;
+            }
+            return freeBytes >= usedBytes / 4 ? TIGHT : SCARCE;
+        }
+    }
+
     /** Each kind has threads of its own, so that no long merge holds up the return of space. */
     enum Kind {
         DELETE,
@@ -56,12 +79,16 @@ final class CompactionPolicy {
     }
 
     /** @param depth how many of the inputs one read looks into */
-    record Pick(Kind kind, List<SSTableSummary> inputs, int depth) {
+    record Pick(Kind kind, List<SSTableSummary> inputs, int depth, boolean isOverdue) {
+        Pick(Kind kind, List<SSTableSummary> inputs, int depth) {
+            this(kind, inputs, depth, depth >= FAN_OUT * FAN_OUT);
+        }
+
         WorkPriority priority() {
             if (kind == Kind.TRIM) {
                 return WorkPriority.ROUTINE;
             }
-            return depth >= FAN_OUT * FAN_OUT ? WorkPriority.OVERDUE : WorkPriority.COMPACTION;
+            return isOverdue ? WorkPriority.OVERDUE : WorkPriority.COMPACTION;
         }
     }
 
@@ -131,7 +158,7 @@ final class CompactionPolicy {
      *
      * @param isQuiet whether no more purges are expected
      */
-    List<Pick> picks(List<SSTableSummary> idle, boolean isQuiet) {
+    List<Pick> picks(List<SSTableSummary> idle, boolean isQuiet, Room room) {
         List<Pick> picks = new ArrayList<>();
         List<SSTableSummary> hidden = new ArrayList<>();
         List<SSTableSummary> rest = new ArrayList<>();
@@ -149,6 +176,12 @@ final class CompactionPolicy {
             }
         }
         Lists.partition(hidden, MOST_DELETED).forEach(some -> picks.add(new Pick(Kind.DELETE, some, 1)));
+        if (room != Room.AMPLE) {
+            pickLargest(rest, room).forEach(pick -> {
+                picks.add(pick);
+                rest.removeAll(pick.inputs());
+            });
+        }
         if (files.size() - hidden.size() > MOST_FILES) {
             pickSmallest(rest, picks);
         } else {
@@ -156,7 +189,7 @@ final class CompactionPolicy {
                     .map(Extent::of)
                     .collect(groupingBy(file -> Map.entry(file.summary().owner(), file.level())))
                     .values()
-                    .forEach(level -> pickDeepest(level, picks));
+                    .forEach(level -> pickDeepest(level, FAN_OUT).ifPresent(picks::add));
         }
         picks.sort(comparingLong(pick -> -pick.depth()));
         return picks;
@@ -173,6 +206,23 @@ final class CompactionPolicy {
                         .sum();
     }
 
+    /** Across levels, and without waiting for four: by then a storage may take five times its size. */
+    private List<Pick> pickLargest(List<SSTableSummary> candidates, Room room) {
+        Map<String, Long> ofOwner =
+                files.stream().collect(groupingBy(SSTableSummary::owner, summingLong(SSTableSummary::bytes)));
+        return candidates.stream()
+                .filter(file -> file.bytes() >= LEAST_WORTH_MERGING_BYTES)
+                .map(Extent::of)
+                .filter(file -> file.density()
+                        >= WORTH_MERGING * ofOwner.getOrDefault(file.summary().owner(), 0L))
+                .collect(groupingBy(file -> file.summary().owner()))
+                .values()
+                .stream()
+                .flatMap(largest -> pickDeepest(largest, 2).stream())
+                .map(pick -> new Pick(pick.kind(), pick.inputs(), pick.depth(), room == Room.SCARCE))
+                .toList();
+    }
+
     /** Three quarters of the files are too small to be kept apart, so this always leaves fewer. */
     private void pickSmallest(List<SSTableSummary> candidates, List<Pick> picks) {
         List<SSTableSummary> smallest = candidates.stream()
@@ -186,7 +236,7 @@ final class CompactionPolicy {
     }
 
     /** Takes the files where most overlap, and all of the level that lie within their reach. */
-    private static void pickDeepest(List<Extent> level, List<Pick> picks) {
+    private static Optional<Pick> pickDeepest(List<Extent> level, int leastDepth) {
         List<Extent> open = new ArrayList<>();
         List<Extent> deepest = List.of();
         for (Extent next : level.stream().sorted(comparingDouble(Extent::from)).toList()) {
@@ -196,16 +246,17 @@ final class CompactionPolicy {
                     open.stream().filter(file -> file.holdsStartOf(next)).toList();
             deepest = here.size() > deepest.size() ? here : deepest;
         }
-        if (deepest.size() >= FAN_OUT) {
-            double from = deepest.get(0).from();
-            double to = deepest.stream().mapToDouble(Extent::to).max().orElseThrow();
-            List<SSTableSummary> inputs = Stream.concat(deepest.stream(), level.stream())
-                    .filter(file -> file.from() < to && from < file.to())
-                    .map(Extent::summary)
-                    .distinct()
-                    .limit(MOST_INPUTS)
-                    .toList();
-            picks.add(new Pick(Kind.MERGE, inputs, deepest.size()));
+        if (deepest.size() < leastDepth) {
+            return Optional.empty();
         }
+        double from = deepest.get(0).from();
+        double to = deepest.stream().mapToDouble(Extent::to).max().orElseThrow();
+        List<SSTableSummary> inputs = Stream.concat(deepest.stream(), level.stream())
+                .filter(file -> file.from() < to && from < file.to())
+                .map(Extent::summary)
+                .distinct()
+                .limit(MOST_INPUTS)
+                .toList();
+        return Optional.of(new Pick(Kind.MERGE, inputs, deepest.size()));
     }
 }

@@ -5,10 +5,12 @@ import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.decant.bulk.wire.RpcThreads;
 import dev.decant.node.admission.BackgroundBudget;
+import dev.decant.node.bulk.DataDisks;
 import dev.decant.node.bulk.RowTable;
 import dev.decant.node.bulk.WriteHook;
 import dev.decant.node.compaction.CompactionPolicy.Kind;
 import dev.decant.node.compaction.CompactionPolicy.Pick;
+import dev.decant.node.compaction.CompactionPolicy.Room;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import java.time.Duration;
@@ -24,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.compaction.CompactionInterruptedException;
@@ -64,6 +67,7 @@ public final class Compactor {
     private static final double NANOS_TO_DELETE_A_BYTE = 0.2;
 
     private final Duration quiet;
+    private final Supplier<Room> room;
     private final PurgedStorages purged = new PurgedStorages();
     private final LoadFlusher flusher = new LoadFlusher();
     private final Map<SSTableReader, SSTableSummary> summaries = new ConcurrentHashMap<>();
@@ -81,11 +85,12 @@ public final class Compactor {
     private volatile Round last = new Round(purged.lastSeenAt(), Set.of(), 0);
 
     public Compactor() {
-        this(QUIET);
+        this(QUIET, () -> Room.of(DataDisks.freeBytes(), DataDisks.usedBytes()));
     }
 
     /** @param quiet after how long without a load or a purge no more are expected */
-    Compactor(Duration quiet) {
+    Compactor(Duration quiet, Supplier<Room> room) {
+        this.room = room;
         this.quiet = quiet;
         Stream.of(Kind.values()).forEach(kind -> freeThreads.put(kind, new Semaphore(THREADS_A_KIND)));
     }
@@ -207,7 +212,8 @@ public final class Compactor {
         CompactionPolicy policy = new CompactionPolicy(files, purged);
         List<Pick> picks = policy.picks(
                 files.stream().filter(file -> idle.contains(file.file())).toList(),
-                System.nanoTime() - purged.lastSeenAt() >= quiet.toNanos());
+                System.nanoTime() - purged.lastSeenAt() >= quiet.toNanos(),
+                room.get());
         for (Pick pick : picks) {
             List<SSTableReader> inputs =
                     pick.inputs().stream().map(SSTableSummary::file).toList();

@@ -30,6 +30,7 @@ import org.apache.cassandra.db.rows.Rows;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
 import org.apache.cassandra.db.rows.UnfilteredRowIterators;
 import org.apache.cassandra.io.sstable.Descriptor;
+import org.apache.cassandra.io.sstable.ISSTableScanner;
 import org.apache.cassandra.io.sstable.SSTableRewriter;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.io.sstable.format.SSTableReader.PartitionPositionBounds;
@@ -68,8 +69,7 @@ final class SplittingCompaction {
     private final LifecycleTransaction transaction;
     private final Map<Place, Sources> outputs = new HashMap<>();
     private final long beganAt = System.nanoTime();
-    private long expectedDiskBytes;
-    private long spentDiskBytes;
+    private final OutputSize size;
 
     SplittingCompaction(
             RowTable table,
@@ -83,6 +83,7 @@ final class SplittingCompaction {
         this.policy = policy;
         this.purged = purged;
         this.transaction = transaction;
+        this.size = new OutputSize(pick.depth() > 1);
     }
 
     void run() {
@@ -92,7 +93,7 @@ final class SplittingCompaction {
         // Opening an output early would hide every key below its last in the inputs, also those of outputs to come.
         try (SSTableRewriter rewriter = SSTableRewriter.constructWithoutEarlyOpening(transaction, false, age)) {
             if (!outputs.isEmpty()) {
-                try (DiskSpace.Reservation room = DataDisks.reserveForRewrite(expectedDiskBytes)) {
+                try (DiskSpace.Reservation room = DataDisks.reserveForRewrite(size.remaining())) {
                     outputs.values().forEach(sources -> write(sources, rewriter, room));
                 }
             }
@@ -109,8 +110,7 @@ final class SplittingCompaction {
                         || purged.tombstoneOf(table, key).markedForDeleteAt() <= file.getMaxTimestamp()) {
                     outputs.computeIfAbsent(placeOf.apply(key), first -> new Sources())
                             .add(file, start, end);
-                    expectedDiskBytes +=
-                            (long) ((double) (end - start) * file.onDiskLength() / file.uncompressedLength());
+                    size.plan(end - start, (double) file.onDiskLength() / file.uncompressedLength());
                 }
             });
         }
@@ -157,12 +157,20 @@ final class SplittingCompaction {
     private void write(Sources sources, SSTableRewriter rewriter, DiskSpace.Reservation room) {
         SSTableWriter writer = writer(sources);
         rewriter.switchWriter(writer);
-        spentDiskBytes = 0;
+        size.nextOutput();
         long now = FBUtilities.nowInSeconds();
         try (CompactionController controller =
                         new CompactionController(store, transaction.originals(), store.gcBefore(now));
                 ScannerList scanners = new ScannerList(new ArrayList<>())) {
-            Runnable afterPiece = () -> afterPiece(writer, room, controller);
+            Runnable afterPiece = () -> {
+                size.advance(
+                        scanners.scanners.stream()
+                                .mapToLong(ISSTableScanner::getBytesScanned)
+                                .sum(),
+                        writer.getEstimatedOnDiskBytesWritten());
+                room.expect(size.remaining());
+                afterPiece(controller);
+            };
             sources.runs.forEach((file, runs) -> scanners.scanners.add(new BudgetedScanner(file, runs, afterPiece)));
             try (CompactionIterator partitions = new CompactionIterator(
                     transaction.opType(),
@@ -206,9 +214,7 @@ final class SplittingCompaction {
                 : partition;
     }
 
-    private void afterPiece(SSTableWriter writer, DiskSpace.Reservation room, CompactionController controller) {
-        room.spend(writer.getEstimatedOnDiskBytesWritten() - spentDiskBytes);
-        spentDiskBytes = writer.getEstimatedOnDiskBytesWritten();
+    private void afterPiece(CompactionController controller) {
         admit();
         // It holds on to all files that might keep a tombstone alive, and so to the space of those since deleted.
         controller.maybeRefreshOverlaps();

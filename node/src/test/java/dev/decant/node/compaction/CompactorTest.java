@@ -9,6 +9,7 @@ import dev.decant.node.bulk.ChangeRecorder;
 import dev.decant.node.bulk.RowTable;
 import dev.decant.node.bulk.WriteHook;
 import dev.decant.node.changes.ChangeLogFolder;
+import dev.decant.node.compaction.CompactionPolicy.Room;
 import dev.decant.node.internals.GroupCommit;
 import dev.decant.protocol.port.ChangeLog.Source;
 import dev.decant.protocol.row.HashRange;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -61,7 +63,8 @@ class CompactorTest {
     private static final int LARGE = 600;
     private static final int SMALL = 40;
     private static final AtomicInteger STORAGES = new AtomicInteger();
-    private static final Compactor COMPACTOR = new Compactor(Duration.ofSeconds(2));
+    private static final AtomicReference<Room> ROOM = new AtomicReference<>(Room.AMPLE);
+    private static final Compactor COMPACTOR = new Compactor(Duration.ofSeconds(2), ROOM::get);
 
     private RowTable table;
     private ColumnFamilyStore store;
@@ -78,6 +81,7 @@ class CompactorTest {
 
     @BeforeEach
     void createTable() {
+        ROOM.set(Room.AMPLE);
         table = StorageEngine.createRowTable();
         store = table.store();
         Compactor.takeOverTables();
@@ -246,6 +250,22 @@ class CompactorTest {
         }
         awaitIdle();
         assertThat(owners()).containsOnlyOnce(overwritten.id());
+    }
+
+    @Test
+    void onATightDiskAStorageThatWasRewrittenOnceIsMergedButNotOneThatHardlyChanged() {
+        int rows = 5 * LARGE;
+        ROOM.set(Room.TIGHT);
+        Storage storage = write(storage(16), rows, 1);
+        flush();
+        write(storage, SMALL, 2);
+        settle();
+        assertThat(owners()).hasSize(2);
+
+        write(storage, rows, 3);
+        settle();
+
+        assertThat(bytesOf(storage)).isLessThan(rows * ROW_BYTES * 11L / 10);
     }
 
     @Test
