@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.WritableByteChannel;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +22,10 @@ import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.cql3.UntypedResultSet;
 import org.apache.cassandra.db.ConsistencyLevel;
 import org.apache.cassandra.db.Directories;
+import org.apache.cassandra.db.commitlog.CommitLogPosition;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
 import org.apache.cassandra.db.streaming.IStreamReader;
+import org.apache.cassandra.io.compress.BufferType;
 import org.apache.cassandra.io.sstable.SSTableMultiWriter;
 import org.apache.cassandra.io.util.DataPosition;
 import org.apache.cassandra.net.ForwardingInfo;
@@ -51,6 +55,9 @@ public final class Patches {
     public static void install() throws IOException {
         redirect(DataPosition.class, "FileUtils", "write", "newLine");
         redirect(ForwardingInfo.class, "Message", "nextId", "incrementAndGet");
+        redirect(DataPosition.class, "SequentialWriter", "flushData", "write");
+        redirect(BufferType.class, "CompressedSequentialWriter", "flushData", "write");
+        redirect(CommitLogPosition.class, "DirectIOSegment", "flush", "write");
         redirect(SchemaChangeListener.class, "SystemDistributedKeyspace", "processSilent", "process");
         redirect(
                 IStreamReader.class,
@@ -76,6 +83,22 @@ public final class Patches {
     public static int incrementAndGet(AtomicInteger cassandrasCount) {
         long micros = NANOSECONDS.toMicros(EPOCH_NANOS + System.nanoTime());
         return (int) LAST_MESSAGE_ID.updateAndGet(last -> Math.max(last + 1, micros)) & Integer.MAX_VALUE;
+    }
+
+    /**
+     * A disk that fills up or fails may take a part of a write, and report no error. Cassandra does not look, and would
+     * acknowledge a commit log entry, or commit an SSTable, that lacks the rest. To write the rest brings the error out.
+     */
+    public static int write(WritableByteChannel file, ByteBuffer bytes) throws IOException {
+        int size = bytes.remaining();
+        while (bytes.hasRemaining()) {
+            file.write(bytes);
+        }
+        return size;
+    }
+
+    public static int write(FileChannel file, ByteBuffer bytes) throws IOException {
+        return write((WritableByteChannel) file, bytes);
     }
 
     /**

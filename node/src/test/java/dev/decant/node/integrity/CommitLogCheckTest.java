@@ -65,6 +65,22 @@ class CommitLogCheckTest {
         }
     }
 
+    /** The sectors of a write reach the disk in any order. Here they have eight bytes, and cut the marker in two. */
+    @Test
+    void whicheverSectorsOfTheLastSyncAreLostTheSegmentIsNotDamaged() throws IOException {
+        int start = END - SECTION;
+        new CommitLogProgress(folder).note(5, start);
+        for (int lost = 0; lost < 1 << (SECTION / 8 + 1); lost++) {
+            byte[] log = segment();
+            for (int at = 0; at < SECTION; at++) {
+                log[start + at] = ((lost >> ((at + 4) / 8)) & 1) == 0 ? log[start + at] : 0;
+            }
+            assertThat(verdict(log))
+                    .as("without %s", Integer.toBinaryString(lost))
+                    .isNotEqualTo(Verdict.DAMAGED);
+        }
+    }
+
     private Verdict verdict(byte[] log) throws IOException {
         Path segment = Files.write(folder.resolve("CommitLog-8-5.log"), log);
         return CommitLogCheck.of(segment, new CommitLogProgress(folder)::syncedBytes);
