@@ -14,7 +14,7 @@ though its output was a quarter of that. It was refused, and versions went on pi
 
 The measure is the node's own files, and not how full the disk is, so that others' files on a large disk do not change how a node compacts.
 
-**Tests.** `CompactorTest.onATightDisk…` and `OutputSizeTest`, and the case itself.
+**Tests.** `CompactorTest.onATightDisk…` and `OutputSizeTest`. The case said ok: after each of its twelve rewrites the disk was 25 to 59% full. Once, on a machine that was overloaded, a merge had to wait for room.
 
 **Cost.** On a node that is over half full, a storage is rewritten each time a fifth of it has changed or been added: up to six bytes written for each new one. Beyond four fifths, clients feel those merges.
 A merge that cannot fit reads a sixteenth of its inputs at each try, where it read only their indexes.

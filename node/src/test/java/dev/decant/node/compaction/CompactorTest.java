@@ -265,7 +265,7 @@ class CompactorTest {
         write(storage, rows, 3);
         settle();
 
-        assertThat(bytesOf(storage)).isLessThan(rows * ROW_BYTES * 11L / 10);
+        assertThat(bytesOf(storage)).isLessThan(11L * rows * ROW_BYTES / 10);
     }
 
     @Test
