@@ -139,8 +139,8 @@ final class EmbeddedCassandra extends CassandraDaemon {
         inventory.start();
         if (disk == DiskState.DAMAGED) {
             replayAllButSystem();
-            SSTableVerifier.rewriteUnchecked(config.dataDir());
         }
+        SSTableVerifier.rewriteUnchecked(config.dataDir(), /* onlyIfThereIsRoom= */ disk != DiskState.DAMAGED);
     }
 
     /** The commit log may be another node's, and would then bring that one's token. */

@@ -100,9 +100,11 @@ public final class NodeMain {
         // Before the catch-up, which may wait for a lost site until a mover fences that.
         BulkPort bulk = BulkPort.open(config.bulkPort(), config.secrets(), daemon.fence());
         GossipGeneration.keepAheadOfEarlierRuns();
-        daemon.staleDiskDetector().start(isFounding || disk == DiskState.UNPROVEN ? errors::restartDamaged : why -> {});
+        daemon.staleDiskDetector().start(disk == DiskState.DAMAGED ? why -> {} : errors::restartDamaged);
         if (isFounding) {
             daemon.staleDiskDetector().awaitEveryWitness();
+        } else if (disk == DiskState.INTACT) {
+            daemon.staleDiskDetector().askBriefly();
         }
         OrderToGoOn goOn = new OrderToGoOn(config.runDir());
         new CatchUp(daemon.staleDiskDetector(), goOn, neighbours, distant, daemon.retiredSites()::contains).run(disk);

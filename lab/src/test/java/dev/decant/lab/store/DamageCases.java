@@ -78,6 +78,20 @@ abstract class DamageCases extends SiteCases {
         assertEveryRowIsOn(a);
     }
 
+    /** Checksums are not synced, and after a reboot the files' times show nothing. */
+    @Test
+    void aDamagedBloomFilterIsNotBelievedAfterALossOfPowerThatTookItsChecksums() throws IOException {
+        writeEverywhere();
+        flush(a);
+        kill(a);
+        DataFolderFaults.delete(Path.of(a.dataDir(), "checksums", "decant_hot"));
+        zeroFrom(2 * Integer.BYTES, new DataFolderFaults(a).files(ROWS + ".*Filter.db"));
+        store.reboot(a);
+        start(a);
+        awaitReady(a);
+        assertEveryRowIsOn(a);
+    }
+
     @Test
     void anIndexThatGoesBadUnderARunningNodeIsNotBelieved() throws IOException {
         writeEverywhere();

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.cassandra.concurrent.ExecutorFactory;
 import org.apache.cassandra.gms.Gossiper;
 import org.apache.cassandra.locator.InetAddressAndPort;
@@ -82,9 +84,19 @@ public final class StaleDiskDetector {
         }
     }
 
+    /**
+     * For a disk that seems intact, as it also does if {@code run.dir} was put back with it. Such a node needs nobody's leave
+     * to return, so this gives up soon. A later answer still ends the run.
+     */
+    public void askBriefly() {
+        List<InetAddressAndPort> all =
+                Stream.concat(near.stream(), far.stream()).toList();
+        ask(all, witness -> true).completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
+    }
+
     /** Asks this site's witnesses, and gives those that are still needed to speak for the sites of these peers. */
     List<InetAddressAndPort> stillToHear(Collection<InetAddressAndPort> peers) {
-        ask(near).join();
+        ask(near, Gossiper.instance::isAlive).join();
         return otherSites.stream()
                 .filter(site -> site.stream().anyMatch(peers::contains))
                 .map(site -> some(site, IN_EACH_OTHER_SITE))
@@ -99,16 +111,16 @@ public final class StaleDiskDetector {
     }
 
     private void tick() {
-        ask(near);
-        ask(far);
+        ask(near, Gossiper.instance::isAlive);
+        ask(far, Gossiper.instance::isAlive);
         if (isCaughtUp) {
             advance();
         }
     }
 
-    private CompletableFuture<Void> ask(List<InetAddressAndPort> witnesses) {
+    private CompletableFuture<Void> ask(List<InetAddressAndPort> witnesses, Predicate<InetAddressAndPort> mayBeUp) {
         return CompletableFuture.allOf(testimony.silentAmong(witnesses).stream()
-                .filter(Gossiper.instance::isAlive)
+                .filter(mayBeUp)
                 .map(witness -> GENERATION
                         .ask(witness, Longs.toByteArray(0))
                         .thenAccept(answer -> answer.ifPresent(seen -> hear(witness, Longs.fromByteArray(seen)))))

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * a damaged Bloom filter or index that says a row is not there.
  *
  * <p>They are kept under {@code checksums/}, since Cassandra counts the files in a table's own folder. They are not
- * synced: if they are missing or damaged themselves, the SSTable is taken as it is found.
+ * synced: if they are missing or damaged themselves, the SSTable is rewritten from its data.
  */
 final class ComponentChecksums {
     static final String FOLDER = "checksums";

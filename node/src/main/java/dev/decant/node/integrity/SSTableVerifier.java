@@ -9,17 +9,22 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.WeakHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.Directories;
 import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.db.compaction.CompactionManager;
 import org.apache.cassandra.db.compaction.CompactionTask;
 import org.apache.cassandra.db.compaction.OperationType;
 import org.apache.cassandra.db.lifecycle.SSTableSet;
+import org.apache.cassandra.io.sstable.Descriptor;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.notifications.INotification;
 import org.apache.cassandra.notifications.INotificationConsumer;
@@ -46,6 +51,9 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
     private final DiskErrorHandler errors;
     private final RateLimiter pace = RateLimiter.create(BYTES_PER_SECOND);
 
+    /** So that checksums whose file is lost are not taken anew, from components that may have changed since. */
+    private final Map<Descriptor, ComponentChecksums> known = Collections.synchronizedMap(new WeakHashMap<>());
+
     private SSTableVerifier(Path dataDir, DiskErrorHandler errors) {
         this.dataDir = dataDir;
         this.errors = errors;
@@ -62,14 +70,15 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
     }
 
     /**
-     * For a damaged disk, before any compaction runs. Nothing vouches for the filter and indexes of an SSTable that has
+     * Before any compaction runs. Nothing vouches for the filter and indexes of an SSTable that has
      * lost its checksums. Its data has checksums of its own, and a compaction builds the rest from that alone.
      */
-    public static void rewriteUnchecked(Path dataDir) {
+    public static void rewriteUnchecked(Path dataDir, boolean onlyIfThereIsRoom) {
         for (String keyspace : Schema.instance.getUserKeyspaces()) {
             for (ColumnFamilyStore table : Keyspace.open(keyspace).getColumnFamilyStores()) {
                 finished(table).stream()
                         .filter(reader -> lacksChecksums(dataDir, filesOf(reader)))
+                        .filter(reader -> !onlyIfThereIsRoom || hasRoomToRewrite(reader))
                         .map(reader -> table.getTracker().tryModify(reader, OperationType.COMPACTION))
                         .filter(Objects::nonNull)
                         .forEach(rewrite -> new CompactionTask(table, rewrite, CompactionManager.NO_GC)
@@ -77,6 +86,12 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
                                 .execute(CompactionManager.instance.active));
             }
         }
+    }
+
+    /** A full disk is one reason for which checksums are not saved, and must not keep the node from starting. */
+    private static boolean hasRoomToRewrite(SSTableReader reader) {
+        return new Directories.DataDirectory(reader.descriptor.directory).getAvailableSpace()
+                > 2 * reader.bytesOnDisk();
     }
 
     private static boolean lacksChecksums(Path dataDir, SSTableFiles sstable) {
@@ -114,19 +129,23 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
 
     private void protect(SSTableReader reader) {
         try {
-            CheckedIndex.install(reader, checksumsOf(filesOf(reader)));
+            CheckedIndex.install(reader, checksumsOf(reader));
         } catch (IOException fault) {
             report(reader, fault);
         }
     }
 
-    private ComponentChecksums checksumsOf(SSTableFiles sstable) throws IOException {
+    private ComponentChecksums checksumsOf(SSTableReader reader) throws IOException {
+        SSTableFiles sstable = filesOf(reader);
         Path file = ComponentChecksums.fileFor(dataDir, sstable);
         Optional<ComponentChecksums> kept = ComponentChecksums.load(file);
         if (kept.isPresent()) {
+            known.putIfAbsent(reader.descriptor, kept.get());
             return kept.get();
         }
-        ComponentChecksums fresh = ComponentChecksums.compute(sstable);
+        ComponentChecksums earlier = known.get(reader.descriptor);
+        ComponentChecksums fresh = earlier != null ? earlier : ComponentChecksums.compute(sstable);
+        known.put(reader.descriptor, fresh);
         try {
             fresh.save(file);
         } catch (IOException full) {
@@ -148,7 +167,7 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
     private void reread(SSTableReader reader) {
         SSTableFiles sstable = filesOf(reader);
         try {
-            checksumsOf(sstable).verify(sstable, this::rest);
+            checksumsOf(reader).verify(sstable, this::rest);
             sstable.verifyData(bytes -> {
                 rest(bytes);
                 return !reader.isMarkedCompacted();
