@@ -9,6 +9,9 @@ All 50 writes that the retired site took meanwhile were then readable in the emp
 One neighbour that is sure is enough. Otherwise it needs every neighbour, and every site that it does not know to be retired, since any one of them may be retired and not know it. A node that has caught up is sure too.
 Apart from that, a node takes nothing from a member of its ring that is no longer among its `distant` peers, as after a render with `retired`.
 
+The first form of this broke `RestartCases.anEmptiedNodeBesideAStaleOne…`. The emptied node asked another site for the schema and dropped the answer, and Cassandra never asks again. So it took no writes.
+Now each node fetches the schema, once a second, from a peer that shows another version.
+
 What remains: if every remaining site loses all its disks of one ring, and the configuration still lists the retired site, nothing on that ring knows of it until a mover repeats the fence.
 
 **Test.** That case, and `FenceInquiryTest`.

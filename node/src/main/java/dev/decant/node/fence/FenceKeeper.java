@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.cassandra.concurrent.ExecutorFactory;
@@ -68,9 +69,10 @@ public final class FenceKeeper implements NodeFence {
 
     /** Once the node gossips. */
     public void start() {
-        ExecutorFactory.Global.executorFactory()
-                .scheduled(false, "Fence")
-                .scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        ScheduledExecutorService thread =
+                ExecutorFactory.Global.executorFactory().scheduled(false, "Fence");
+        thread.scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        thread.scheduleWithFixedDelay(new SchemaPuller(this::isShutOut), 1, 1, TimeUnit.SECONDS);
     }
 
     /** It then has the schema of every replica that it depends on. */
