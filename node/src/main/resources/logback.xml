@@ -1,5 +1,6 @@
 <configuration>
   <appender name="out" class="ch.qos.logback.core.ConsoleAppender">
+    <filter class="dev.decant.node.ports.PortLogLimit"/>
     <encoder>
       <pattern>%date{ISO8601} %-5level [%thread] %logger{0} - %msg%n</pattern>
     </encoder>

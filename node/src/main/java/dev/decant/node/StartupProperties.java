@@ -26,6 +26,8 @@ final class StartupProperties {
         System.setProperty("cassandra.triggers_dir", folder.toString());
         System.setProperty("cassandra.storage_hook", WriteHook.class.getName());
         System.setProperty("cassandra.custom_query_handler_class", BoundedQueryHandler.class.getName());
+        // Without it Netty never loads PortGuard.
+        System.setProperty("io.netty.bootstrap.extensions", "serviceload");
         System.setProperty("cassandra-foreground", "true");
         System.setProperty("cassandra.start_native_transport", "false");
         // It times only messages, which have seconds. To read the clock every 2 ms costs over 1% of a core.

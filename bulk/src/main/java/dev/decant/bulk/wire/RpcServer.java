@@ -18,12 +18,14 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLContext;
 
 /** Answers {@link RpcClient}s' calls from one object, with a thread for each connection. */
 public final class RpcServer implements AutoCloseable {
@@ -31,6 +33,7 @@ public final class RpcServer implements AutoCloseable {
 
     private static final System.Logger LOG = System.getLogger(RpcServer.class.getName());
     private static final int MAX_CONNECTIONS = 2048;
+    private static final int MOST_STRANGERS = 512;
     private static final Duration TO_PROVE_THE_SECRET = Duration.ofSeconds(5);
     private static final Duration LONGEST_IDLE = Duration.ofMinutes(2);
 
@@ -38,8 +41,10 @@ public final class RpcServer implements AutoCloseable {
     private final Map<String, Method> methods = new ConcurrentHashMap<>();
     private final Map<Method, Object> targets = new ConcurrentHashMap<>();
     private final List<String> secrets;
+    private final Optional<SSLContext> tls;
     private final ServerSocket server;
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+    private final Strangers<Session> strangers = new Strangers<>();
     private final ScheduledExecutorService keepAlive =
             Executors.newSingleThreadScheduledExecutor(RpcThreads.named("bulk-keep-alive"));
 
@@ -52,9 +57,8 @@ public final class RpcServer implements AutoCloseable {
         this.isHeld = isHeld;
         serve(service, target);
         this.secrets = access.secrets();
-        server = access.tls().isPresent()
-                ? access.tls().get().getServerSocketFactory().createServerSocket()
-                : new ServerSocket();
+        this.tls = access.tls();
+        server = new ServerSocket();
         server.setReuseAddress(true);
         server.bind(address, MAX_CONNECTIONS);
         keepAlive.scheduleWithFixedDelay(
@@ -86,8 +90,10 @@ public final class RpcServer implements AutoCloseable {
         while (!server.isClosed()) {
             try {
                 Session session = new Session(server.accept());
-                if (sessions.size() < MAX_CONNECTIONS) {
+                if (sessions.size() - strangers.size() < MAX_CONNECTIONS) {
                     sessions.add(session);
+                    strangers.add(session.socket.getInetAddress(), session);
+                    strangers.takeBeyond(MOST_STRANGERS).ifPresent(Session::close);
                     RpcThreads.named("bulk-call").newThread(session::serve).start();
                 } else {
                     session.close();
@@ -121,7 +127,8 @@ public final class RpcServer implements AutoCloseable {
 
         void serve() {
             try {
-                connection = new RpcConnection(socket, RpcConnection.End.CALLEE, secrets);
+                connection = new RpcConnection(secured(), RpcConnection.End.CALLEE, secrets);
+                strangers.remove(socket.getInetAddress(), this);
                 setWorking(false);
                 while (true) {
                     ByteBuffer header = connection.receiveValues();
@@ -141,6 +148,11 @@ public final class RpcServer implements AutoCloseable {
             } finally {
                 close();
             }
+        }
+
+        /** TLS lies on top, so that closing the socket below waits for no peer and no lock. */
+        private Socket secured() throws IOException {
+            return tls.isEmpty() ? socket : tls.get().getSocketFactory().createSocket(socket, null, true);
         }
 
         private void answer(Method method, Object[] arguments) throws IOException, ReflectiveOperationException {
@@ -207,6 +219,7 @@ public final class RpcServer implements AutoCloseable {
 
         void close() {
             sessions.remove(this);
+            strangers.remove(socket.getInetAddress(), this);
             RpcConnection.close(socket);
         }
     }

@@ -1,0 +1,45 @@
+package dev.decant.node.internals;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.util.AttributeKey;
+import org.apache.cassandra.net.FrameDecoderCrc;
+import org.apache.cassandra.transport.ServerConnection;
+
+/** How far Cassandra has got with a connection that it accepted, by the names of the handlers that it gave it. */
+public final class Pipelines {
+    private static final AttributeKey<Object> CONNECTION = AttributeKey.valueOf("CONN");
+    private static final String FRAME_DECODER = "frameDecoder";
+
+    private Pipelines() {}
+
+    /** Only for a connection that has yet to send anything. */
+    public static boolean isCql(Channel channel) {
+        return channel.pipeline().get("initialHandler") != null;
+    }
+
+    /** The first sees the bytes after TLS and before Cassandra, and the second every error before Cassandra reports it. */
+    public static void addAroundCql(Channel channel, ChannelHandler bytes, ChannelHandler errors) {
+        channel.pipeline().addBefore("envelopeEncoder", null, bytes).addBefore("exceptionHandler", null, errors);
+    }
+
+    /** On a ring without a password, a client has as soon as it has sent STARTUP. */
+    public static boolean hasLoggedIn(Channel channel) {
+        return channel.attr(CONNECTION).get() instanceof ServerConnection connection
+                && connection.getClientState().getUser() != null;
+    }
+
+    public static boolean expectsFrames(Channel channel) {
+        return channel.pipeline().get(FRAME_DECODER) != null;
+    }
+
+    public static boolean inflatesFrames(Channel channel) {
+        return !(channel.pipeline().get(FRAME_DECODER) instanceof FrameDecoderCrc);
+    }
+
+    /** Another node has passed mutual TLS, where the ring has that, and Cassandra's own handshake. */
+    public static boolean isPeerAccepted(Channel channel) {
+        return channel.pipeline().get("deserialize") != null
+                || channel.pipeline().get("streamInbound") != null;
+    }
+}

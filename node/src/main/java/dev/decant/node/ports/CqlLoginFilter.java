@@ -1,0 +1,101 @@
+package dev.decant.node.ports;
+
+import dev.decant.node.internals.Pipelines;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Until a client has logged in, lets Cassandra see only a few whole, small, uncompressed messages of the kinds that a
+ * login takes. Cassandra itself would inflate, buffer and answer whatever it is sent.
+ */
+final class CqlLoginFilter extends ByteToMessageDecoder {
+    private static final int MOST_MESSAGES = 8;
+    private static final int MOST_BODY_BYTES = 4 << 10;
+
+    /** STARTUP, OPTIONS and AUTH_RESPONSE. */
+    private static final Set<Byte> OPCODES = Set.of((byte) 0x01, (byte) 0x05, (byte) 0x0f);
+
+    /** A message begins with its version, flags, stream (2), opcode and length (4). */
+    private static final int HEADER = 9;
+
+    private static final int FLAGS_AT = 1;
+    private static final int OPCODE_AT = 4;
+    private static final int LENGTH_AT = 5;
+
+    /** From version 5 on, messages after STARTUP come in frames: a length and a flag (3), and two checksums (3, 4). */
+    private static final int FRAME_HEADER = 6;
+
+    private static final int FRAME_TRAILER = 4;
+    private static final int SELF_CONTAINED = 1 << 17;
+
+    private int messages;
+    private boolean hasOtherVersion;
+
+    private CqlLoginFilter() {}
+
+    static void addTo(Channel channel) {
+        CqlLoginFilter filter = new CqlLoginFilter();
+        Pipelines.addAroundCql(channel, filter, filter.new Errors());
+    }
+
+    /** One message at a time, since what Cassandra makes of it decides how the next is framed. */
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+        Channel channel = context.channel();
+        if (Pipelines.hasLoggedIn(channel)) {
+            context.pipeline().remove(Errors.class);
+            context.pipeline().remove(this);
+            return;
+        }
+        boolean isFramed = Pipelines.expectsFrames(channel);
+        int before = isFramed ? FRAME_HEADER : 0;
+        if (in.readableBytes() < before + HEADER) {
+            return;
+        }
+        int at = in.readerIndex() + before;
+        long body = in.getUnsignedInt(at + LENGTH_AT);
+        boolean isAllowed = channel.isOpen()
+                && messages < MOST_MESSAGES
+                && in.getByte(at + FLAGS_AT) == 0
+                && OPCODES.contains(in.getByte(at + OPCODE_AT))
+                && body <= MOST_BODY_BYTES
+                && (!isFramed || isPlainFrameOf(HEADER + body, channel, in));
+        if (!isAllowed) {
+            in.skipBytes(in.readableBytes());
+            StrangerLimits.hangUp(channel);
+            return;
+        }
+        int whole = before + HEADER + (int) body + (isFramed ? FRAME_TRAILER : 0);
+        if (in.readableBytes() >= whole) {
+            messages++;
+            hasOtherVersion = messages == 1 && (in.getByte(at) < 3 || in.getByte(at) > 5);
+            // Cassandra takes frames only in buffers of its own allocator.
+            out.add(context.alloc().directBuffer(whole).writeBytes(in, whole));
+        }
+    }
+
+    private static boolean isPlainFrameOf(long bytes, Channel channel, ByteBuf in) {
+        return !Pipelines.inflatesFrames(channel) && in.getUnsignedMediumLE(in.readerIndex()) == SELF_CONTAINED + bytes;
+    }
+
+    /**
+     * Cassandra keeps the text of each error that it has logged for good, and a peer can vary most texts without end. So
+     * it hears only of a version that it does not speak, since a driver needs that answer to try the next.
+     */
+    private final class Errors extends ChannelInboundHandlerAdapter {
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (hasOtherVersion || Pipelines.hasLoggedIn(context.channel())) {
+                hasOtherVersion = false;
+                context.fireExceptionCaught(cause);
+            } else {
+                StrangerLimits.hangUp(context.channel());
+            }
+        }
+    }
+}
