@@ -9,7 +9,7 @@ info:
     A 2xx is done, and durable at a quorum of the answering server's site. A 4xx was refused, and nothing changed.
     After a 5xx, or no answer, a write may take effect now, later or never, and it is safe to send it again.
 
-    Nothing that a request asks for is silently ignored. A query parameter or field that is unknown or repeated gets a `400`, as do a body where none is taken, `If-Match` and `If-Unmodified-Since`, and any other condition on a write.
+    Nothing that a request asks for is silently ignored. A query parameter or field that is unknown or repeated gets a `400`, as do a body where none is taken, `If-Match` and `If-Unmodified-Since`, and any other condition on a write. So do `Content-Encoding`, a digest of the body, a patch's `Content-Type`, trailers, and any `Transfer-Encoding` but `chunked`.
     Writes to documents and `POST /v1/tokens` take effect each time that they are sent, and so refuse an `Idempotency-Key`. To make all tries of a write one, reserve its version first.
 
     Every answer names its site in `Decant-Site` and its request in `X-Request-Id`. A request that sends `Decant-Site` is refused by the servers of any other site.

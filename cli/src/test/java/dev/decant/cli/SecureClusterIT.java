@@ -15,16 +15,19 @@ import dev.decant.cluster.layout.ServiceProcess;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -168,6 +171,81 @@ class SecureClusterIT {
                         .withAuthCredentials("cassandra", "cassandra")
                         .build())
                 .hasMessageContaining("not this ring's secret");
+    }
+
+    @Test
+    void strangersGetLittleOfANodesPorts() throws IOException {
+        String startupWithLz4 =
+                "0000010100000028" + "0002" + text("CQL_VERSION") + text("3.0.0") + text("COMPRESSION") + text("lz4");
+        String options = "040000010500000000";
+        for (String attack : List.of(
+                // A compressed message that claims 2 GiB, a frame to inflate, a message of 15 MiB, and too many.
+                "04" + startupWithLz4 + "0401000105000000057fffffff00",
+                "05" + startupWithLz4 + "090002000000050000010500000000ffffffff",
+                "040000010100f00000",
+                options.repeat(100))) {
+            try (SSLSocket socket = connect(node.address(), Ring.CQL_PORT)) {
+                socket.getOutputStream().write(HexFormat.of().parseHex(attack));
+                assertThat(bytesUntilClosed(socket)).as(attack).isLessThan(2000);
+            }
+        }
+
+        long logged = Files.size(cluster.log(node.name()));
+        for (int port : List.of(Ring.INTERNODE_PORT, Ring.CQL_PORT, Ring.BULK_PORT)) {
+            for (int i = 0; i < 500; i++) {
+                try (Socket socket = new Socket(node.address(), port)) {
+                    socket.getOutputStream().write(("no handshake " + i).getBytes(StandardCharsets.US_ASCII));
+                    bytesUntilClosed(socket);
+                }
+            }
+        }
+        assertThat(Files.size(cluster.log(node.name())) - logged).isLessThan(200_000);
+
+        try (SSLSocket silent = connect(node.address(), Ring.CQL_PORT)) {
+            assertThat(bytesUntilClosed(silent)).isZero();
+        }
+        decant("table create after-strangers --placement hot --shards 1");
+    }
+
+    /** After its first, each handshake is a key update that asks for an answer. */
+    @Test
+    void aStrangerThatUpdatesItsKeysAndNeverReadsIsClosedOn() throws IOException {
+        for (String name : List.of("us-east-server-1", "us-east-mover-1", node.name())) {
+            ClusterProcess member = cluster.process(name);
+            for (int port : listeningPorts(member.pid())) {
+                try (Socket plain = new Socket()) {
+                    plain.setReceiveBufferSize(1024);
+                    plain.connect(new InetSocketAddress(member.address(), port));
+                    SSLSocket socket =
+                            (SSLSocket) trusting.getSocketFactory().createSocket(plain, member.address(), port, true);
+                    assertThatThrownBy(() -> {
+                                for (int sent = 0; sent < 800_000; sent++) {
+                                    socket.startHandshake();
+                                }
+                            })
+                            .as("%s, port %d", name, port)
+                            .isInstanceOf(IOException.class);
+                }
+            }
+        }
+        decant("status");
+    }
+
+    private static String text(String ascii) {
+        return "%04x".formatted(ascii.length()) + HexFormat.of().formatHex(ascii.getBytes(StandardCharsets.US_ASCII));
+    }
+
+    private static int bytesUntilClosed(Socket socket) throws IOException {
+        socket.setSoTimeout(60_000);
+        int bytes = 0;
+        try {
+            while (socket.getInputStream().read() >= 0) {
+                bytes++;
+            }
+        } catch (SocketException | SSLException reset) {
+            // Closed all the same.
+        }
+        return bytes;
     }
 
     private static CqlSessionBuilder cql(ClusterProcess node) {

@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -104,6 +106,23 @@ public class WireTest {
 
         assertThatThrownBy(() -> echo.twice(RANGES, "", new ReusableBuffer())).isInstanceOf(Unavailable.class);
         assertThat(calls).hasValue(0);
+    }
+
+    @Test
+    void strangersThatSayNothingShutNobodyOut() throws IOException {
+        List<Socket> strangers = new ArrayList<>();
+        try {
+            while (strangers.size() < 2100) {
+                strangers.add(new Socket(InetAddress.getLoopbackAddress(), listener.port()));
+            }
+            // Once the last has been greeted, none waits to be accepted.
+            assertThat(strangers.get(strangers.size() - 1).getInputStream().read())
+                    .isNotNegative();
+            assertThat(dial(ACCESS, listener.port()).twice(RANGES, "", new ReusableBuffer()))
+                    .hasSize(2);
+        } finally {
+            strangers.forEach(RpcConnection::close);
+        }
     }
 
     @Test

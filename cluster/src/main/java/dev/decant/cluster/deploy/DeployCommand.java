@@ -37,7 +37,8 @@ public final class DeployCommand {
         Topology topology = file.topology();
         topology.rings().forEach(this::warnIfSmall);
         try {
-            int hosts = new DeploymentWriter(file, out).write();
+            DeploymentWriter writer = new DeploymentWriter(file, out);
+            int hosts = writer.write();
             int nodes = topology.rings().stream()
                     .mapToInt(ring -> topology.remainingSites().stream()
                             .mapToInt(site -> ring.nodesIn(site).size())
@@ -50,7 +51,11 @@ public final class DeployCommand {
             result.printf(
                     "  %s goes to %s on that host%n",
                     out.resolve("hosts/HOST"), file.paths().config());
-            result.printf("  %s is the first operator's token%n", out.resolve("secrets/token"));
+            if (writer.admitsFirstToken()) {
+                result.printf("  %s is the first operator's token%n", out.resolve("secrets/token"));
+            } else {
+                result.println("  the first operator's token is revoked, once every server and mover has restarted");
+            }
         } catch (IOException e) {
             throw new ClusterException("cannot write " + out, e);
         }

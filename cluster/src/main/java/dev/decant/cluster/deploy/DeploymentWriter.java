@@ -1,5 +1,7 @@
 package dev.decant.cluster.deploy;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.decant.cluster.ClassPaths;
 import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.ClusterFile;
@@ -23,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Writes {@code hosts/HOST/} for every host, {@code secrets/} and {@code cluster.json}. */
 final class DeploymentWriter {
@@ -32,6 +35,7 @@ final class DeploymentWriter {
     private final TopologyFile.Paths paths;
     private final Topology topology;
     private final Credentials credentials;
+    private final boolean admitsFirstToken;
     private final Path out;
     private final Path heapMeter = ClassPaths.heapMeter().getFileName();
     /** For each host's control script: the name, role and port of its processes. */
@@ -42,7 +46,32 @@ final class DeploymentWriter {
         this.paths = file.paths();
         this.topology = file.topology();
         this.out = out.toAbsolutePath().normalize();
+        boolean wasRevoked = isFirstTokenTakenOut(this.out.resolve("hosts"));
+        this.admitsFirstToken = requireNonNullElse(file.firstToken(), !wasRevoked);
+        if (wasRevoked || !admitsFirstToken) {
+            // So that no later mistake in the topology can bring that very token back.
+            Credentials.discardToken(this.out.resolve("secrets"));
+        }
         this.credentials = Credentials.keptIn(this.out.resolve("secrets"), !file.plaintext());
+    }
+
+    /** By an earlier render, or by hand. */
+    private static boolean isFirstTokenTakenOut(Path hosts) throws IOException {
+        if (!Files.isDirectory(hosts)) {
+            return false;
+        }
+        try (Stream<Path> configs = Files.find(hosts, 3, (path, is) -> path.endsWith(ServiceFiles.CONFIG))) {
+            for (Path config : configs.toList()) {
+                if (!Files.readString(config).contains(ServiceFiles.FIRST_TOKEN_FIELD)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    boolean admitsFirstToken() {
+        return admitsFirstToken;
     }
 
     /** Returns how many hosts there are. */
@@ -107,8 +136,8 @@ final class DeploymentWriter {
 
     private void writeService(ServiceProcess service) throws IOException {
         LaunchOptions launch = launch(service.name(), List.of(Path.of(paths.release(), "lib", "*")));
-        ProcessFiles files =
-                new ServiceFiles(topology, credentials, service).render(file.sizeOf(service), launch, MAIN);
+        ProcessFiles files = new ServiceFiles(topology, credentials, service, admitsFirstToken)
+                .render(file.sizeOf(service), launch, MAIN);
         place(files, service.address(), service.name(), service.kind().toString(), service.port());
     }
 

@@ -24,10 +24,12 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.bouncycastle.util.IPAddress;
 import org.jspecify.annotations.NullUnmarked;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator writes. docs/deploy.md describes each field.
  *
+ * @param firstToken whether processes admit the first operator's token; null for as they were last rendered
  * @param placements the ring of each placement
  * @param sizes by the name of a ring, or {@code server} or {@code mover}
  * @param retired those of the sites that are given up
@@ -36,6 +38,7 @@ record TopologyFile(
         String name,
         Duration lease,
         boolean plaintext,
+        @Nullable Boolean firstToken,
         Paths paths,
         Map<String, String> placements,
         String catalogRing,

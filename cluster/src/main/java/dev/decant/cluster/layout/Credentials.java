@@ -37,6 +37,11 @@ public record Credentials(String token, List<String> storageSecrets, Optional<Ce
                 secure ? Optional.of(CertificateAuthority.keptIn(folder, generations)) : Optional.empty());
     }
 
+    /** The next {@link #keptIn} makes another. */
+    public static void discardToken(Path folder) throws IOException {
+        Files.deleteIfExists(folder.resolve("token"));
+    }
+
     public String storageSecret() {
         return storageSecrets.get(0);
     }

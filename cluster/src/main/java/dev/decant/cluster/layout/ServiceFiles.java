@@ -13,10 +13,16 @@ import java.util.List;
 import java.util.Map;
 
 /** The configuration of one API server or mover. */
-public record ServiceFiles(Topology topology, Credentials credentials, ServiceProcess service) {
+public record ServiceFiles(
+        Topology topology, Credentials credentials, ServiceProcess service, boolean admitsFirstToken) {
     public static final String CONFIG = "config.json";
+    public static final String FIRST_TOKEN_FIELD = "bootstrapTokenSha256";
 
     private static final int CONTACT_POINTS = 5;
+
+    public ServiceFiles(Topology topology, Credentials credentials, ServiceProcess service) {
+        this(topology, credentials, service, true);
+    }
 
     /** @param main takes {@code server|mover --config FILE} */
     public ProcessFiles render(JvmSize jvm, LaunchOptions launch, String main) throws IOException {
@@ -40,7 +46,9 @@ public record ServiceFiles(Topology topology, Credentials credentials, ServicePr
         config.put("sites", topology.sites());
         config.put("lease", topology.lease());
         config.put("listen", service.address() + ":" + service.port());
-        config.put("bootstrapTokenSha256", Credentials.sha256(credentials.token()));
+        if (admitsFirstToken) {
+            config.put(FIRST_TOKEN_FIELD, Credentials.sha256(credentials.token()));
+        }
         if (credentials.secure()) {
             config.put("tls", Map.of("certificate", identity, "key", identity));
         }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.decant.lab.api.OpenApi.Operation;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -189,6 +190,31 @@ abstract class AccessCases {
                 .contains("leaked")
                 .doesNotContain(secret);
         assertThat(sites.linesWith(secret) + sites.linesWith(api.token())).isZero();
+    }
+
+    /** The answer is too large for any buffer, so the batch goes only as fast as its client reads. */
+    @Test
+    void aLongBatchStopsWhenItsTokenIsRevoked() throws IOException {
+        String table = sites.create("revoked-midway", 1);
+        api.put(doc(table, "large"), "{'text':'" + "x".repeat(900_000) + "'}").expect(200);
+        JsonNode issued =
+                api.post("/v1/tokens", "{'name':'midway','role':'writer'}").expect(201);
+        String op = "{\"op\":\"%s\",\"table\":\"revoked-midway\",\"key\":\"large\"}";
+        String body = "{\"ops\":[" + (op.formatted("get") + ",").repeat(200) + op.formatted("delete") + "]}";
+        String head =
+                "POST /v1/batch HTTP/1.1\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                        .formatted(issued.get("token").asText(), body.length());
+        URI server = URI.create(api.url());
+
+        try (Socket client =
+                api.http().sslContext().getSocketFactory().createSocket(server.getHost(), server.getPort())) {
+            client.setSoTimeout(60_000);
+            client.getOutputStream().write((head + body).getBytes(UTF_8));
+            assertThat(client.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+            api.delete("/v1/tokens/" + issued.get("id").asText()).expect(200);
+            client.getInputStream().transferTo(OutputStream.nullOutputStream());
+        }
+        api.get(doc(table, "large")).expect(200);
     }
 
     @Test

@@ -20,6 +20,10 @@ public final class PortGuard extends ChannelInitializerExtension {
     /** Added last, so that it runs when Cassandra's handlers are there. */
     @Override
     public void postInitializeServerChildChannel(Channel accepted) {
+        if (System.getProperty("cassandra.config") == null) {
+            // Not a node: a server under test may have this jar on its class path.
+            return;
+        }
         accepted.pipeline().addLast(new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {

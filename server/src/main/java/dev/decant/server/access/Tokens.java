@@ -17,9 +17,11 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
@@ -69,7 +71,7 @@ public final class Tokens {
     private Map<String, Token> byDigest = Map.of();
     private long readAt;
     private boolean reading;
-    private @Nullable CompletableFuture<Void> nextRead;
+    private Set<CompletableFuture<Void>> waiting = new LinkedHashSet<>();
 
     /**
      * @param random makes the secrets, so it is a secure one in all but tests
@@ -91,7 +93,10 @@ public final class Tokens {
         return FORM.matcher(text).replaceAll(MARK + "…");
     }
 
-    /** Fails, and does not guess, if the catalog has not answered lately. */
+    /**
+     * Fails, and does not guess, if the catalog has not answered lately. A caller that no longer waits completes the
+     * future itself, and then nothing is kept for it.
+     */
     public CompletableFuture<Optional<Grant>> check(String secret) {
         byte[] digest = sha256.digest(secret.getBytes(UTF_8));
         if (MessageDigest.isEqual(digest, bootstrapDigest)) {
@@ -105,9 +110,13 @@ public final class Tokens {
             }
             return completedFuture(grantOf(key));
         }
-        return FORM.matcher(secret).matches()
-                ? readSoon().thenApply(read -> grantOf(key))
-                : completedFuture(Optional.empty());
+        if (!FORM.matcher(secret).matches()) {
+            return completedFuture(Optional.empty());
+        }
+        CompletableFuture<Void> read = readSoon();
+        CompletableFuture<Optional<Grant>> grant = read.thenApply(done -> grantOf(key));
+        grant.whenComplete((found, failure) -> read.complete(null));
+        return grant;
     }
 
     public CompletableFuture<List<Token>> list() {
@@ -218,11 +227,12 @@ public final class Tokens {
     }
 
     /** Joins only a read that has not begun: one under way may be too old to show a token issued just now. */
+    @SuppressWarnings("CollectionUndefinedEquality") // by identity, as is meant
     private CompletableFuture<Void> readSoon() {
-        if (nextRead == null) {
-            nextRead = new CompletableFuture<>();
-        }
-        CompletableFuture<Void> read = nextRead;
+        CompletableFuture<Void> read = new CompletableFuture<>();
+        Set<CompletableFuture<Void>> joined = waiting;
+        joined.add(read);
+        read.whenComplete((done, failure) -> joined.remove(read));
         if (!reading) {
             readIfWanted();
         }
@@ -230,22 +240,22 @@ public final class Tokens {
     }
 
     private void readIfWanted() {
-        CompletableFuture<Void> read = nextRead;
-        nextRead = null;
-        reading = read != null;
-        if (read == null) {
+        Set<CompletableFuture<Void>> served = waiting;
+        reading = !served.isEmpty();
+        if (!reading) {
             return;
         }
+        waiting = new LinkedHashSet<>();
         long began = loop.nanos();
         metadata.read(PARTITION, "", 2 * MOST).whenComplete((lines, failure) -> {
             loop.after(BETWEEN_READS, this::readIfWanted);
             if (failure != null) {
-                read.completeExceptionally(failure);
+                List.copyOf(served).forEach(read -> read.completeExceptionally(failure));
                 return;
             }
             byDigest = parse(lines);
             readAt = began;
-            read.complete(null);
+            List.copyOf(served).forEach(read -> read.complete(null));
         });
     }
 

@@ -130,7 +130,7 @@ final class BatchOpExecutor {
         if (op.problem() != null || loop.nanos() - deadline > 0) {
             return completedFuture(failed(op.problem() != null ? op.problem() : TOO_LATE));
         }
-        return completedFuture(op)
+        return call.confirmToken()
                 .thenCompose(valid -> switch (op.kind()) {
                     case GET -> documents.get(op.table(), op.key()).thenApply(row -> read(row, itsTurn));
                     case PUT -> write(op, op.document().bytes());

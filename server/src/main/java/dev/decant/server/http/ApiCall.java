@@ -34,6 +34,11 @@ public final class ApiCall {
         Authorizer.requireRole(grant(), role);
     }
 
+    /** For each step of a long call. Fails with a 401 if the token has since been revoked, or has expired. */
+    public CompletableFuture<Void> confirmToken() {
+        return exchange.confirmToken();
+    }
+
     public String path(String name) {
         return exchange.parameter(name).orElseThrow();
     }

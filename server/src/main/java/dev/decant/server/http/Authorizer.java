@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +28,13 @@ public record Authorizer(ProtocolLoop loop, String site, String server, Tokens t
     private static final String BEARER = "Bearer ";
     private static final int AUDITED_CHARACTERS = 1024;
 
-    CompletableFuture<Grant> identify(HttpRequest head) {
+    /** See {@link Tokens#check}. */
+    CompletableFuture<Optional<Grant>> identify(HttpRequest head) {
         String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
         if (!header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw new Problem(401, "token-missing", "send the header Authorization: Bearer TOKEN");
         }
-        return tokens.check(header.substring(BEARER.length()).strip())
-                .thenApply(grant -> grant.orElseThrow(() -> new Problem(
-                        401, "token-invalid", "that token is unknown, expired or revoked: ask for a new one")));
+        return tokens.check(header.substring(BEARER.length()).strip());
     }
 
     /** Returns the path's table, if it has one, or null. */
@@ -88,7 +88,8 @@ public record Authorizer(ProtocolLoop loop, String site, String server, Tokens t
                 exchange.id(),
                 server);
         return audit.record(begun)
-                .thenCompose(recorded -> exchange.route().handler().answer(call))
+                .thenCompose(recorded -> exchange.confirmToken())
+                .thenCompose(confirmed -> exchange.route().handler().answer(call))
                 .exceptionally(exchange::replyTo)
                 .thenCompose(reply -> recordEnd(begun.endedWith(reply.status())).handle((done, failure) -> reply));
     }

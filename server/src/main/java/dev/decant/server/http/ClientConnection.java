@@ -9,8 +9,12 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -18,8 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One client's socket: one exchange at a time, in order. What cannot be handled yet is left in the socket. */
 final class ClientConnection extends ChannelInboundHandlerAdapter {
+    private static final int MOST_ANSWERS_TO_A_STRANGER = 32;
+
     private final HttpListener listener;
     private final Channel channel;
+    private final InetAddress address;
+    private final SocketGuard guard;
     private final RequestDecoder decoder = new RequestDecoder(this);
     private final Queue<HttpObject> unread = new ArrayDeque<>(4);
     private @Nullable HttpExchange exchange;
@@ -27,15 +35,59 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private boolean closing;
     private long idleSince;
     private int headHeap;
+    private boolean isStranger;
+    private long strangerSince;
+    private int answersToStranger;
 
-    ClientConnection(HttpListener listener, Channel channel) {
+    ClientConnection(HttpListener listener, Channel channel, StrangerTurns turns) {
         this.listener = listener;
         this.channel = channel;
+        this.address = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+        this.guard = new SocketGuard(this, turns);
         this.idleSince = listener.now();
     }
 
-    void attach() {
+    void attach(Optional<SslContext> tls) {
+        becomeStranger();
+        channel.pipeline().addLast(guard);
+        tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
         channel.pipeline().addLast(decoder, new HttpResponseEncoder(), this);
+    }
+
+    /** A connection is a stranger until it shows a good token, and again once it has shown a bad one. */
+    void becomeStranger() {
+        if (!isStranger && !closing) {
+            isStranger = true;
+            strangerSince = listener.now();
+            answersToStranger = 0;
+            listener.strangers().add(address, this);
+        }
+    }
+
+    void endStranger() {
+        if (isStranger) {
+            isStranger = false;
+            listener.strangers().remove(address, this);
+        }
+    }
+
+    boolean isStranger() {
+        return isStranger;
+    }
+
+    InetAddress address() {
+        return address;
+    }
+
+    /** A stranger is told to close well before it is closed on, which could cross a request on its way. */
+    boolean mayStayAfterAnswer() {
+        return !isStranger
+                || (++answersToStranger < MOST_ANSWERS_TO_A_STRANGER
+                        && listener.now() - strangerSince < HttpListener.CLIENT_PATIENCE.toNanos() / 2);
+    }
+
+    void readIfWanted() {
+        channel.config().setAutoRead(unread.isEmpty() && !guard.awaitsItsTurn());
     }
 
     boolean wantsInput() {
@@ -77,7 +129,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         } finally {
             delivering = false;
         }
-        channel.config().setAutoRead(unread.isEmpty());
+        readIfWanted();
         if (wantsInput()) {
             decoder.resume();
         }
@@ -117,8 +169,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         return channel.close();
     }
 
+    /** To make room, so at once. */
+    void evict() {
+        dropUnread();
+        guard.hangUp();
+    }
+
     private void dropUnread() {
         closing = true;
+        endStranger();
         listener.headsShrank(headHeap);
         headHeap = 0;
         unread.forEach(ReferenceCountUtil::release);
@@ -140,11 +199,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         close();
     }
 
-    /** A client that neither sends its body nor reads its answer would hold its share for ever. */
+    /** A client that neither sends its body nor reads its answer would hold its share for ever, and so would a stranger. */
     void closeIfStalledSince(long nanos) {
         if (exchange != null && exchange.hasWaitedForClientSince(nanos)) {
             exchange.abandon();
             close();
+        } else if (isStranger && strangerSince - nanos < 0) {
+            evict();
         }
     }
 

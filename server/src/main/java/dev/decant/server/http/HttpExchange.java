@@ -36,6 +36,8 @@ final class HttpExchange {
     private static final Logger LOG = LoggerFactory.getLogger("http");
     private static final byte[] NO_BODY = {};
     private static final long MOST_DISCARDED_BYTES = 128 << 20;
+    private static final String TOLD_TO_A_STRANGER =
+            "this server cannot answer now, nor check a token: use another. Its log has the reason";
 
     enum Phase {
         ADMITTING,
@@ -57,6 +59,7 @@ final class HttpExchange {
 
     private Phase phase = Phase.ADMITTING;
     private long phaseBeganAt;
+    private @Nullable CompletableFuture<?> firstCheck;
     private @Nullable Grant grant;
     private @Nullable String table;
     private byte[] body = NO_BODY;
@@ -83,6 +86,12 @@ final class HttpExchange {
             giveUp(malformed(head.decoderResult().cause()));
             return;
         }
+        if (!UnsupportedInputCheck.isFramedPlainly(head)) {
+            giveUp(Problem.invalid(
+                    "unsupported-header",
+                    "send either Content-Length, or Transfer-Encoding: chunked with no other coding"));
+            return;
+        }
         ResourceBudget.GRANTED.thenCompose(now -> admit()).whenComplete((admitted, failure) -> awaitBody(failure));
     }
 
@@ -92,13 +101,33 @@ final class HttpExchange {
             route.requireRoomFor(length);
             return ResourceBudget.GRANTED;
         }
-        return listener.authorizer().identify(head).thenCompose(identified -> {
-            grant = identified;
+        CompletableFuture<Optional<Grant>> check = listener.authorizer().identify(head);
+        firstCheck = check;
+        return check.thenCompose(found -> {
+            grant = requireValid(found);
+            connection.endStranger();
             table = listener.authorizer().authorize(grant, this);
             route.requireRoomFor(length);
             return share.enter(grant, route.lane(), length)
                     .thenRun(() -> body = length == 0 ? NO_BODY : new byte[(int) length]);
         });
+    }
+
+    /** A token may be revoked, or expire, while its request waits for room, for its body or for its earlier steps. */
+    CompletableFuture<Void> confirmToken() {
+        return grant == null
+                ? ResourceBudget.GRANTED
+                : listener.authorizer().identify(head).thenAccept(this::requireValid);
+    }
+
+    private Grant requireValid(Optional<Grant> found) {
+        if (found.isEmpty()) {
+            if (grant == null) {
+                connection.becomeStranger();
+            }
+            throw new Problem(401, "token-invalid", "that token is unknown, expired or revoked: ask for a new one");
+        }
+        return found.get();
     }
 
     private void awaitBody(Throwable failure) {
@@ -130,7 +159,11 @@ final class HttpExchange {
             keep(piece.content());
         }
         received += piece.content().readableBytes();
-        if (piece instanceof LastHttpContent && phase == Phase.RECEIVING) {
+        if (piece instanceof LastHttpContent last
+                && phase == Phase.RECEIVING
+                && !last.trailingHeaders().isEmpty()) {
+            send(replyTo(Problem.invalid("unsupported-header", "send no fields after the body")));
+        } else if (piece instanceof LastHttpContent && phase == Phase.RECEIVING) {
             work();
         } else if (piece instanceof LastHttpContent) {
             send(replyTo(requireNonNull(refusal)));
@@ -159,7 +192,7 @@ final class HttpExchange {
         enter(Phase.WORKING);
         ApiCall call = new ApiCall(this, grant, received == body.length ? body : Arrays.copyOf(body, (int) received));
         body = NO_BODY;
-        ResourceBudget.GRANTED.thenCompose(now -> answer(call)).whenComplete((reply, failure) -> {
+        confirmToken().thenCompose(confirmed -> answer(call)).whenComplete((reply, failure) -> {
             share.worked(listener.now() - phaseBeganAt);
             send(failure == null ? withRoom(reply) : replyTo(failure));
         });
@@ -190,7 +223,10 @@ final class HttpExchange {
     /** The log gets the route's pattern, never the path or a header, so tokens stay out of it. */
     Problem problemOf(Throwable failure) {
         Problem problem = Problem.of(failure);
-        if (problem.status() >= 500) {
+        if (problem.status() < 500) {
+            return problem;
+        }
+        if (grant != null || listener.mayLogAStranger()) {
             LOG.atWarn()
                     .addKeyValue("requestId", id)
                     .addKeyValue("route", route.method() + " " + route.pattern())
@@ -199,11 +235,11 @@ final class HttpExchange {
                     .addKeyValue("detail", problem.getMessage())
                     .setCause(problem.getCause())
                     .log("request-failed");
-            return grant == null
-                    ? problem
-                    : new Problem(problem.status(), problem.code(), grant.show(requireNonNull(problem.getMessage())));
         }
-        return problem;
+        return new Problem(
+                problem.status(),
+                problem.code(),
+                grant == null ? TOLD_TO_A_STRANGER : grant.show(requireNonNull(problem.getMessage())));
     }
 
     CompletableFuture<Void> sendPart(ByteBuf json) {
@@ -258,7 +294,7 @@ final class HttpExchange {
     }
 
     private HttpHeaders stamp(HttpHeaders headers) {
-        keepAlive &= !listener.isDraining();
+        keepAlive &= !listener.isDraining() && connection.mayStayAfterAnswer();
         if (!keepAlive) {
             headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
         }
@@ -275,6 +311,9 @@ final class HttpExchange {
     void abandon() {
         if (wantsBody()) {
             giveUp(bodyNeverCame());
+        } else if (firstCheck != null && !firstCheck.isDone()) {
+            // Or the check would keep this exchange, whose head no longer counts, until the catalog answers.
+            firstCheck.completeExceptionally(bodyNeverCame());
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.decant.server.http;
 
+import dev.decant.bulk.wire.Strangers;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.monitoring.RequestMetrics;
 import io.netty.bootstrap.ServerBootstrap;
@@ -24,16 +25,21 @@ import java.util.concurrent.CompletableFuture;
 
 /** A process's HTTP port, from the first connection to the last answer. */
 public final class HttpListener {
+    static final Duration CLIENT_PATIENCE = Duration.ofMinutes(1);
+
     private static final int MOST_CONNECTIONS = 8192;
 
     /** The JDK keeps some 50 KiB for a handshake that never ends, and anybody can begin one. */
     private static final int HEAP_PER_TLS_CONNECTION = 128 << 10;
 
+    /** Strangers may fill room that is free. Once it is full they keep only a quarter, since every client begins as one. */
+    private static final int STRANGERS_SHARE = 4;
+
     private static final Duration PATIENCE_WHEN_FULL = Duration.ofSeconds(1);
-    private static final Duration CLIENT_PATIENCE = Duration.ofMinutes(1);
     private static final Duration SWEEP_EVERY = Duration.ofSeconds(5);
     private static final Duration LAST_REQUESTS_TAKE = Duration.ofSeconds(20);
     private static final Duration QUIET_BEFORE_CLOSING = Duration.ofSeconds(1);
+    private static final Duration LOG_STRANGERS_EVERY = Duration.ofSeconds(10);
     private static final Duration LOOK_EVERY = Duration.ofMillis(200);
 
     private final ProtocolLoop loop;
@@ -42,11 +48,14 @@ public final class HttpListener {
     private final RequestMetrics traffic;
     private final RequestAdmission capacity;
     private final Set<ClientConnection> connections = new HashSet<>();
+    private final Strangers<ClientConnection> strangers = new Strangers<>();
+    private final StrangerTurns turns;
     private final String run;
     private final long heapBytes;
     private long headHeap;
     private long requests;
     private long lastRequestAt;
+    private long strangerLoggedAt;
 
     @SuppressWarnings("NullAway.Init") // set when it begins to listen
     private Channel port;
@@ -56,6 +65,8 @@ public final class HttpListener {
     public HttpListener(Routes routes, Authorizer authorizer, RequestMetrics traffic, long heapBytes) {
         this.loop = authorizer.loop();
         this.lastRequestAt = loop.nanos();
+        this.strangerLoggedAt = loop.nanos() - LOG_STRANGERS_EVERY.toNanos();
+        this.turns = new StrangerTurns(loop);
         this.routes = routes;
         this.authorizer = authorizer;
         this.traffic = traffic;
@@ -98,14 +109,19 @@ public final class HttpListener {
     private void accept(Channel channel, Optional<SslContext> tls) {
         long most =
                 tls.isPresent() ? Math.min(MOST_CONNECTIONS, heapBytes / HEAP_PER_TLS_CONNECTION) : MOST_CONNECTIONS;
-        if (connections.size() >= most && !closeLongestIdle()) {
+        if (connections.size() >= most && !closeStrangerBeyond((int) most / STRANGERS_SHARE) && !closeLongestIdle()) {
             channel.close();
             return;
         }
-        ClientConnection connection = new ClientConnection(this, channel);
+        ClientConnection connection = new ClientConnection(this, channel, turns);
         connections.add(connection);
-        tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
-        connection.attach();
+        connection.attach(tls);
+    }
+
+    private boolean closeStrangerBeyond(int most) {
+        Optional<ClientConnection> stranger = strangers.takeBeyond(most);
+        stranger.ifPresent(ClientConnection::evict);
+        return stranger.isPresent();
     }
 
     /**
@@ -117,16 +133,23 @@ public final class HttpListener {
         Optional<ClientConnection> longest = connections.stream()
                 .filter(connection -> connection.isExpendable(since))
                 .min(Comparator.comparingLong(ClientConnection::idleSince));
-        longest.ifPresent(ClientConnection::close);
+        longest.ifPresent(ClientConnection::evict);
         return longest.isPresent();
     }
 
     /** Ordinary heads fit on every connection at once, so those that go are far from ordinary. */
     void headsGrew(int bytes) {
         headHeap += bytes;
-        while (headHeap > heapBytes / 8) {
-            Collections.max(connections, Comparator.comparingInt(ClientConnection::headHeap))
-                    .close();
+        long room = heapBytes / 8;
+        while (headHeap > room) {
+            long ofStrangers = connections.stream()
+                    .filter(ClientConnection::isStranger)
+                    .mapToLong(ClientConnection::headHeap)
+                    .sum();
+            Collections.max(
+                            ofStrangers > room / STRANGERS_SHARE ? strangers.ofBusiestAddress() : connections,
+                            Comparator.comparingInt(ClientConnection::headHeap))
+                    .evict();
         }
     }
 
@@ -188,6 +211,16 @@ public final class HttpListener {
     String nextRequestId() {
         lastRequestAt = now();
         return run + Long.toString(++requests, Character.MAX_RADIX);
+    }
+
+    boolean mayLogAStranger() {
+        boolean isDue = now() - strangerLoggedAt >= LOG_STRANGERS_EVERY.toNanos();
+        strangerLoggedAt = isDue ? now() : strangerLoggedAt;
+        return isDue;
+    }
+
+    Strangers<ClientConnection> strangers() {
+        return strangers;
     }
 
     boolean isDraining() {

@@ -97,6 +97,12 @@ final class RequestDecoder extends HttpRequestDecoder {
         return super.createMessage(initialLine);
     }
 
+    /** Netty would drop the length, by which a proxy may have gone. */
+    @Override
+    protected void handleTransferEncodingChunkedWithContentLength(HttpMessage message) {
+        throw new IllegalArgumentException("both a length and chunks");
+    }
+
     @Override
     protected AsciiString splitHeaderName(byte[] line, int start, int length) {
         if (++fields > MOST_FIELDS) {

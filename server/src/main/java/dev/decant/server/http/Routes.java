@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All that a process answers. The first route that matches wins. */
 public final class Routes {
+    private static final int STRANGERS_BODY_BYTES = 256;
+
     private final List<Route> routes = new ArrayList<>();
     private final Route unknown =
             new Route(HttpMethod.GET, "/unknown", Role.READER, this::refuseUnknown).checkingPrefixItself();
@@ -38,7 +40,7 @@ public final class Routes {
 
     /** Only for what is cheap and tells nothing: health checks and static pages. */
     public Route getWithoutToken(String pattern, Route.Handler handler) {
-        return add(HttpMethod.GET, pattern, null, handler);
+        return add(HttpMethod.GET, pattern, null, handler).withBodyUpTo(STRANGERS_BODY_BYTES, "body-too-large");
     }
 
     public List<Route> all() {

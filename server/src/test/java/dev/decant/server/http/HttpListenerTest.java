@@ -151,6 +151,43 @@ class HttpListenerTest {
     }
 
     @Test
+    void aHeaderThatChangesWhatABodyMeansIsRefused() throws IOException {
+        for (String header : List.of(
+                "Content-Encoding: gzip",
+                "Content-Encoding: identity\r\nContent-Encoding: br",
+                "Content-Digest: sha-256=:AAAA:",
+                "Content-MD5: AAAA",
+                "Content-Type: application/merge-patch+json",
+                "Content-Type: Application/JSON-Patch+json; charset=utf-8",
+                "X-HTTP-Method-Override: DELETE")) {
+            assertThat(ask(put("{}").replace(TOKEN, TOKEN + header + "\r\n")).body())
+                    .as(header)
+                    .contains("unsupported-header");
+        }
+        assertThat(ask(chunked(20).replace("0\r\n\r\n", "0\r\nContent-Digest: sha-256=:AAAA:\r\n\r\n"))
+                        .body())
+                .contains("unsupported-header");
+        String harmless = "Content-Encoding: identity\r\nContent-Type: application/x-www-form-urlencoded\r\n";
+        assertThat(ask(put("{}").replace(TOKEN, TOKEN + harmless)).body()).isEqualTo("{}");
+    }
+
+    @Test
+    void aBodyWhoseEndIsInDoubtIsNeverTakenForARequest() throws IOException {
+        for (String framing : List.of(
+                "Transfer-Encoding: gzip\r\n\r\n",
+                "Transfer-Encoding: identity\r\nContent-Length: 0\r\n\r\n",
+                "Transfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n",
+                "Transfer-Encoding: gzip\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+                "Transfer-Encoding: chunked\r\nContent-Length: 70\r\n\r\n0\r\n\r\n")) {
+            try (RawClient client = new RawClient(address)) {
+                client.send("PUT /echo HTTP/1.1\r\n" + TOKEN + framing + put("smuggled"));
+                assertThat(client.receive().status()).as(framing).isEqualTo(400);
+                assertThat(client.isClosedByServer()).as(framing).isTrue();
+            }
+        }
+    }
+
+    @Test
     void anAnswerToHeadHasNoBody() throws IOException {
         try (RawClient client = new RawClient(address)) {
             assertThat(client.send("HEAD /echo HTTP/1.1\r\n\r\n" + put("next"))
