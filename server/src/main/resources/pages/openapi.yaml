@@ -1183,7 +1183,7 @@ components:
         - {const: ring-has-no-fence, title: "409", description: "A retirement needs a ring of stock Cassandra to be fenced by hand first. The detail says how."}
         - {const: site-silent, title: "409", description: A retirement needs a site that has sent no recent news.}
         - {const: token-exists, title: "409", description: A valid token has that name.}
-        - {const: too-many-tokens, title: "409", description: "There are 4,096 already."}
+        - {const: too-many-tokens, title: "409", description: "There are 4,096 valid ones already."}
         - {const: document-too-large, title: "413", description: It is over 1 MiB.}
         - {const: batch-too-large, title: "413", description: "It is over 1,000 ops or 16 MiB."}
         - {const: body-too-large, title: "413", description: The body is over this call's limit.}

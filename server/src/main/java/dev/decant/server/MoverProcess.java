@@ -7,7 +7,6 @@ import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.PeriodicTask;
-import dev.decant.server.access.AuditLog;
 import dev.decant.server.access.Tokens;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.monitoring.NodeGauges;
@@ -16,7 +15,6 @@ import dev.decant.server.monitoring.SiteGauges;
 import dev.decant.server.monitoring.SiteReports;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** Core's mover, which also reports on its site. */
 final class MoverProcess implements ProcessRole {
@@ -34,9 +32,8 @@ final class MoverProcess implements ProcessRole {
         Limits limits = components.settings().limits();
         role = new MoverRole(ports, components.settings(), components.store().fence());
         RepairMeters.register(role.repairCounts(), components.meters());
-        role.keepSettled(
-                () -> Stream.concat(Stream.of(Tokens.PARTITION), AuditLog.latestPartitions(ports.loop()).stream())
-                        .toList());
+        role.keepSettled(() -> List.of(Tokens.PARTITION));
+        role.afterSettling(components.authorizer().audit()::settle);
         sites = components.settings().siteRegistry();
         reports = components.reports();
         repairs = new RepairRequests(ports, components.settings(), new Catalog(ports, limits));

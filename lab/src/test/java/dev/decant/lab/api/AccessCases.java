@@ -233,6 +233,22 @@ abstract class AccessCases {
     }
 
     @Test
+    void restoreOpsAreOnRecordForEachTable() {
+        List<String> tables = List.of(sites.create("restored-1", 1), sites.create("restored-2", 1));
+        String op = "{'op':'restore','table':'%s','key':'k','version':'%s','doc':'{}'}";
+        String version = "0".repeat(15) + "1" + "f".repeat(16);
+        assertThat(api.batch(
+                        tables.stream().map(it -> op.formatted(it, version)).toList()))
+                .extracting(it -> it.get("status").asInt())
+                .containsOnly(200);
+
+        for (String table : tables) {
+            assertThat(api.all("/v1/audit?table=" + table, "entries").toString())
+                    .contains("POST /v1/batch", "restoreOps");
+        }
+    }
+
+    @Test
     void rubbishSentToAnyCallIsRefusedAndChangesNothing() {
         String table = sites.create("fuzzed", 2);
         Map<String, String> versions = sites.fill(table, 5);

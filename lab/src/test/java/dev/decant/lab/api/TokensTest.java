@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Tokens on the simulator's store, where time and faults are ours to choose. */
@@ -92,6 +93,28 @@ class TokensTest {
         world.await(one.revoke(issued.token().id()));
         world.await(ports.metadata().write(PARTITION, asIssued));
 
+        assertThat(world.await(two.check(issued.secret()))).isEmpty();
+    }
+
+    @Test
+    void revokedTokensMakeRoomAndStayRevoked() {
+        MetadataRow asIssued =
+                world.await(ports.metadata().read(PARTITION, "", 1)).get(0);
+        world.await(one.revoke(issued.token().id()));
+        MetadataRow revoked =
+                world.await(ports.metadata().read(PARTITION, "", 1)).get(0);
+        List<MetadataRow> more = IntStream.range(0, 9000)
+                .mapToObj(i -> new MetadataRow("ffffffff%08x".formatted(i) + "0".repeat(48), 2, revoked.value()))
+                .toList();
+        world.await(ports.metadata().write(PARTITION, more));
+
+        for (int i = 0; i < 4; i++) {
+            assertThat(world.await(two.check(issue().secret()))).isPresent();
+        }
+        assertThat(world.await(ports.metadata().read(PARTITION, "", 9000))).hasSizeLessThan(1000);
+
+        // As from a replica that missed all of it, once the erasure is forgotten.
+        world.await(ports.metadata().write(PARTITION, List.of(new MetadataRow(asIssued.key(), 3, asIssued.value()))));
         assertThat(world.await(two.check(issued.secret()))).isEmpty();
     }
 

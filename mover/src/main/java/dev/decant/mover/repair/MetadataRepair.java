@@ -23,12 +23,18 @@ final class MetadataRepair implements RepairScheduler.Task {
 
     private final Ports ports;
     private final Supplier<List<MetadataPartition>> further;
+    private final Supplier<CompletableFuture<Void>> lastStep;
     private final PeriodicTask rounds;
     private boolean isSettled;
 
-    MetadataRepair(Ports ports, Limits limits, Supplier<List<MetadataPartition>> further) {
+    MetadataRepair(
+            Ports ports,
+            Limits limits,
+            Supplier<List<MetadataPartition>> further,
+            Supplier<CompletableFuture<Void>> lastStep) {
         this.ports = ports;
         this.further = further;
+        this.lastStep = lastStep;
         this.rounds = new PeriodicTask(ports, () -> isSettled ? EVERY : limits.lately(), this::round);
     }
 
@@ -46,6 +52,7 @@ final class MetadataRepair implements RepairScheduler.Task {
         List<MetadataPartition> partitions = new ArrayList<>(further.get());
         partitions.addAll(List.of(RepairRequests.STATES, CatalogIndexes.DIRECTORY, CatalogIndexes.MOVES));
         return Async.forEach(partitions, 1, this::settle)
+                .thenCompose(settled -> lastStep.get())
                 .whenComplete((settled, failure) -> isSettled = failure == null);
     }
 

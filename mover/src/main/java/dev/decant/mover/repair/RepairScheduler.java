@@ -39,6 +39,7 @@ public final class RepairScheduler {
     private final Map<String, Task> tasks = new TreeMap<>();
 
     private Supplier<List<MetadataPartition>> furtherPartitions = List::of;
+    private Supplier<CompletableFuture<Void>> furtherWork = Async::done;
     private boolean isCut;
 
     public RepairScheduler(
@@ -78,6 +79,11 @@ public final class RepairScheduler {
         furtherPartitions = further;
     }
 
+    /** For partitions that have to be found before they can be settled. It ends each round, which fails if it does. */
+    public void afterSettling(Supplier<CompletableFuture<Void>> work) {
+        furtherWork = work;
+    }
+
     /** Brings every site's part of the agreement to the others, and so also notices a cut. */
     private CompletableFuture<?> probe() {
         return ports.metadata()
@@ -92,7 +98,10 @@ public final class RepairScheduler {
 
     private CompletableFuture<?> share() {
         Map<String, Supplier<Task>> all = new TreeMap<>();
-        all.put("sheets", () -> new MetadataRepair(ports, context.limits(), () -> furtherPartitions.get()));
+        all.put(
+                "sheets",
+                () -> new MetadataRepair(
+                        ports, context.limits(), () -> furtherPartitions.get(), () -> furtherWork.get()));
         return Async.map(settings.placements().names(), placement -> list(placement, all))
                 .thenRun(() -> {
                     all.keySet()

@@ -9,23 +9,37 @@ import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
 import dev.decant.server.json.Json;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What operators did, in every site, for a year. One partition holds a week of all tables, and one the whole year of a
- * single table. Keys count down with time, so that a partition reads newest first.
+ * single table. Keys count down with time, so that a partition reads newest first. One more lists the weeks, since
+ * a server's clock may show any time.
  */
 public final class AuditLog {
     private static final Duration KEPT = Duration.ofDays(366);
     private static final long WEEK_MILLIS = Duration.ofDays(7).toMillis();
     private static final long END_OF_TIME = 9_999_999_999_999L;
     private static final int TIME_DIGITS = 13;
+    private static final int PAGE_LINES = 256;
+    private static final int TABLES_AT_ONCE = 32;
+    private static final MetadataPartition WEEKS =
+            MetadataPartition.everywhere("audit/weeks").keptFor(KEPT.plusDays(7));
 
     /** An entry without a status was begun, and nobody knows how it ended. */
     public record Entry(
@@ -48,6 +62,7 @@ public final class AuditLog {
     private final BatchingDelay batchingDelay = new BatchingDelay(Limits.STANDARD::serversBatchDelay);
     private final ProtocolLoop loop;
     private final MetadataStore metadata;
+    private int rounds;
 
     public AuditLog(ProtocolLoop loop, MetadataStore metadata) {
         this.loop = loop;
@@ -59,11 +74,15 @@ public final class AuditLog {
         long millis = entry.at().toEpochMilli();
         long stamp = entry.status() == null ? 1 : 2;
         List<MetadataRow> line = List.of(new MetadataRow(keyOf(millis) + entry.requestId(), stamp, encode(entry)));
-        CompletableFuture<Void> inWeek = metadata.write(partitionOf(millis / WEEK_MILLIS), line);
-        return batchingDelay.during(
-                entry.table() == null
-                        ? inWeek
-                        : CompletableFuture.allOf(inWeek, metadata.write(partitionOf(entry.table()), line)));
+        long week = millis / WEEK_MILLIS;
+        List<CompletableFuture<Void>> writes = new ArrayList<>(List.of(metadata.write(partitionOf(week), line)));
+        if (entry.status() == null) {
+            writes.add(metadata.write(WEEKS, List.of(new MetadataRow(Long.toString(week), stamp, new byte[1]))));
+        }
+        if (entry.table() != null) {
+            writes.add(metadata.write(partitionOf(entry.table()), line));
+        }
+        return batchingDelay.during(CompletableFuture.allOf(writes.toArray(CompletableFuture[]::new)));
     }
 
     /** {@code from} is empty, or an earlier page's {@code next}. */
@@ -72,21 +91,69 @@ public final class AuditLog {
     }
 
     public CompletableFuture<Page> ofAll(String from, int limit) {
-        long now = loop.wallMicros() / 1000;
-        // A week ahead, as another server's clock may be.
-        long newest = now + WEEK_MILLIS;
-        if (!from.isEmpty()) {
-            newest = Math.min(newest, END_OF_TIME - Long.parseLong(from.substring(0, TIME_DIGITS)));
-        }
-        long lastWeek = (now - KEPT.toMillis()) / WEEK_MILLIS;
-        return gather(newest / WEEK_MILLIS, lastWeek, from, limit + 1, new ArrayList<>())
-                .thenApply(lines -> page(lines, limit));
+        long newest = from.isEmpty()
+                ? Long.MAX_VALUE
+                : (END_OF_TIME - Long.parseLong(from.substring(0, TIME_DIGITS))) / WEEK_MILLIS;
+        return weeks((first, lines) -> metadata.read(WEEKS, first, lines)).thenCompose(weeks -> {
+            // Earlier versions listed no weeks.
+            LongStream.rangeClosed(thisWeek() - KEPT.toMillis() / WEEK_MILLIS - 1, thisWeek() + 1)
+                    .forEach(weeks::add);
+            return gather(weeks.headSet(newest, true).descendingIterator(), from, limit + 1, new ArrayList<>())
+                    .thenApply(lines -> page(lines, limit));
+        });
     }
 
-    /** The partitions of this week and the last, which hold what a cut may have kept from another site. */
-    public static List<MetadataPartition> latestPartitions(ProtocolLoop loop) {
-        long week = loop.wallMicros() / 1000 / WEEK_MILLIS;
-        return List.of(partitionOf(week), partitionOf(week - 1));
+    /**
+     * Brings every site what a cut may have kept from it: all from last week on, and one earlier week after another, for
+     * a longer cut or a clock that is behind.
+     */
+    public CompletableFuture<Void> settle() {
+        return weeks((first, lines) -> metadata.settle(WEEKS, first, lines)).thenCompose(weeks -> {
+            long lastWeek = thisWeek() - 1;
+            weeks.addAll(List.of(lastWeek, lastWeek + 1));
+            List<Long> due = new ArrayList<>(weeks.tailSet(lastWeek));
+            List<Long> earlier = List.copyOf(weeks.headSet(lastWeek, false).descendingSet());
+            if (!earlier.isEmpty()) {
+                due.add(earlier.get(Math.floorMod(rounds++, earlier.size())));
+            }
+            return Async.forEach(due, 1, this::settleWeek);
+        });
+    }
+
+    private CompletableFuture<Void> settleWeek(long week) {
+        return MetadataReads.walk(
+                (first, lines) -> metadata.settle(partitionOf(week), first, lines),
+                "",
+                PAGE_LINES,
+                page -> settleTablesOf(page).thenApply(settled -> true));
+    }
+
+    private CompletableFuture<Void> settleTablesOf(List<MetadataRow> page) {
+        Map<String, List<String>> keysByTable = new TreeMap<>();
+        page.forEach(line -> Json.readStored(line.value(), Entry.class)
+                .map(Entry::table)
+                .ifPresent(table -> keysByTable
+                        .computeIfAbsent(table, first -> new ArrayList<>())
+                        .add(line.key())));
+        // Twice as many, since a write that failed may have reached only the table's partition.
+        return Async.forEach(
+                List.copyOf(keysByTable.entrySet()),
+                TABLES_AT_ONCE,
+                table -> metadata.settle(
+                        partitionOf(table.getKey()),
+                        table.getValue().get(0),
+                        2 * table.getValue().size()));
+    }
+
+    private static CompletableFuture<NavigableSet<Long>> weeks(MetadataReads.Pages pages) {
+        return MetadataReads.all(pages, PAGE_LINES)
+                .thenApply(lines -> lines.stream()
+                        .map(line -> Long.valueOf(line.key()))
+                        .collect(Collectors.toCollection(TreeSet::new)));
+    }
+
+    private long thisWeek() {
+        return loop.wallMicros() / 1000 / WEEK_MILLIS;
     }
 
     public static boolean isPosition(String from) {
@@ -94,14 +161,15 @@ public final class AuditLog {
     }
 
     private CompletableFuture<List<MetadataRow>> gather(
-            long week, long lastWeek, String from, int wanted, List<MetadataRow> found) {
-        if (week < lastWeek || found.size() >= wanted) {
+            Iterator<Long> weeks, String from, int wanted, List<MetadataRow> found) {
+        if (!weeks.hasNext() || found.size() >= wanted) {
             return completedFuture(found);
         }
-        return metadata.read(partitionOf(week), from, wanted - found.size()).thenCompose(lines -> {
-            found.addAll(lines);
-            return gather(week - 1, lastWeek, from, wanted, found);
-        });
+        return metadata.read(partitionOf(weeks.next()), from, wanted - found.size())
+                .thenCompose(lines -> {
+                    found.addAll(lines);
+                    return gather(weeks, from, wanted, found);
+                });
     }
 
     private static Page page(List<MetadataRow> lines, int limit) {

@@ -9,6 +9,8 @@ import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
 import dev.decant.server.json.Json;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -31,16 +33,18 @@ import org.jspecify.annotations.Nullable;
  * Tokens, kept by the SHA-256 of their secrets. A secret is 256 random bits, so a slow hash would add nothing.
  *
  * <p>A revocation is a line with a greater stamp, and not an erasure: the store forgets erasures, and a replica that
- * missed one would bring the token back.
+ * missed one would bring the token back. Once there are many such lines they give way to one {@link RevokedTokens} line.
  */
 public final class Tokens {
-    /** Revoked ones count too. All are read at once, so that no stranger can make a server read more often. */
+    /** Only valid ones count. All are read at once, so that no stranger can make a server read more often. */
     private static final int MOST = 4096;
 
     public static final MetadataPartition PARTITION = MetadataPartition.everywhere("tokens");
 
     private static final long ISSUED = 1;
     private static final long REVOKED = 2;
+    private static final int PAGE_LINES = 2 * MOST;
+    private static final int ERASURES_AT_ONCE = 256;
     private static final int ID_DIGITS = 12;
     private static final String MARK = "decant_";
     private static final Pattern FORM = Pattern.compile(MARK + "[A-Za-z0-9_-]{43}");
@@ -71,6 +75,7 @@ public final class Tokens {
     private Map<String, Token> byDigest = Map.of();
     private long readAt;
     private boolean reading;
+    private boolean packing;
     private Set<CompletableFuture<Void>> waiting = new LinkedHashSet<>();
 
     /**
@@ -143,6 +148,7 @@ public final class Tokens {
                 .thenRun(() -> requireRoomFor(token))
                 .thenCompose(free -> store(digest, ISSUED, token))
                 .thenCompose(stored -> settleAll())
+                .thenCompose(everywhere -> (everywhere ? packRevoked() : Async.done()).thenApply(packed -> everywhere))
                 .thenCompose(everywhere -> isNameTaken(token)
                         ? revoke(digest, token.revoke())
                                 .thenCompose(revoked -> CompletableFuture.failedFuture(nameTaken(token)))
@@ -150,15 +156,40 @@ public final class Tokens {
     }
 
     private void requireRoomFor(Token token) {
-        if (byDigest.size() >= MOST) {
+        Instant now = now();
+        long valid = byDigest.values().stream().filter(it -> it.isValidAt(now)).count();
+        if (valid >= MOST) {
             throw new RequestRefused(
                     RequestRefused.Kind.CONFLICT,
                     "too-many-tokens",
-                    "there are " + byDigest.size() + " already: share one");
+                    "there are " + valid + " valid ones already: revoke one, or share one");
         }
         if (isNameTaken(token)) {
             throw nameTaken(token);
         }
+    }
+
+    /** The lines are erased only once every site has what replaces them, or one could come back there as it was issued. */
+    private CompletableFuture<Void> packRevoked() {
+        List<String> revoked = byDigest.entrySet().stream()
+                .filter(token -> token.getValue().revoked())
+                .map(Map.Entry::getKey)
+                .sorted()
+                .limit(RevokedTokens.PER_LINE)
+                .toList();
+        if (packing || revoked.size() < RevokedTokens.PER_LINE) {
+            return Async.done();
+        }
+        packing = true;
+        MetadataRow line = RevokedTokens.lineOf(revoked, REVOKED);
+        return Async.bestEffort(metadata.write(PARTITION, List.of(line))
+                        .thenCompose(written -> metadata.settle(PARTITION, line.key(), 1))
+                        .thenCompose(settled -> Async.forEach(
+                                revoked,
+                                ERASURES_AT_ONCE,
+                                digest -> metadata.erase(PARTITION, digest, digest, REVOKED)))
+                        .thenCompose(erased -> readSoon()))
+                .thenRun(() -> packing = false);
     }
 
     private boolean isNameTaken(Token token) {
@@ -202,7 +233,7 @@ public final class Tokens {
 
     /** Reads afresh, and says whether every site took part. One that is cut off must still be able to manage its tokens. */
     private CompletableFuture<Boolean> settleAll() {
-        return metadata.settle(PARTITION, "", 2 * MOST)
+        return MetadataReads.all((from, limit) -> metadata.settle(PARTITION, from, limit), PAGE_LINES)
                 .handle((lines, failure) -> failure == null)
                 .thenCompose(everywhere -> readSoon().thenApply(read -> everywhere));
     }
@@ -247,22 +278,27 @@ public final class Tokens {
         }
         waiting = new LinkedHashSet<>();
         long began = loop.nanos();
-        metadata.read(PARTITION, "", 2 * MOST).whenComplete((lines, failure) -> {
-            loop.after(BETWEEN_READS, this::readIfWanted);
-            if (failure != null) {
-                List.copyOf(served).forEach(read -> read.completeExceptionally(failure));
-                return;
-            }
-            byDigest = parse(lines);
-            readAt = began;
-            List.copyOf(served).forEach(read -> read.complete(null));
-        });
+        MetadataReads.all((from, limit) -> metadata.read(PARTITION, from, limit), PAGE_LINES)
+                .whenComplete((lines, failure) -> {
+                    loop.after(BETWEEN_READS, this::readIfWanted);
+                    if (failure != null) {
+                        List.copyOf(served).forEach(read -> read.completeExceptionally(failure));
+                        return;
+                    }
+                    byDigest = parse(lines);
+                    readAt = began;
+                    List.copyOf(served).forEach(read -> read.complete(null));
+                });
     }
 
     private static Map<String, Token> parse(List<MetadataRow> lines) {
         Map<String, Token> tokens = new HashMap<>();
-        lines.forEach(
-                line -> Json.readStored(line.value(), Token.class).ifPresent(token -> tokens.put(line.key(), token)));
+        lines.stream()
+                .filter(line -> !RevokedTokens.isOne(line))
+                .forEach(line ->
+                        Json.readStored(line.value(), Token.class).ifPresent(token -> tokens.put(line.key(), token)));
+        RevokedTokens.among(tokens.keySet(), lines)
+                .forEach(digest -> tokens.computeIfPresent(digest, (same, token) -> token.revoke()));
         return tokens;
     }
 

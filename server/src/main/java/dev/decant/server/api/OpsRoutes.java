@@ -1,5 +1,9 @@
 package dev.decant.server.api;
 
+import static java.util.stream.Collectors.collectingAndThen;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
@@ -7,6 +11,9 @@ import dev.decant.server.http.Reply;
 import dev.decant.server.http.Route.Lane;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** {@code POST /v1/batch}: many gets, puts and deletes in one request. */
@@ -28,6 +35,17 @@ public record OpsRoutes(ProtocolLoop loop, DocumentWrites writes, BodyParser par
         return parser.parse(call.body(), body -> BatchOp.parseAll(call))
                 .thenCompose(ops -> imports.admit(
                                 ops.stream().filter(BatchOp::isWrite).count())
-                        .thenCompose(admitted -> new BatchOpExecutor(loop, writes, call, ops).run()));
+                        .thenCompose(admitted ->
+                                call.onRecord(restoresOf(ops), new BatchOpExecutor(loop, writes, call, ops)::run)));
+    }
+
+    /** For the audit record, which is no place for documents. */
+    private static Map<String, String> restoresOf(List<BatchOp> ops) {
+        return ops.stream()
+                .filter(op -> op.kind() == BatchOp.Kind.RESTORE)
+                .collect(groupingBy(
+                        op -> op.table().name(),
+                        TreeMap::new,
+                        collectingAndThen(counting(), count -> "{\"restoreOps\":" + count + "}")));
     }
 }

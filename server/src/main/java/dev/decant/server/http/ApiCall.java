@@ -7,8 +7,10 @@ import dev.decant.server.access.Role;
 import dev.decant.server.json.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A request as its handler sees it. What is wrong with it is thrown as a {@link Problem}. */
@@ -37,6 +39,11 @@ public final class ApiCall {
     /** For each step of a long call. Fails with a 401 if the token has since been revoked, or has expired. */
     public CompletableFuture<Void> confirmToken() {
         return exchange.confirmToken();
+    }
+
+    /** For an operator's action on a route that others may call too. It is told what is done to each table. */
+    public CompletableFuture<Reply> onRecord(Map<String, String> byTable, Supplier<CompletableFuture<Reply>> action) {
+        return byTable.isEmpty() ? action.get() : exchange.authorizer().answerOnRecord(exchange, this, byTable, action);
     }
 
     public String path(String name) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.support.Async;
 import dev.decant.server.access.AuditLog;
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
@@ -11,9 +12,13 @@ import dev.decant.server.access.Tokens;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +32,8 @@ public record Authorizer(ProtocolLoop loop, String site, String server, Tokens t
     private static final Pattern TABLE_NAME = Pattern.compile("[a-z0-9][a-z0-9_.:-]{0,127}");
     private static final String BEARER = "Bearer ";
     private static final int AUDITED_CHARACTERS = 1024;
+    private static final int SEARCHED_BYTES = 64 << 10;
+    private static final Pattern BLANKS = Pattern.compile("\\s{2,}+");
 
     /** See {@link Tokens#check}. */
     CompletableFuture<Optional<Grant>> identify(HttpRequest head) {
@@ -76,22 +83,57 @@ public record Authorizer(ProtocolLoop loop, String site, String server, Tokens t
         return new Problem(403, "forbidden", detail);
     }
 
-    /** The record comes first: an action that cannot be recorded is not taken. */
     CompletableFuture<Reply> answerOnRecord(HttpExchange exchange, ApiCall call) {
-        AuditLog.Entry begun = new AuditLog.Entry(
+        // Blanks must not push what was asked out of the record.
+        String body = new String(call.body(), 0, Math.min(call.body().length, SEARCHED_BYTES), UTF_8);
+        AuditLog.Entry begun = entry(
+                exchange,
+                call,
+                exchange.id(),
+                exchange.table(),
+                BLANKS.matcher(body).replaceAll(" "));
+        return onRecord(
+                exchange, List.of(begun), () -> exchange.route().handler().answer(call));
+    }
+
+    /** With an entry for each table, which says what was done to that one. */
+    CompletableFuture<Reply> answerOnRecord(
+            HttpExchange exchange,
+            ApiCall call,
+            Map<String, String> byTable,
+            Supplier<CompletableFuture<Reply>> action) {
+        List<AuditLog.Entry> begun = new ArrayList<>();
+        byTable.forEach((table, request) -> begun.add(
+                entry(exchange, call, exchange.id() + (begun.isEmpty() ? "" : "-" + begun.size()), table, request)));
+        return onRecord(exchange, begun, action);
+    }
+
+    /** The call is kept whole, and as it was routed: without a host. */
+    private AuditLog.Entry entry(
+            HttpExchange exchange, ApiCall call, String id, @Nullable String table, String request) {
+        RequestTarget target = exchange.target();
+        String action =
+                exchange.head().method() + " " + target.path() + (target.query().isEmpty() ? "" : "?" + target.query());
+        return new AuditLog.Entry(
                 Instant.ofEpochMilli(loop.wallMicros() / 1000),
                 call.grant().actor(),
-                clip(exchange.head().method() + " " + exchange.head().uri()),
-                exchange.table(),
-                clip(new String(call.body(), 0, Math.min(call.body().length, 4 * AUDITED_CHARACTERS), UTF_8)),
+                Tokens.redact(action),
+                table,
+                clip(request),
                 null,
-                exchange.id(),
+                id,
                 server);
-        return audit.record(begun)
+    }
+
+    /** The record comes first: an action that cannot be recorded is not taken. */
+    private CompletableFuture<Reply> onRecord(
+            HttpExchange exchange, List<AuditLog.Entry> begun, Supplier<CompletableFuture<Reply>> action) {
+        return Async.map(begun, audit::record)
                 .thenCompose(recorded -> exchange.confirmToken())
-                .thenCompose(confirmed -> exchange.route().handler().answer(call))
+                .thenCompose(confirmed -> action.get())
                 .exceptionally(exchange::replyTo)
-                .thenCompose(reply -> recordEnd(begun.endedWith(reply.status())).handle((done, failure) -> reply));
+                .thenCompose(reply -> Async.map(begun, entry -> recordEnd(entry.endedWith(reply.status())))
+                        .handle((done, failure) -> reply));
     }
 
     private CompletableFuture<Void> recordEnd(AuditLog.Entry entry) {

@@ -208,6 +208,10 @@ final class HttpExchange {
                 : route.handler().answer(call);
     }
 
+    Authorizer authorizer() {
+        return listener.authorizer();
+    }
+
     /** A large answer counts until it is sent. Only a read's can be refused, since a write has had its effect. */
     private Reply withRoom(Reply reply) {
         int bytes = reply.body().readableBytes();

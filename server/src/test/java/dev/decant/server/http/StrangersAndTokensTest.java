@@ -190,6 +190,21 @@ class StrangersAndTokensTest {
         assertThat(stranger.isClosedByServer()).isTrue();
     }
 
+    @Test
+    void noPaddingPushesACallOutOfTheRecord() throws IOException {
+        String query = "?" + "&".repeat(1100) + "retain=0s";
+        String body = " ".repeat(5000) + "{\"shards\":2}";
+        connect()
+                .send("POST http://" + "a".repeat(1100) + "/act" + query + " HTTP/1.1\r\n" + TOKEN + "Content-Length: "
+                        + body.length() + "\r\n\r\n" + body)
+                .receive();
+
+        assertThat(onLoop(() -> audit.ofAll("", 10)).entries()).singleElement().satisfies(entry -> {
+            assertThat(entry.action()).isEqualTo("POST /act" + query);
+            assertThat(entry.request()).contains("shards");
+        });
+    }
+
     private void askWithoutToken() throws IOException {
         try (RawClient client = new RawClient(address)) {
             client.send("GET /page HTTP/1.1\r\n\r\n").receive();

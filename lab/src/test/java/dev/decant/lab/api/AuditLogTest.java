@@ -1,0 +1,62 @@
+package dev.decant.lab.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.protocol.port.Ports;
+import dev.decant.server.access.AuditLog;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.World;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The audit record on the simulator's store. */
+class AuditLogTest {
+    private final World world = new World(1, List.of("east", "west"), Map.of("hot", false));
+    private final Ports ports = boot("east");
+    private final AuditLog east = new AuditLog(ports.loop(), ports.metadata());
+    private final Ports others = boot("west");
+    private final AuditLog west = new AuditLog(others.loop(), others.metadata());
+
+    private Ports boot(String site) {
+        return world.ports(world.boot("server-in-" + site, site), (event, subject, detail) -> {});
+    }
+
+    @Test
+    void whatWasDoneIsListedWhateverItsServersClockShowed() {
+        List<AuditLog.Entry> entries =
+                List.of(record(east, 900), record(east, 15), record(east, 0), record(east, -400));
+
+        AuditLog.Page first = world.await(east.ofAll("", 1));
+        assertThat(first.entries()).isEqualTo(entries.subList(0, 1));
+        assertThat(world.await(east.ofAll(first.next(), 10)).entries()).isEqualTo(entries.subList(1, 4));
+    }
+
+    @Test
+    void whatALongCutKeptFromASiteReachesItsTablesRecordToo() {
+        new Deployment(world, new Deployment.Shape(0, 1, Duration.ofSeconds(10), Limits.STANDARD))
+                .movers()
+                .get(0)
+                .role()
+                .afterSettling(east::settle);
+        world.store().replication().cutOff(1, true, true);
+        List<AuditLog.Entry> entries = List.of(record(west, 15), record(west, 0), record(west, -30));
+        world.runFor(Duration.ofMinutes(1));
+        world.store().replication().loseHints();
+        world.store().heal();
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(world.await(east.ofAll("", 10)).entries()).isEqualTo(entries);
+        assertThat(world.await(east.ofTable("t", "", 10)).entries()).isEqualTo(entries);
+    }
+
+    private AuditLog.Entry record(AuditLog log, int daysAhead) {
+        Instant at = Instant.ofEpochMilli(ports.loop().wallMicros() / 1000).plus(Duration.ofDays(daysAhead));
+        AuditLog.Entry entry = new AuditLog.Entry(at, "alice", "DELETE /v1/tables/t", "t", "", null, "id", "server");
+        world.await(log.record(entry));
+        return entry;
+    }
+}
