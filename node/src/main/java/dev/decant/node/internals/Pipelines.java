@@ -3,8 +3,10 @@ package dev.decant.node.internals;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.util.AttributeKey;
+import java.util.concurrent.Future;
 import org.apache.cassandra.net.FrameDecoderCrc;
 import org.apache.cassandra.transport.ServerConnection;
+import org.apache.cassandra.utils.FBUtilities;
 
 /** How far Cassandra has got with a connection that it accepted, by the names of the handlers that it gave it. */
 public final class Pipelines {
@@ -35,6 +37,21 @@ public final class Pipelines {
 
     public static boolean inflatesFrames(Channel channel) {
         return !(channel.pipeline().get(FRAME_DECODER) instanceof FrameDecoderCrc);
+    }
+
+    /** Cassandra's timer for a handshake would keep a closed connection on the heap for 30 s, with all of its TLS. */
+    public static void cancelHandshakeTimer(Channel channel) {
+        ChannelHandler handshake = channel.pipeline().get("handshake");
+        try {
+            if (handshake != null
+                    && FBUtilities.getProtectedField(handshake.getClass(), "handshakeTimeout")
+                                    .get(handshake)
+                            instanceof Future<?> timer) {
+                timer.cancel(false);
+            }
+        } catch (IllegalAccessException e) {
+            throw new AssertionError("the field was made accessible", e);
+        }
     }
 
     /** Another node has passed mutual TLS, where the ring has that, and Cassandra's own handshake. */

@@ -40,6 +40,7 @@ public final class PortGuard extends ChannelInitializerExtension {
             CqlLoginFilter.addTo(channel);
             channel.pipeline().addFirst(new StrangerLimits(channel, clients, TO_LOG_IN, Pipelines::hasLoggedIn));
         } else {
+            channel.closeFuture().addListener(closed -> Pipelines.cancelHandshakeTimer(channel));
             channel.pipeline().addFirst(new StrangerLimits(channel, nodes, TO_SHAKE_HANDS, Pipelines::isPeerAccepted));
         }
     }

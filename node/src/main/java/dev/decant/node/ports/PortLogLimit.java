@@ -24,9 +24,14 @@ public final class PortLogLimit extends Filter<ILoggingEvent> {
     public FilterReply decide(ILoggingEvent event) {
         String logger = event.getLoggerName();
         boolean isLimited = event.getLevel().isGreaterOrEqual(Level.INFO)
-                && LOGGERS.stream().anyMatch(logger::startsWith)
+                && (LOGGERS.stream().anyMatch(logger::startsWith) || isUncaughtOnASocket(event))
                 && !isAcceptedPeer(event);
         return !isLimited || hasRoom(logger) ? FilterReply.NEUTRAL : FilterReply.DENY;
+    }
+
+    private static boolean isUncaughtOnASocket(ILoggingEvent event) {
+        return event.getLoggerName().endsWith(".JVMStabilityInspector")
+                && event.getThreadName().contains("EventLoop");
     }
 
     private static boolean isAcceptedPeer(ILoggingEvent event) {

@@ -18,11 +18,14 @@ record RevokedTokens(String digests) {
     private static final String KEY = "revoked-";
     private static final int DIGITS = 16;
 
-    static MetadataRow lineOf(List<String> digests, long stamp) {
+    static RevokedTokens of(List<String> digests) {
         StringBuilder starts = new StringBuilder();
         digests.forEach(digest -> starts.append(digest, 0, DIGITS));
-        String all = starts.toString();
-        return new MetadataRow(KEY + Tokens.digestOf(all), stamp, Json.writeStored(new RevokedTokens(all)));
+        return new RevokedTokens(starts.toString());
+    }
+
+    MetadataRow line(long stamp) {
+        return new MetadataRow(KEY + Tokens.digestOf(digests), stamp, Json.writeStored(this));
     }
 
     static boolean isOne(MetadataRow line) {

@@ -181,7 +181,7 @@ public final class Tokens {
             return Async.done();
         }
         packing = true;
-        MetadataRow line = RevokedTokens.lineOf(revoked, REVOKED);
+        MetadataRow line = RevokedTokens.of(revoked).line(REVOKED);
         return Async.bestEffort(metadata.write(PARTITION, List.of(line))
                         .thenCompose(written -> metadata.settle(PARTITION, line.key(), 1))
                         .thenCompose(settled -> Async.forEach(
