@@ -10,6 +10,7 @@ Above TLS, `CqlLoginFilter` passes only 8 whole, small, uncompressed messages of
 `PortLogLimit` holds the ports' loggers to 5 lines a minute each. `Strangers` decides who goes when a port is full: the oldest of the address with the most. The bulk port uses it too, for 512.
 
 A fresh attack then nearly filled a heap of 384 MiB by port 7000, with 42,000 unfinished handshakes in 10 s: Cassandra's timer kept each closed connection for 30 s. It is now cancelled at the close.
+The same attack found that Cassandra remembers each wrong checksum of a frame, so the filter checks those, and that an unknown compression was logged by a logger that had no limit.
 
 **Tests.** `SecureClusterIT.strangersGetLittleOfANodesPorts`, `WireTest.strangersThatSayNothingShutNobodyOut`, `StrangersTest`.
 

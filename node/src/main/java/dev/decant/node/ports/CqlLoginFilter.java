@@ -6,8 +6,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.zip.CRC32;
 
 /**
  * Until a client has logged in, lets Cassandra see only a few whole, small, uncompressed messages of the kinds that a
@@ -32,6 +34,9 @@ final class CqlLoginFilter extends ByteToMessageDecoder {
 
     private static final int FRAME_TRAILER = 4;
     private static final int SELF_CONTAINED = 1 << 17;
+    private static final int CRC24_START = 0x875060;
+    private static final int CRC24_POLYNOMIAL = 0x1974f0b;
+    private static final String CRC32_START = "fa2d55ca";
 
     private int messages;
     private boolean hasOtherVersion;
@@ -65,13 +70,14 @@ final class CqlLoginFilter extends ByteToMessageDecoder {
                 && OPCODES.contains(in.getByte(at + OPCODE_AT))
                 && body <= MOST_BODY_BYTES
                 && (!isFramed || isPlainFrameOf(HEADER + body, channel, in));
-        if (!isAllowed) {
-            in.skipBytes(in.readableBytes());
-            StrangerLimits.hangUp(channel);
+        int whole = before + HEADER + (int) body + (isFramed ? FRAME_TRAILER : 0);
+        if (isAllowed && in.readableBytes() < whole) {
             return;
         }
-        int whole = before + HEADER + (int) body + (isFramed ? FRAME_TRAILER : 0);
-        if (in.readableBytes() >= whole) {
+        if (!isAllowed || (isFramed && !isIntact(in.slice(in.readerIndex(), whole)))) {
+            in.skipBytes(in.readableBytes());
+            StrangerLimits.hangUp(channel);
+        } else {
             messages++;
             hasOtherVersion = messages == 1 && (in.getByte(at) < 3 || in.getByte(at) > 5);
             // Cassandra takes frames only in buffers of its own allocator.
@@ -81,6 +87,20 @@ final class CqlLoginFilter extends ByteToMessageDecoder {
 
     private static boolean isPlainFrameOf(long bytes, Channel channel, ByteBuf in) {
         return !Pipelines.inflatesFrames(channel) && in.getUnsignedMediumLE(in.readerIndex()) == SELF_CONTAINED + bytes;
+    }
+
+    /** By the protocol's two checksums. A wrong one would be an error that Cassandra logs by itself: see {@link Errors}. */
+    private static boolean isIntact(ByteBuf frame) {
+        int ofHeader = CRC24_START;
+        for (int bit = 0; bit < 24; bit++) {
+            ofHeader ^= bit % 8 == 0 ? frame.getUnsignedByte(bit / 8) << 16 : 0;
+            ofHeader = (ofHeader << 1) ^ ((ofHeader & 0x800000) == 0 ? 0 : CRC24_POLYNOMIAL);
+        }
+        int end = frame.readableBytes() - FRAME_TRAILER;
+        CRC32 ofPayload = new CRC32();
+        ofPayload.update(HexFormat.of().parseHex(CRC32_START));
+        ofPayload.update(frame.nioBuffer(FRAME_HEADER, end - FRAME_HEADER));
+        return frame.getUnsignedMediumLE(3) == ofHeader && frame.getUnsignedIntLE(end) == ofPayload.getValue();
     }
 
     /**
