@@ -29,6 +29,9 @@ public final class CatalogIndexes {
     public static final MetadataPartition MOVES =
             MetadataPartition.everywhere("moves").keptFor(Duration.ofDays(90));
 
+    /** Every batch of moves, with what operators want of it and how far it has come. */
+    public static final MetadataPartition BATCHES = MetadataPartition.everywhere("batches");
+
     private static final byte[] NOTHING = {};
 
     private final MetadataStore metadata;

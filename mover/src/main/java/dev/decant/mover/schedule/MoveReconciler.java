@@ -44,6 +44,7 @@ public final class MoveReconciler {
     private final StepExecutor steps;
     private final StepWatchdog watchdog;
     private final BackgroundControl background;
+    private final BatchGate batches;
 
     public MoveReconciler(
             ProtocolLoop loop,
@@ -53,7 +54,8 @@ public final class MoveReconciler {
             ViewChangeAnnouncer announcer,
             StepExecutor steps,
             StepWatchdog watchdog,
-            BackgroundControl background) {
+            BackgroundControl background,
+            BatchGate batches) {
         this.loop = loop;
         this.batchingDelay = batchingDelay;
         this.settings = settings;
@@ -63,6 +65,7 @@ public final class MoveReconciler {
         this.steps = steps;
         this.watchdog = watchdog;
         this.background = background;
+        this.batches = batches;
     }
 
     CompletableFuture<Optional<Duration>> take(TableJob job, AdmissionQueue admission, BooleanSupplier owned) {
@@ -119,6 +122,11 @@ public final class MoveReconciler {
             task.mayWaitFor(() -> Optional.of("an operator's hold to end"));
             return background.waitWhile(() -> task.isWanted() && isHeldBack(task));
         }
+        if (awaitsItsCancel(task)) {
+            task.mayWaitFor(() -> Optional.of("its batch to cancel it"));
+            // Not for as long as that takes: if another site has promoted the move, the batch waits for this one.
+            return Async.sleep(loop, limits.lately());
+        }
         if (task.action() instanceof NextAction.Reach reach) {
             return steps.reach(task, reach.step());
         }
@@ -134,6 +142,11 @@ public final class MoveReconciler {
         return task.action() instanceof NextAction.ExpireSpared
                 ? steps.expireSpared(task)
                 : steps.confirm(task, task.step());
+    }
+
+    /** A batch that has just lost its site has no driver for a moment, and its moves must not slip through meanwhile. */
+    private boolean awaitsItsCancel(MoveTask task) {
+        return !task.incarnation().top().reached(Step.PROMOTED) && batches.isCancelling(task.order());
     }
 
     private boolean isHeldBack(MoveTask task) {
@@ -157,7 +170,7 @@ public final class MoveReconciler {
                 .thenCompose(admitted -> {
                     job.setBusy(admitted);
                     if (admitted) {
-                        return work(job, task, owned, steps.reach(task, Step.CREATED));
+                        return work(job, task, owned, begin(task));
                     }
                     if (othersPress) {
                         return act(job, task.facts(), others, owned);
@@ -166,6 +179,11 @@ public final class MoveReconciler {
                     return CompletableFuture.completedFuture(Optional.of(await(job, task)));
                 })
                 .exceptionallyCompose(failure -> work(job, task, owned, CompletableFuture.failedFuture(failure)));
+    }
+
+    private CompletableFuture<Void> begin(MoveTask task) {
+        return batches.admits(task.table(), task.order())
+                .thenCompose(admitted -> admitted ? steps.reach(task, Step.CREATED) : Async.done());
     }
 
     /** What each incarnation of the table needs, the most pressing first. */

@@ -180,7 +180,7 @@ public final class BatchCommands {
     }
 
     private CompletableFuture<List<MoveBatch>> atHome(List<MoveBatch> plans) {
-        return plans.stream().allMatch(it -> it.header().origin().site().equals(settings.site()))
+        return plans.stream().allMatch(it -> it.header().home(settings.sites()).equals(settings.site()))
                 ? CompletableFuture.completedFuture(plans)
                 : batchStore.settle(plans.get(0).header().name());
     }

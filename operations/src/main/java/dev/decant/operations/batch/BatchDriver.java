@@ -7,6 +7,8 @@ import static java.util.Objects.requireNonNull;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.operations.batch.BatchItem.Stage;
+import dev.decant.operations.batch.BatchStore.Plan;
+import dev.decant.operations.batch.BatchStore.Turn;
 import dev.decant.operations.batch.MoveBatch.DesiredState;
 import dev.decant.operations.batch.MoveBatch.Header;
 import dev.decant.operations.batch.MoveBatch.Progress;
@@ -21,7 +23,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -32,6 +33,9 @@ import java.util.stream.Stream;
 /**
  * Takes one batch forward, a round at a time. Only a window of its moves is ordered at once, so that a pause, a cancel or
  * a look at its progress costs the same for 50,000 moves as for 500. Small and large tables have a window each.
+ *
+ * <p>What it remembers holds only during its turn. It stores an item as moving, looks whether the turn is still its own, and
+ * only then orders the move. A successor takes the turn and then reads the items, so it knows of every move that can be ordered.
  */
 final class BatchDriver {
     private static final int WATCHED_CLOSELY = 32;
@@ -44,6 +48,7 @@ final class BatchDriver {
     private final BatchStore batchStore;
     private final BatchItemExecutor itemExecutor;
     private final Header header;
+    private final Turn turn;
     private final BatchProgress batchProgress;
 
     /** By table, as stored: it changes only after the metadata store has. */
@@ -51,7 +56,12 @@ final class BatchDriver {
 
     private final Map<String, MoveStatus> lastSeen = new HashMap<>();
     private final Queue<Retained> retained = new PriorityQueue<>(comparingLong(Retained::dueNanos));
+
+    /** Items that may have a move in spite of their stage: a stage can be lost with a site, and a refusal can cross an order. */
+    private final Map<String, BatchItem> doubted = new LinkedHashMap<>();
+
     private DesiredState obeyed;
+    private long reports;
 
     BatchDriver(
             Ports ports,
@@ -59,37 +69,87 @@ final class BatchDriver {
             BatchStore batchStore,
             BatchItemExecutor itemExecutor,
             MoveBatch batch,
+            Turn turn,
             List<BatchItem> stored) {
         this.ports = ports;
         this.limits = settings.limits();
         this.batchStore = batchStore;
         this.itemExecutor = itemExecutor;
         this.header = batch.header();
+        this.turn = turn;
         this.batchProgress = new BatchProgress(ports.loop());
         this.obeyed = batch.progress().obeyed();
-        stored.stream()
-                .sorted(comparingInt(item -> item.move().line()))
-                .forEach(item -> items.put(item.move().table().name(), item));
+        stored.stream().sorted(comparingInt(item -> item.move().line())).forEach(item -> items.put(item.table(), item));
         in(Stage.PROMOTED).forEach(item -> lookAgain(item, Duration.ZERO));
+        boolean isNew = turn.number() == 1
+                && header.origin().site().equals(settings.site())
+                && batch.progress().equals(Progress.before(header));
+        if (!isNew && !batch.hasEnded()) {
+            Stream.concat(in(Stage.REFUSED).stream(), in(Stage.WAITING).stream())
+                    .forEach(item -> doubted.put(item.table(), item));
+        }
     }
 
-    boolean drives(Header other) {
-        return header.equals(other);
+    boolean drives(Plan plan) {
+        return plan.isIn(turn) && header.equals(plan.batch().header());
     }
 
     CompletableFuture<Void> round(MoveBatch batch) {
         DesiredState desired = batch.desired();
-        return store(desired.isCancel() ? move(in(Stage.WAITING), Stage.CANCELLED) : List.of())
+        return settleDoubts()
+                .thenCompose(looked -> desired.isCancel() ? cancelThoseWaiting() : Async.done())
                 .thenCompose(stored -> attend(in(Stage.MOVING), desired))
-                .thenCompose(attended -> desired.isPause() ? Async.done() : fillWindows(desired))
+                .thenCompose(attended -> desired.isPause() || desired.isCancel() ? Async.done() : fillWindows(desired))
                 .thenCompose(filled -> lookForPurges())
                 .thenCompose(looked -> report(batch));
+    }
+
+    /** A window's worth. One that cannot be looked at goes to the back. */
+    private CompletableFuture<Void> settleDoubts() {
+        List<BatchItem> some =
+                doubted.values().stream().limit(limits.batchWindow()).toList();
+        List<BatchItem> ordered = new ArrayList<>();
+        return Async.forEach(
+                        some,
+                        limits.batchedCalls(),
+                        item -> itemExecutor
+                                .isOrdered(item)
+                                .thenAccept(is -> {
+                                    if (is) {
+                                        ordered.add(item);
+                                    } else {
+                                        doubted.remove(item.table());
+                                    }
+                                })
+                                .exceptionally(failure -> {
+                                    doubted.remove(item.table());
+                                    doubted.put(item.table(), item);
+                                    return tolerate(failure);
+                                }))
+                .thenCompose(looked -> store(move(ordered, Stage.MOVING)));
+    }
+
+    private CompletableFuture<Void> cancelThoseWaiting() {
+        return store(move(
+                in(Stage.WAITING).stream()
+                        .filter(item -> !doubted.containsKey(item.table()))
+                        .toList(),
+                Stage.CANCELLED));
     }
 
     private CompletableFuture<Void> fillWindows(DesiredState desired) {
         List<BatchItem> next = new ArrayList<>(next(false, limits.batchWindow()));
         next.addAll(next(true, limits.batchWindowOfLarge()));
-        return store(next).thenCompose(stored -> attend(next, desired));
+        if (next.isEmpty()) {
+            return Async.done();
+        }
+        return store(next)
+                .thenCompose(stored -> batchStore.findPlan(header.id()))
+                .thenCompose(now -> now.filter(plan ->
+                                        drives(plan) && plan.batch().desired().equals(desired))
+                                .isPresent()
+                        ? attend(next, desired)
+                        : Async.done());
     }
 
     private List<BatchItem> next(boolean large, int window) {
@@ -110,12 +170,12 @@ final class BatchDriver {
         List<BatchItem> moving = in(Stage.MOVING);
         return Stream.concat(
                         moving.stream().limit(WATCHED_CLOSELY), moving.stream().filter(this::isLarge))
-                .map(item -> item.move().table().name())
+                .map(item -> item.table())
                 .collect(Collectors.toSet());
     }
 
     private boolean isQueued(BatchItem item) {
-        MoveStatus seen = lastSeen.get(item.move().table().name());
+        MoveStatus seen = lastSeen.get(item.table());
         return seen == null || seen.step() == Step.QUEUED;
     }
 
@@ -125,23 +185,18 @@ final class BatchDriver {
 
     /** A table that cannot be reached holds up no other, but a desired state is obeyed only once all have heard it. */
     private CompletableFuture<Void> attend(List<BatchItem> moving, DesiredState desired) {
-        Optional<DesiredState> newDesired = Optional.of(desired).filter(it -> it.isCancel() || !it.equals(obeyed));
         List<BatchItemExecutor.Seen> seen = new ArrayList<>();
         Set<String> detailed = watchedClosely();
         return Async.forEach(
                         moving,
                         limits.batchedCalls(),
                         item -> itemExecutor
-                                .attend(
-                                        item,
-                                        newDesired,
-                                        detailed.contains(item.move().table().name()))
+                                .attend(item, desired, detailed.contains(item.table()))
                                 .thenAccept(seen::add)
                                 .exceptionally(this::tolerate))
                 .thenCompose(attended -> {
-                    seen.forEach(it -> it.move()
-                            .ifPresent(move ->
-                                    lastSeen.put(it.item().move().table().name(), move)));
+                    seen.forEach(it ->
+                            it.move().ifPresent(move -> lastSeen.put(it.item().table(), move)));
                     obeyed = seen.size() == in(Stage.MOVING).size() ? desired : obeyed;
                     return store(seen.stream()
                             .map(BatchItemExecutor.Seen::item)
@@ -167,10 +222,7 @@ final class BatchDriver {
                                 .exceptionally(this::tolerate))
                 .thenCompose(looked -> store(move(purged, Stage.PURGED)))
                 .whenComplete((stored, failure) -> due.stream()
-                        .filter(item ->
-                                requireNonNull(items.get(item.move().table().name()))
-                                                .stage()
-                                        == Stage.PROMOTED)
+                        .filter(item -> requireNonNull(items.get(item.table())).stage() == Stage.PROMOTED)
                         .forEach(item -> lookAgain(item, item.move().retain().dividedBy(16))));
     }
 
@@ -179,28 +231,23 @@ final class BatchDriver {
                 item, ports.loop().nanos() + after.plus(limits.purgeLook()).toNanos()));
     }
 
-    /** The last report must reach every site, since no later one will make up for it. */
     private CompletableFuture<Void> report(MoveBatch batch) {
         Map<String, MoveStatus> watched = new HashMap<>(lastSeen);
         watched.keySet().retainAll(watchedClosely());
         Progress progress = batchProgress.of(items.values(), watched, batch.desired(), obeyed);
-        boolean finished = retained.isEmpty()
-                && progress.moves().waiting() + progress.moves().moving() == 0;
-        if (finished) {
-            return batchStore
-                    .reportLast(header, progress)
-                    .thenCompose(reported -> batchStore.settle(header.name()))
-                    .thenCompose(everywhere -> batchStore.finish(header));
+        if (progress.hasEnded() && retained.isEmpty()) {
+            return batchStore.reportLast(header, progress);
         }
-        return progress.equals(batch.progress()) ? Async.done() : batchStore.report(header, progress);
+        return progress.equals(batch.progress()) ? Async.done() : batchStore.report(header, turn, ++reports, progress);
     }
 
     private CompletableFuture<Void> store(List<BatchItem> changed) {
         return batchStore
                 .save(header, changed)
                 .thenRun(() -> changed.forEach(item -> {
-                    items.put(item.move().table().name(), item);
-                    lastSeen.remove(item.move().table().name());
+                    items.put(item.table(), item);
+                    lastSeen.remove(item.table());
+                    doubted.remove(item.table());
                     if (item.stage() == Stage.PROMOTED) {
                         lookAgain(item, item.move().retain());
                     }

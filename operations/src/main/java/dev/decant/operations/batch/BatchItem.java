@@ -35,6 +35,10 @@ record BatchItem(MovePlan.Move move, long bytes, Stage stage, String detail) {
         }
     }
 
+    String table() {
+        return move.table().name();
+    }
+
     BatchItem at(Stage next) {
         return new BatchItem(move, bytes, next, "");
     }

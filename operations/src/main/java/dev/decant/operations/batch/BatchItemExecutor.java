@@ -12,66 +12,111 @@ import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.support.Async;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** What a batch does about one of its items, by the same calls as an operator would. */
-record BatchItemExecutor(Settings settings, Catalog catalog, MoveCommands moves, Header header) {
-
+final class BatchItemExecutor {
     /** An item after a look, and its move while that is under way. */
     record Seen(BatchItem item, Optional<MoveStatus> move) {}
 
+    private final Settings settings;
+    private final Catalog catalog;
+    private final MoveCommands moves;
+    private final Header header;
+
+    /** By move, the wish that it has been told. To tell it again would change nothing, and costs a read. */
+    private final Map<String, DesiredState> told = new HashMap<>();
+
+    BatchItemExecutor(Settings settings, Catalog catalog, MoveCommands moves, Header header) {
+        this.settings = settings;
+        this.catalog = catalog;
+        this.moves = moves;
+        this.header = header;
+    }
+
     /**
-     * Orders the item's move unless it has been, and looks at it. The idempotency key makes one call do both.
-     *
-     * @param newDesired to pass on. An old one is not, so that an operator can still pause or resume one move by hand
+     * Orders the item's move unless it has been, and looks at it. The idempotency key makes one call do both. It orders
+     * even a move that it will cancel at once: the cancel then outranks an earlier driver's order that is still on its way.
      */
-    CompletableFuture<Seen> attend(BatchItem item, Optional<DesiredState> newDesired, boolean detailed) {
-        MovePlan.Move line = item.move();
-        MoveRequest request = new MoveRequest(
-                line.placement(),
-                line.shards(),
-                new Order.Terms(line.retain(), line.hold(), line.priority(), header.name()),
-                Optional.of("batch " + header.name() + " " + header.digest()));
-        return moves.start(line.table(), request, header.origin().by(), detailed)
-                .thenCompose(move -> judge(item, move, newDesired))
+    CompletableFuture<Seen> attend(BatchItem item, DesiredState desired, boolean detailed) {
+        return moves.start(item.move().table(), requestOf(item), header.origin().by(), detailed)
+                .thenCompose(move -> judge(item, move, desired))
                 .exceptionallyCompose(failure -> Async.cause(failure) instanceof RequestRefused refusal
                         ? refused(item, refusal)
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<Seen> judge(BatchItem item, MoveStatus move, Optional<DesiredState> newDesired) {
+    CompletableFuture<Boolean> isOrdered(BatchItem item) {
+        return moves.isStarted(item.move().table(), requestOf(item));
+    }
+
+    private MoveRequest requestOf(BatchItem item) {
+        MovePlan.Move line = item.move();
+        return new MoveRequest(
+                line.placement(),
+                line.shards(),
+                new Order.Terms(line.retain(), line.hold(), line.priority(), header.name()),
+                Optional.of("batch " + header.name() + " " + header.digest()));
+    }
+
+    private CompletableFuture<Seen> judge(BatchItem item, MoveStatus move, DesiredState desired) {
         if (move.step().isAtLeast(Step.PROMOTED)) {
             // A pause can cross the promotion. The batch lets go of the move here, and would never lift it.
             CompletableFuture<?> running = move.paused() ? moves.resume(move.table(), move.id()) : Async.done();
-            return running.thenCompose(resumed -> ended(item.at(BatchItem.Stage.PROMOTED)));
+            return running.thenCompose(resumed -> promotedOnceEverywhere(item, Optional.of(move)));
         }
         if (move.superseded()) {
             return ended(item.at(BatchItem.Stage.CANCELLED));
         }
-        if (newDesired.filter(DesiredState::isCancel).isPresent()) {
+        if (desired.isCancel()) {
             return moves.cancel(move.table(), move.id(), true, header.origin().by())
                     .thenCompose(back -> ended(item.at(BatchItem.Stage.CANCELLED)));
         }
-        CompletableFuture<MoveStatus> steered = newDesired
-                .filter(desired -> desired.isPause() != move.paused())
-                .map(desired -> desired.isPause()
-                        ? moves.pause(move.table(), move.id())
-                        : moves.resume(move.table(), move.id()))
-                .orElse(CompletableFuture.completedFuture(move));
-        return steered.thenApply(now -> new Seen(item, Optional.of(now)));
+        if (told.getOrDefault(move.id(), DesiredState.FIRST).equals(desired)) {
+            return CompletableFuture.completedFuture(new Seen(item, Optional.of(move)));
+        }
+        return moves.toggleTo(move.table(), move.id(), desired.toggles()).thenApply(now -> {
+            told.put(move.id(), desired);
+            return new Seen(item, Optional.of(now));
+        });
     }
 
-    private static CompletableFuture<Seen> refused(BatchItem item, RequestRefused refusal) {
-        return ended(
-                switch (refusal.code()) {
-                    case "same-shape" -> item.at(BatchItem.Stage.PROMOTED);
-                    // It went on while the batch was steering it, and the next look will tell how.
-                    case "move-superseded", "old-copy-expired" -> item;
-                    default -> item.refused(requireNonNull(refusal.getMessage()));
-                });
+    private CompletableFuture<Seen> refused(BatchItem item, RequestRefused refusal) {
+        return switch (refusal.code()) {
+            case "same-shape" -> promotedOnceEverywhere(item, Optional.empty());
+            // It went on while the batch was steering it, and the next look will tell how.
+            case "move-superseded", "old-copy-expired" -> ended(item);
+            default -> ended(item.refused(requireNonNull(refusal.getMessage())));
+        };
+    }
+
+    /** @param move absent if another order has put the table where the item wants it */
+    private CompletableFuture<Seen> promotedOnceEverywhere(BatchItem item, Optional<MoveStatus> move) {
+        return tableOf(item).thenApply(table -> {
+            boolean everywhere = table.map(it -> isInEverySite(
+                            it,
+                            move.map(own -> own.order().rank()).orElse(it.top().rank())))
+                    .orElse(true);
+            return everywhere ? new Seen(item.at(BatchItem.Stage.PROMOTED), Optional.empty()) : new Seen(item, move);
+        });
+    }
+
+    /** No site confirms an order once a later one has followed. That one's sweep tells as much: every server has looked again. */
+    private boolean isInEverySite(TableIncarnation table, OrderRank promoted) {
+        return table.orders().stream()
+                .filter(it -> !promoted.isAbove(it.rank()))
+                .anyMatch(it -> it.rank().isAbove(promoted)
+                        ? it.reached(Step.COPIED)
+                        : it.reached(Step.EXPIRED)
+                                || (it.reached(Step.PROMOTED)
+                                        && it.awaited(settings.sites()).isEmpty()));
     }
 
     private static CompletableFuture<Seen> ended(BatchItem item) {
@@ -80,12 +125,18 @@ record BatchItemExecutor(Settings settings, Catalog catalog, MoveCommands moves,
 
     /** Whether the table is down to one copy, be it through this move's purge or a rollback's. */
     CompletableFuture<Boolean> isPurged(BatchItem item) {
-        return catalog.load(item.move().table().name())
-                .thenApply(facts -> item.move()
-                        .table()
-                        .in(facts)
-                        .map(incarnation ->
-                                incarnation.storages(settings.sites()).size() == 1)
-                        .orElse(true));
+        return tableOf(item).thenApply(table -> {
+            // An earlier driver's pause may have landed after the batch let go of the move.
+            table.map(TableIncarnation::top)
+                    .filter(top -> top.order().terms().batch().equals(header.name()))
+                    .filter(top -> DesiredState.isPauseOfABatch(top.toggles()))
+                    .ifPresent(top -> Async.bestEffort(
+                            moves.resume(item.table(), top.order().moveId())));
+            return table.map(it -> it.storages(settings.sites()).size() == 1).orElse(true);
+        });
+    }
+
+    private CompletableFuture<Optional<TableIncarnation>> tableOf(BatchItem item) {
+        return catalog.load(item.table()).thenApply(item.move().table()::in);
     }
 }

@@ -3,37 +3,51 @@ package dev.decant.operations.batch;
 import dev.decant.mover.catalog.BatchingDelay;
 import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.config.Settings;
+import dev.decant.mover.schedule.BatchGate;
+import dev.decant.operations.batch.BatchStore.Plan;
+import dev.decant.operations.batch.BatchStore.Turn;
+import dev.decant.operations.batch.MoveBatch.Header;
 import dev.decant.operations.tables.MoveCommands;
 import dev.decant.operations.tables.TableCommandQueue;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Keeps a {@link BatchDriver} going for each unfinished batch of this site that falls to this mover. */
-public final class BatchScheduler {
+public final class BatchScheduler implements BatchGate {
     private final Ports ports;
     private final Settings settings;
+    private final String run;
     private final Predicate<String> owns;
     private final BatchStore batchStore;
     private final CatalogAccess catalogAccess;
     private final MoveCommands moves;
     private final Map<String, BatchDriver> drivers = new HashMap<>();
 
+    /** Every site's unfinished batches, by id, as last scanned. That finds those of a retired site, and of a lost list. */
+    private final Map<String, MoveBatch> scanned = new TreeMap<>();
+
     /** @param catalogAccess of their own, as a mover does not hear the notifications that it sends itself */
     public BatchScheduler(
             Ports ports,
             Settings settings,
+            String run,
             CatalogAccess catalogAccess,
             BatchingDelay batchingDelay,
             Predicate<String> owns) {
         this.ports = ports;
         this.settings = settings;
+        this.run = run;
         this.owns = owns;
         this.batchStore = new BatchStore(ports, settings);
         this.catalogAccess = catalogAccess;
@@ -44,46 +58,125 @@ public final class BatchScheduler {
                 new TableCommandQueue(ports.loop(), settings, catalogAccess, batchingDelay, facts -> {}));
     }
 
-    public PeriodicTask routine() {
-        return new PeriodicTask(
-                ports,
-                settings.limits()::batchRound,
-                () -> batchStore.unfinished().thenCompose(this::round));
+    public List<PeriodicTask> routines() {
+        return List.of(
+                new PeriodicTask(
+                        ports,
+                        settings.limits()::batchRound,
+                        () -> batchStore.unfinished().thenCompose(this::round)),
+                new PeriodicTask(ports, settings.limits()::openOrdersPoll, this::scan));
     }
 
-    private CompletableFuture<?> round(List<String> unfinished) {
-        List<String> own =
-                unfinished.stream().filter(id -> owns.test("batch " + id)).toList();
+    @Override
+    public CompletableFuture<Boolean> admits(String table, Order order) {
+        if (order.terms().batch().isEmpty()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return batchStore.find(order.terms().batch()).thenCompose(plans -> {
+            boolean isOver = plans.stream()
+                    .reduce(MoveBatch::plus)
+                    .filter(batch -> batch.desired().isCancel() || batch.hasEnded())
+                    .isPresent();
+            return isOver
+                    ? cancel(table, order).thenApply(cancelled -> false)
+                    : CompletableFuture.completedFuture(true);
+        });
+    }
+
+    @Override
+    public boolean isCancelling(Order order) {
+        return scanned.values().stream()
+                .anyMatch(it -> it.state() == MoveBatch.State.CANCELLING
+                        && it.header().name().equals(order.terms().batch()));
+    }
+
+    private CompletableFuture<?> cancel(String table, Order order) {
+        return moves.cancel(table, order.moveId(), true, order.origin().by())
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Async.cause(failure) instanceof RequestRefused refusal
+                                ? new Unavailable("its cancel, as its batch is over: " + refusal.getMessage())
+                                : failure));
+    }
+
+    private CompletableFuture<Void> scan() {
+        return batchStore.allPlans().thenAccept(plans -> {
+            scanned.clear();
+            plans.stream()
+                    .filter(it -> !it.finished())
+                    .forEach(it -> scanned.put(it.batch().header().id(), it.batch()));
+        });
+    }
+
+    private CompletableFuture<?> round(List<String> listed) {
+        List<String> own = Stream.concat(
+                        listed.stream(),
+                        scanned.values().stream()
+                                .filter(this::isHome)
+                                .map(it -> it.header().id()))
+                .distinct()
+                .filter(id -> owns.test("batch " + id))
+                .toList();
         drivers.keySet().retainAll(own);
-        return Async.map(own, id -> batchStore.findPlan(id).thenCompose(found -> round(id, found)));
+        return Async.map(
+                own,
+                id -> batchStore
+                        .findPlan(id)
+                        .thenCompose(found -> found.map(this::round).orElse(Async.done())));
     }
 
-    private CompletableFuture<Void> round(String id, Optional<MoveBatch> found) {
-        if (found.isEmpty()) {
+    private CompletableFuture<Void> round(Plan plan) {
+        MoveBatch batch = plan.batch();
+        if (plan.finished()) {
+            scanned.remove(batch.header().id());
+            return batchStore.reportLast(batch.header(), batch.progress());
+        }
+        if (!isHome(batch)) {
+            // The same plan was applied in two sites at once, and the other's header won. Ours may yet land and win.
             return Async.done();
         }
-        MoveBatch batch = found.get();
-        if (!batch.header().origin().site().equals(settings.site())) {
-            // The same plan was applied in two sites at once, and the other's header won. Ours may yet land and win,
-            // and then the
-            // other site gives up, so the batch stays on our list until it has ended.
-            return batch.hasEnded() ? batchStore.finish(batch.header()) : Async.done();
-        }
-        BatchDriver driver = drivers.get(id);
-        if (driver != null && driver.drives(batch.header())) {
+        BatchDriver driver = drivers.get(batch.header().id());
+        return driver != null && driver.drives(plan) ? driver.round(batch) : takeUp(plan);
+    }
+
+    /** The turn comes first: the driver before may store more items until then, and order their moves. */
+    private CompletableFuture<Void> takeUp(Plan plan) {
+        MoveBatch batch = plan.batch();
+        return batchStore
+                .takeTurn(plan, run)
+                .thenCompose(turn -> batchStore
+                        .items(batch.header())
+                        .thenCompose(items -> fit(batch, items)
+                                ? CompletableFuture.completedFuture(items)
+                                : batchStore.itemsOfAnySite(batch.header()))
+                        .thenCompose(items -> fit(batch, items)
+                                ? drive(batch.header(), turn, items)
+                                : batchStore.reportLast(
+                                        batch.header(), batch.progress().abandoned())));
+    }
+
+    /** Looks again, as operators may have steered the batch while its items were read. */
+    private CompletableFuture<Void> drive(Header header, Turn turn, List<BatchItem> items) {
+        return batchStore.findPlan(header.id()).thenCompose(now -> {
+            if (now.isEmpty() || !now.get().isIn(turn) || !fit(now.get().batch(), items)) {
+                return Async.done();
+            }
+            MoveBatch batch = now.get().batch();
+            BatchItemExecutor executor =
+                    new BatchItemExecutor(settings, catalogAccess.catalog(), moves, batch.header());
+            BatchDriver driver = new BatchDriver(ports, settings, batchStore, executor, batch, turn, items);
+            drivers.put(header.id(), driver);
             return driver.round(batch);
-        }
-        return batchStore.items(batch.header()).thenCompose(items -> {
-            drivers.put(
-                    id,
-                    new BatchDriver(
-                            ports,
-                            settings,
-                            batchStore,
-                            new BatchItemExecutor(settings, catalogAccess.catalog(), moves, batch.header()),
-                            batch,
-                            items));
-            return drivers.get(id).round(batch);
         });
+    }
+
+    /** False if items have been lost, or the stages of a batch that has ended. */
+    private static boolean fit(MoveBatch batch, List<BatchItem> items) {
+        return items.size() >= batch.header().moves()
+                && !(batch.hasEnded()
+                        && items.stream().anyMatch(it -> it.stage().compareTo(BatchItem.Stage.MOVING) <= 0));
+    }
+
+    private boolean isHome(MoveBatch batch) {
+        return batch.header().home(settings.sites()).equals(settings.site());
     }
 }

@@ -1,5 +1,6 @@
 package dev.decant.operations.batch;
 
+import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
 import dev.decant.operations.batch.MoveBatch.DesiredState;
 import dev.decant.operations.batch.MoveBatch.Header;
@@ -12,105 +13,159 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.RecordCodec;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Batches in the metadata store. All sites see one desired state for each name, and a header and a report for each plan; the home site
- * has the items and a to-do list. A plan's lines are keyed by its digest too, so one that races for its name replaces none.
+ * Batches in the metadata store. All sites have one desired state for each name, and for each plan a header, a report, a turn and
+ * the items. A plan's lines are keyed by its digest too, so one that races for its name replaces none.
  */
 final class BatchStore {
-    private static final MetadataPartition BATCHES = MetadataPartition.everywhere("batches");
+    /** Who drives a plan. Each driver takes a new turn before it reads the items, and that ends the one before. */
+    record Turn(long number, String mover) {
+        byte[] toBytes() {
+            return RecordCodec.out().text(mover).seal();
+        }
+    }
+
+    /** @param finished whether its last report is in, so that it needs no driver any more */
+    record Plan(MoveBatch batch, Optional<Turn> turn, boolean finished) {
+        boolean isIn(Turn other) {
+            return turn.equals(Optional.of(other));
+        }
+    }
+
+    private static final MetadataPartition BATCHES = CatalogIndexes.BATCHES;
     private static final MetadataPartition UNFINISHED = MetadataPartition.ofSite("unfinished-batches");
     private static final String HEADER = " header";
     private static final String PROGRESS = " progress";
     private static final String DESIRED = " wish";
-    private static final int LINES_PER_READ = 4;
+    private static final String TURN = " turn";
+    private static final int LINES_PER_READ = 8;
+    private static final int PAGES_SETTLED_AT_ONCE = 8;
+    private static final long REPORTS_PER_TURN = 1L << 24;
+    private static final long ENDED_REPORTS = 1L << 47;
     private static final long LAST_REPORT = 1L << 48;
     private static final byte[] NOTHING = {};
 
     private final Ports ports;
-    private final Settings settings;
     private final MetadataStore metadata;
     private final int pageLines;
 
     BatchStore(Ports ports, Settings settings) {
-        this.settings = settings;
         this.ports = ports;
         this.metadata = ports.metadata();
         this.pageLines = settings.limits().partitionPageLines();
     }
 
-    /** The header comes last: until it is there, there is no batch, and applying the plan again starts over. */
+    /**
+     * The header comes last: until it is there, there is no batch, and applying the plan again starts over. So whichever
+     * site has the header has the items too.
+     */
     CompletableFuture<Void> open(Header header, List<BatchItem> items) {
         return save(header, items)
-                .thenCompose(saved -> metadata.write(UNFINISHED, List.of(new MetadataRow(header.id(), 1, NOTHING))))
-                .thenCompose(listed -> write(header.id() + HEADER, 1, header.toBytes()));
+                .thenCompose(saved -> Async.forEach(
+                        pages(items.stream().map(BatchItem::toRow).toList()),
+                        PAGES_SETTLED_AT_ONCE,
+                        page -> metadata.settle(itemsOf(header), page.get(0).key(), page.size())))
+                .thenCompose(settled -> metadata.write(UNFINISHED, List.of(new MetadataRow(header.id(), 1, NOTHING))))
+                .thenCompose(listed -> write(header.id() + HEADER, 1, header.toBytes()))
+                .thenCompose(opened -> Async.bestEffort(settle(header.name())));
     }
 
     /** One for each plan that was applied under the name. */
     CompletableFuture<List<MoveBatch>> find(String name) {
-        return named(name, (from, limit) -> metadata.read(BATCHES, from, limit));
+        return named(name, (from, limit) -> metadata.read(BATCHES, from, limit)).thenApply(BatchStore::batches);
     }
 
     /** Afterwards every site knows what any knew of it. */
     CompletableFuture<List<MoveBatch>> settle(String name) {
-        return named(name, (from, limit) -> metadata.settle(BATCHES, from, limit));
+        return named(name, (from, limit) -> metadata.settle(BATCHES, from, limit))
+                .thenApply(BatchStore::batches);
     }
 
     /** By a {@link Header#id}. */
-    CompletableFuture<Optional<MoveBatch>> findPlan(String id) {
-        return find(id.substring(0, id.indexOf(' ')))
-                .thenApply(plans ->
-                        plans.stream().filter(it -> it.header().id().equals(id)).findFirst());
+    CompletableFuture<Optional<Plan>> findPlan(String id) {
+        return named(id.substring(0, id.indexOf(' ')), (from, limit) -> metadata.read(BATCHES, from, limit))
+                .thenApply(plans -> plans.stream()
+                        .filter(it -> it.batch().header().id().equals(id))
+                        .findFirst());
     }
 
     CompletableFuture<List<MoveBatch>> all() {
-        return MetadataReads.all(ports, BATCHES, pageLines).thenApply(this::batches);
+        return allPlans().thenApply(BatchStore::batches);
+    }
+
+    CompletableFuture<List<Plan>> allPlans() {
+        return MetadataReads.all(ports, BATCHES, pageLines).thenApply(BatchStore::plans);
+    }
+
+    CompletableFuture<Turn> takeTurn(Plan plan, String mover) {
+        Turn turn = new Turn(plan.turn().map(Turn::number).orElse(0L) + 1, mover);
+        return write(plan.batch().header().id() + TURN, turn.number(), turn.toBytes())
+                .thenApply(written -> turn);
     }
 
     CompletableFuture<Void> setDesired(String name, DesiredState desired) {
         return write(name + DESIRED, desired.count(), NOTHING);
     }
 
-    /** Stamped above the one before, so that a driver with a slow clock is heard too. */
-    CompletableFuture<Void> report(Header header, Progress progress) {
-        return MetadataReads.line(ports, BATCHES, header.id() + PROGRESS).thenCompose(before -> {
-            long stamp = Math.min(before.map(MetadataRow::stamp).orElse(0L) + 1, LAST_REPORT - 1);
-            return write(header.id() + PROGRESS, stamp, progress.toBytes());
-        });
+    /** Stamped so that no earlier driver's report replaces it, however late, and so that a batch that has ended stays so. */
+    CompletableFuture<Void> report(Header header, Turn turn, long count, Progress progress) {
+        long stamp = Math.min(turn.number() * REPORTS_PER_TURN + count, ENDED_REPORTS - 1);
+        return write(header.id() + PROGRESS, stamp + (progress.hasEnded() ? ENDED_REPORTS : 0), progress.toBytes());
     }
 
-    /** Above every other, since a report that failed may land later, and nobody would then correct it. */
+    /** Above every other, since a report that failed may land later. It must reach every site, as none will follow. */
     CompletableFuture<Void> reportLast(Header header, Progress progress) {
-        return write(header.id() + PROGRESS, LAST_REPORT, progress.toBytes());
+        return write(header.id() + PROGRESS, LAST_REPORT, progress.toBytes())
+                .thenCompose(reported -> settle(header.name()))
+                .thenCompose(everywhere -> unlist(header));
     }
 
+    /** Brings along what a mover of an earlier version has stored in this site alone. */
     CompletableFuture<List<BatchItem>> items(Header header) {
-        return MetadataReads.all(ports, partitionOf(header), pageLines)
-                .thenApply(lines -> lines.stream().map(BatchItem::of).toList());
+        return MetadataReads.all(ports, itemsOf(header), pageLines)
+                .thenCompose(shared -> MetadataReads.all(ports, ownItemsOf(header), pageLines)
+                        .thenCompose(own -> {
+                            Map<String, MetadataRow> rows = new TreeMap<>();
+                            shared.forEach(row -> rows.put(row.key(), row));
+                            List<MetadataRow> ahead = own.stream()
+                                    .filter(row -> !rows.containsKey(row.key())
+                                            || rows.get(row.key()).stamp() < row.stamp())
+                                    .toList();
+                            ahead.forEach(row -> rows.put(row.key(), row));
+                            return writeAll(itemsOf(header), ahead)
+                                    .thenApply(written -> rows.values().stream()
+                                            .map(BatchItem::of)
+                                            .toList());
+                        }));
+    }
+
+    CompletableFuture<List<BatchItem>> itemsOfAnySite(Header header) {
+        return MetadataReads.all((from, limit) -> metadata.settle(itemsOf(header), from, limit), pageLines)
+                .thenCompose(settled -> items(header));
     }
 
     CompletableFuture<Void> save(Header header, List<BatchItem> items) {
-        List<List<MetadataRow>> pages = IntStream.iterate(0, from -> from < items.size(), from -> from + pageLines)
-                .mapToObj(from -> items.subList(from, Math.min(from + pageLines, items.size())).stream()
-                        .map(BatchItem::toRow)
-                        .toList())
-                .toList();
-        return Async.forEach(pages, 1, page -> metadata.write(partitionOf(header), page));
+        List<MetadataRow> rows = items.stream().map(BatchItem::toRow).toList();
+        return CompletableFuture.allOf(writeAll(itemsOf(header), rows), writeAll(ownItemsOf(header), rows));
     }
 
-    /** The ids of this site's plans that still need a driver, and of some whose opening failed half-way. */
+    /** The ids of this site's plans that still need a driver, unless it has lost the list, and of some whose opening failed half-way. */
     CompletableFuture<List<String>> unfinished() {
         return MetadataReads.all(ports, UNFINISHED, pageLines)
                 .thenApply(lines -> lines.stream().map(MetadataRow::key).toList());
     }
 
-    CompletableFuture<Void> finish(Header header) {
+    private CompletableFuture<Void> unlist(Header header) {
         return metadata.erase(UNFINISHED, header.id(), header.id(), 1);
     }
 
@@ -118,7 +173,19 @@ final class BatchStore {
         return metadata.write(BATCHES, List.of(new MetadataRow(key, stamp, value)));
     }
 
-    private CompletableFuture<List<MoveBatch>> named(String name, MetadataReads.Pages pages) {
+    private CompletableFuture<Void> writeAll(MetadataPartition partition, List<MetadataRow> rows) {
+        return Async.forEach(pages(rows), 1, page -> metadata.write(partition, page));
+    }
+
+    private List<List<MetadataRow>> pages(List<MetadataRow> rows) {
+        List<MetadataRow> sorted =
+                rows.stream().sorted(Comparator.comparing(MetadataRow::key)).toList();
+        return IntStream.iterate(0, from -> from < sorted.size(), from -> from + pageLines)
+                .mapToObj(from -> sorted.subList(from, Math.min(from + pageLines, sorted.size())))
+                .toList();
+    }
+
+    private CompletableFuture<List<Plan>> named(String name, MetadataReads.Pages pages) {
         List<MetadataRow> lines = new ArrayList<>();
         return MetadataReads.walk(pages, name + " ", LINES_PER_READ, page -> {
                     List<MetadataRow> own = page.stream()
@@ -127,29 +194,45 @@ final class BatchStore {
                     lines.addAll(own);
                     return CompletableFuture.completedFuture(own.size() == page.size());
                 })
-                .thenApply(ended -> batches(lines));
+                .thenApply(ended -> plans(lines));
     }
 
-    private List<MoveBatch> batches(List<MetadataRow> lines) {
+    private static List<MoveBatch> batches(List<Plan> plans) {
+        return plans.stream().map(Plan::batch).toList();
+    }
+
+    private static List<Plan> plans(List<MetadataRow> lines) {
         Map<String, MetadataRow> byKey = new HashMap<>();
         lines.forEach(line -> byKey.put(line.key(), line));
         return lines.stream()
                 .filter(line -> line.key().endsWith(HEADER))
                 .map(line -> RecordCodec.read(
                         line.value(), in -> Header.read(line.key().split(" ", -1)[0], in)))
-                .map(header -> new MoveBatch(
-                        header,
-                        Optional.ofNullable(byKey.get(header.name() + DESIRED))
-                                .map(line -> new DesiredState(line.stamp()))
-                                .orElse(DesiredState.FIRST),
-                        Optional.ofNullable(byKey.get(header.id() + PROGRESS))
-                                .map(line -> RecordCodec.read(line.value(), Progress::read))
-                                .orElse(Progress.before(header))))
-                .map(batch -> batch.among(settings.sites()))
+                .map(header -> plan(header, key -> Optional.ofNullable(byKey.get(key))))
                 .toList();
     }
 
-    private static MetadataPartition partitionOf(Header header) {
+    private static Plan plan(Header header, Function<String, Optional<MetadataRow>> lines) {
+        Optional<MetadataRow> report = lines.apply(header.id() + PROGRESS);
+        return new Plan(
+                new MoveBatch(
+                        header,
+                        lines.apply(header.name() + DESIRED)
+                                .map(line -> new DesiredState(line.stamp()))
+                                .orElse(DesiredState.FIRST),
+                        report.map(line -> RecordCodec.read(line.value(), Progress::read))
+                                .orElse(Progress.before(header))),
+                lines.apply(header.id() + TURN)
+                        .map(line -> new Turn(line.stamp(), RecordCodec.read(line.value(), RecordCodec.In::text))),
+                report.filter(line -> line.stamp() == LAST_REPORT).isPresent());
+    }
+
+    private static MetadataPartition itemsOf(Header header) {
+        return MetadataPartition.everywhere("batch-items/" + header.name() + "/" + header.digest());
+    }
+
+    /** The copy that movers of earlier versions read and write, for as long as an upgrade lasts. */
+    private static MetadataPartition ownItemsOf(Header header) {
         return MetadataPartition.ofSite("batch/" + header.name() + "/" + header.digest());
     }
 }

@@ -11,10 +11,15 @@ import java.util.stream.Stream;
 /** One batch as a site sees it: what was applied, what operators want of it now, and how far it has come. */
 public record MoveBatch(Header header, DesiredState desired, Progress progress) {
 
-    /** @param origin its site is the home, whose movers drive the batch */
+    /** @param origin where the plan was applied */
     public record Header(String name, String digest, Order.Origin origin, int moves, long bytes) {
         String id() {
             return name + " " + digest;
+        }
+
+        /** The site whose movers drive the batch. That of a retired site goes where its moves do. */
+        String home(List<String> sites) {
+            return sites.contains(origin.site()) ? origin.site() : sites.get(0);
         }
 
         byte[] toBytes() {
@@ -43,8 +48,20 @@ public record MoveBatch(Header header, DesiredState desired, Progress progress) 
         static final DesiredState FIRST = new DesiredState(0);
         static final DesiredState CANCEL = new DesiredState(Integer.MAX_VALUE - 1);
 
+        /** Leaves room between two wishes for an operator to pause and resume one move by hand. */
+        private static final int TOGGLES_APART = 4096;
+
         boolean isPause() {
             return count % 2 == 1;
+        }
+
+        /** As a move counts its own pauses and resumes. A later wish outranks an earlier, whichever is written last. */
+        int toggles() {
+            return Math.toIntExact(count * TOGGLES_APART + count % 2);
+        }
+
+        static boolean isPauseOfABatch(int toggles) {
+            return toggles % (2 * TOGGLES_APART) == TOGGLES_APART + 1;
         }
 
         boolean isCancel() {
@@ -84,6 +101,24 @@ public record MoveBatch(Header header, DesiredState desired, Progress progress) 
             Counts all = new Counts(header.moves(), header.moves(), 0, 0, 0, 0, 0);
             String mover = "a mover in " + header.origin().site() + " to take it up";
             return new Progress(DesiredState.FIRST, all, 0, Optional.empty(), Optional.of(mover), List.of());
+        }
+
+        boolean hasEnded() {
+            return moves.waiting() + moves.moving() == 0;
+        }
+
+        /** The last word on a batch whose lines no site has any more. */
+        Progress abandoned() {
+            int lost = moves.waiting() + moves.moving();
+            Counts left = new Counts(
+                    moves.total(), 0, 0, moves.promoted(), moves.purged(), moves.cancelled(), moves.refused() + lost);
+            MovePlan.Problem why = new MovePlan.Problem(
+                    0,
+                    lost
+                            + " lines were lost with their site's catalog: list the batch's moves, and apply the plan under a new name");
+            return hasEnded()
+                    ? this
+                    : new Progress(obeyed, left, bytes, Optional.empty(), Optional.empty(), List.of(why));
         }
 
         Progress plus(Progress other) {
@@ -156,34 +191,8 @@ public record MoveBatch(Header header, DesiredState desired, Progress progress) 
         return new MoveBatch(both, desired, progress.plus(rival.progress));
     }
 
-    /** Nobody drives it once its home is retired. The moves that it had started go on by themselves. */
-    MoveBatch among(List<String> sites) {
-        if (hasEnded() || sites.contains(header.origin().site())) {
-            return this;
-        }
-        Counts was = progress.moves();
-        Counts left = new Counts(
-                was.total(),
-                0,
-                0,
-                was.promoted(),
-                was.purged(),
-                was.cancelled() + was.waiting() + was.moving(),
-                was.refused());
-        return new MoveBatch(
-                header,
-                DesiredState.CANCEL,
-                new Progress(
-                        DesiredState.CANCEL,
-                        left,
-                        progress.bytes(),
-                        Optional.empty(),
-                        Optional.empty(),
-                        progress.problems()));
-    }
-
     public boolean hasEnded() {
-        return progress.moves().waiting() + progress.moves().moving() == 0;
+        return progress.hasEnded();
     }
 
     public State state() {

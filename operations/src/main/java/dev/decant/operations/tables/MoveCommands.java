@@ -51,18 +51,36 @@ public final class MoveCommands {
 
     /** @param detailed whether a repeat's answer is worth two more reads, for the movers' notes and checkpoints */
     public CompletableFuture<MoveStatus> start(TableRef table, MoveRequest request, String by, boolean detailed) {
+        // Before the look, so that after a pause this order loses to those that were given meanwhile, and that it has
+        // not seen.
+        String id = OrderRank.newId(ports.loop());
         return commandQueue.change(table.name(), facts -> {
             TableIncarnation incarnation = table.in(facts).orElseThrow(table::notFound);
-            String key = TableCommandQueue.digest(String.valueOf(incarnation.number()), request.idempotencyKey());
+            String key = keyOf(incarnation, request);
             return commandQueue
                     .findRepeated(facts, key, request::gave)
                     .thenCompose(same -> same.isPresent()
                             ? describe(facts, same.get(), detailed)
                             : place(
                                     facts,
-                                    newMove(table.name(), incarnation, request, commandQueue.origin(by, key)),
+                                    newMove(table.name(), incarnation, request, id, commandQueue.origin(by, key)),
                                     Step.QUEUED));
         });
+    }
+
+    /** Whether a request with this one's idempotency key has ordered a move. */
+    public CompletableFuture<Boolean> isStarted(TableRef table, MoveRequest request) {
+        return commandQueue
+                .look(table.name())
+                .thenCompose(facts -> table.in(facts)
+                        .map(incarnation -> commandQueue
+                                .findRepeated(facts, keyOf(incarnation, request), any -> true)
+                                .thenApply(Optional::isPresent))
+                        .orElse(CompletableFuture.completedFuture(false)));
+    }
+
+    private static String keyOf(TableIncarnation incarnation, MoveRequest request) {
+        return TableCommandQueue.digest(String.valueOf(incarnation.number()), request.idempotencyKey());
     }
 
     /** A move that is unknown here may have been ordered in another site a moment ago, so they are asked too. */
@@ -150,6 +168,14 @@ public final class MoveCommands {
         return steer(table, id, move -> toggle(move).filter(it -> move.isPaused()));
     }
 
+    /** Pauses or resumes, as the count is odd or even, unless the move has been toggled so often already. */
+    public CompletableFuture<MoveStatus> toggleTo(String table, String id, int count) {
+        return steer(
+                table,
+                id,
+                move -> Optional.<Fact>of(new Fact.Toggled(move.rank(), count)).filter(it -> move.toggles() < count));
+    }
+
     /** The latest first: those in that state and batch, of tables with that prefix, from an earlier page's {@code next} or "". */
     public CompletableFuture<ResultPage<MoveStatus>> list(
             Optional<String> state, Optional<String> batch, String prefix, String from, int limit) {
@@ -170,7 +196,8 @@ public final class MoveCommands {
         });
     }
 
-    private Order newMove(String table, TableIncarnation incarnation, MoveRequest request, Order.Origin origin) {
+    private Order newMove(
+            String table, TableIncarnation incarnation, MoveRequest request, String id, Order.Origin origin) {
         Storage primary = primaryOf(table, incarnation);
         String placement = commandQueue.resolve(request.placement().orElse(primary.placement()));
         int shards = request.shards().orElse(primary.shards());
@@ -192,7 +219,8 @@ public final class MoveCommands {
                     "table %s has %d copies that are not purged yet; wait, or expire some of its earlier moves"
                             .formatted(table, copies));
         }
-        OrderRank rank = incarnation.top().rank().next(ports.loop());
+        OrderRank rank =
+                OrderRank.of(incarnation.number(), incarnation.top().rank().number() + 1, id);
         Optional<Storage> target = Optional.of(rank.newStorage(placement, shards));
         return new Order(
                 rank,

@@ -6,7 +6,9 @@ import dev.decant.operations.plan.MovePlan;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
+import dev.decant.sim.check.BatchChecker;
 import dev.decant.sim.machine.SeededRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ final class BatchOperators {
     private final SeededRandom random;
     private final List<String> tables;
     private final List<Accepted> accepted = new ArrayList<>();
+    private final BatchChecker checker;
     private @Nullable MovePlan latest;
     private int plans;
 
@@ -35,6 +38,7 @@ final class BatchOperators {
         this.placements = placements;
         this.tables = tables;
         random = deployment.world().random();
+        checker = new BatchChecker(deployment.world());
     }
 
     void act() {
@@ -42,8 +46,10 @@ final class BatchOperators {
             String name = "b" + plans++;
             operators.withRivals(() -> {
                 latest = draft(name);
+                checker.drafted(latest);
                 apply(latest);
             });
+            watch(name);
             return;
         }
         String name = latest.name();
@@ -52,6 +58,23 @@ final class BatchOperators {
             case 1 -> order("pause " + name, batches -> batches.pause(name));
             case 2 -> order("cancel " + name, batches -> batches.cancel(name));
             default -> order("resume " + name, batches -> batches.resume(name));
+        }
+    }
+
+    /** Looks a few times, ever less often, as most batches end soon. */
+    private void watch(String name) {
+        for (int seconds = 2; seconds < 100; seconds += 1 + seconds / 3) {
+            deployment
+                    .world()
+                    .timeline()
+                    .after(
+                            Duration.ofSeconds(seconds).toNanos(),
+                            () -> operators.order(
+                                    "watch " + name,
+                                    role -> role.batches()
+                                            .status(name)
+                                            .thenAccept(batch -> checker.shown(
+                                                    role.sites().facts().site(), batch))));
         }
     }
 

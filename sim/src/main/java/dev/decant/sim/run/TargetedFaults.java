@@ -44,6 +44,7 @@ final class TargetedFaults implements FaultInjector {
     private final double rowPauses;
     private final double rowFailures;
     private final double lateWrites;
+    private final double batchPauses;
 
     TargetedFaults(Deployment deployment, Operators operators, Nemesis nemesis, Traffic traffic) {
         this.operators = operators;
@@ -75,6 +76,7 @@ final class TargetedFaults implements FaultInjector {
         rowPauses = random.oneOf(0.0, 0.0, 0.003, 0.02);
         rowFailures = haunted ? 0.3 : random.oneOf(0.0, 0.0, 0.15);
         lateWrites = random.oneOf(0.0, 0.0, 0.0, 0.03);
+        batchPauses = random.oneOf(0.0, 0.03, 0.15);
         deployment.listen((machine, event, subject, detail) -> {
             if (event == Event.STEP_REACHED && detail.equals(step.toString())) {
                 spring(subject.substring(0, subject.indexOf(' ')));
@@ -84,6 +86,11 @@ final class TargetedFaults implements FaultInjector {
 
     @Override
     public Optional<CallOutcome> outcomeOf(Call call) {
+        if (batchPauses > 0 && drivesABatch(call) && random.chance(batchPauses)) {
+            // Mostly long enough for another mover to take the batch over, and to end it.
+            call.caller().pause(random.between(Duration.ofSeconds(2), LATEST_WRITE));
+            return Optional.of(random.oneOf(CallOutcome.HELD, CallOutcome.SMOOTH));
+        }
         boolean isAboutATable = call.target() instanceof Storage
                 || !InvariantChecker.tableOf(call).isEmpty();
         if (isAboutATable && random.chance(slowCalls)) {
@@ -117,6 +124,16 @@ final class TargetedFaults implements FaultInjector {
         return isNewOrder && random.chance(ghostOrders)
                 ? Optional.of(random.oneOf(CallOutcome.GHOST, CallOutcome.SCATTERED))
                 : Optional.empty();
+    }
+
+    /** A call for a batch's items, or the write of its turn, its report or one of its orders. */
+    private static boolean drivesABatch(Call call) {
+        if (call.target() instanceof String partition && partition.startsWith("batch")) {
+            return call.verb() == Call.Verb.WRITE || partition.contains("/");
+        }
+        return InvariantChecker.stepsIn(call).stream()
+                .anyMatch(fact -> fact.step() == Step.QUEUED
+                        && !fact.order().terms().batch().isEmpty());
     }
 
     /** A cancel or a replacement is held between its decision and its write, while ghosts surface and others act. */

@@ -15,16 +15,22 @@ import dev.decant.operations.plan.MoveAdvisor;
 import dev.decant.operations.plan.MovePlan;
 import dev.decant.operations.plan.PlanProposal;
 import dev.decant.operations.role.ServerRole;
+import dev.decant.operations.tables.MoveRequest;
+import dev.decant.operations.tables.MoveStatus;
 import dev.decant.operations.tables.TableStatus;
+import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
+import dev.decant.sim.check.InvariantChecker;
+import dev.decant.sim.machine.Machine;
 import dev.decant.sim.store.Call;
 import dev.decant.sim.store.CallOutcome;
 import dev.decant.sim.store.FaultRates;
@@ -39,10 +45,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plans and batches on the production roles, in two simulated sites. */
@@ -335,6 +343,262 @@ class BatchTest {
         assertThatThrownBy(() -> ask(WEST, server -> server.tables().create("new", "hot", 1, Optional.empty(), "test")))
                 .isInstanceOf(CompletionException.class)
                 .hasMessageContaining("placement must be one of: cold");
+    }
+
+    @ParameterizedTest
+    @MethodSource("calls")
+    void aDriverThatWakesAfterACancelMovesNoTable(int call) {
+        start(call);
+        Machine driver = applyAndPauseDriverAt(call);
+        ask(WEST, server -> server.batches().cancel("b"));
+        await(() -> status(EAST).hasEnded());
+        world.runFor(Duration.ofSeconds(20));
+        Counts counts = status(EAST).progress().moves();
+        driver.wake();
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(status(EAST).progress().moves().promoted()).isEqualTo(counts.promoted());
+        assertThat(tablesOn("cold")).isEqualTo(counts.promoted());
+        assertThat(names())
+                .allSatisfy(name -> assertThat(table(name).storages()).hasSize(1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("calls")
+    void aDriverThatWakesAfterTheEndMovesNoTableTwice(int call) {
+        start(call);
+        Machine driver = applyAndPauseDriverAt(call);
+        awaitPurged(TABLES);
+        List<TableStatus> before = names().stream().map(this::table).toList();
+        driver.wake();
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(names().stream().map(name -> table(name).storages()))
+                .containsExactlyElementsOf(
+                        before.stream().map(TableStatus::storages).toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDriverThatWakesSteersTheMovesThatAnotherHasOrdered(boolean cancel) {
+        start(1);
+        Machine driver = applyAndFindDriver(held());
+        ask(EAST, server -> server.batches().pause("b"));
+        world.runFor(Duration.ofSeconds(5));
+        driver.pause(Duration.ofHours(1).toNanos());
+        ask(EAST, server -> server.batches().resume("b"));
+        promoteByHandUntil(3);
+        ask(EAST, server -> server.batches().pause("b"));
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(pausedMoves()).isEqualTo(3);
+        driver.wake();
+        world.runFor(Duration.ofSeconds(10));
+        ask(
+                EAST,
+                server ->
+                        cancel ? server.batches().cancel("b") : server.batches().resume("b"));
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(pausedMoves()).isZero();
+        assertThat(names().stream().filter(name -> table(name).storages().size() > 1))
+                .hasSize(cancel ? 0 : 3);
+    }
+
+    @Test
+    void aPauseThatLandsAfterTheResumeStopsNoMove() {
+        start(1);
+        Machine driver = applyAndFindDriver(held());
+        world.runFor(Duration.ofSeconds(10));
+        pauseAt(
+                driver,
+                call -> call.verb() == Call.Verb.WRITE
+                        && !InvariantChecker.tableOf(call).isEmpty());
+        ask(EAST, server -> server.batches().pause("b"));
+        await(() -> !driver.isRunning());
+        ask(EAST, server -> server.batches().resume("b"));
+        world.runFor(Duration.ofSeconds(20));
+        driver.wake();
+        world.runFor(Duration.ofMillis(100));
+        driver.crash();
+        world.runFor(Duration.ofSeconds(20));
+
+        assertThat(pausedMoves()).isZero();
+    }
+
+    @Test
+    void anOrderThatSurfacesAfterItsLineWasRefusedMovesNothing() {
+        start(1);
+        world.store()
+                .setFaultInjector(call -> Optional.of(CallOutcome.GHOST)
+                        .filter(it -> !InvariantChecker.stepsIn(call).isEmpty()));
+        apply(EAST, "batch b\nt0 placement=cold retain=0s");
+        world.runFor(Duration.ofSeconds(3));
+        ask(EAST, server -> server.plans().placements().close("cold"));
+        await(() -> status(EAST).progress().moves().refused() == 1);
+        world.store().setFaultInjector(call -> Optional.empty());
+        world.store().ring(Store.CATALOG).repair();
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(table("t0").storages()).extracting(Storage::placement).containsExactly("hot");
+    }
+
+    @Test
+    void aPausedBatchOfARetiredSiteIsResumedInAnother() {
+        start(1);
+        apply(WEST, allToCold());
+        await(() -> status(WEST).progress().moves().promoted() > 0);
+        ask(WEST, server -> server.batches().pause("b"));
+        world.runFor(Duration.ofSeconds(5));
+        loseWest();
+        retireWest();
+        assertThat(status(EAST).state()).isEqualTo(State.PAUSED);
+
+        ask(EAST, server -> server.batches().resume("b"));
+        awaitPurged(TABLES);
+        assertThat(movesOrdered).containsExactlyInAnyOrderElementsOf(names());
+        assertThat(tablesOn("cold")).isEqualTo(TABLES);
+    }
+
+    @Test
+    void aCancelThatARetiredSiteNeverPassedOnStopsMovesWhoseStagesWereLost() {
+        start(1);
+        world.store()
+                .setFaultInjector(call -> Optional.of(CallOutcome.SKIMPED)
+                        .filter(it -> call.verb() == Call.Verb.WRITE
+                                && call.target().toString().startsWith("batch-items/")));
+        apply(WEST, allToCold());
+        await(() -> steps.contains("created"));
+        loseWest();
+        ask(EAST, server -> server.batches().cancel("b"));
+        world.runFor(Duration.ofSeconds(15));
+        retireWest();
+        await(() -> status(EAST).state() == State.CANCELLED);
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(status(EAST).progress().moves().cancelled()).isEqualTo(TABLES);
+        assertThat(names())
+                .allSatisfy(name -> assertThat(table(name).storages())
+                        .extracting(Storage::placement)
+                        .containsExactly("hot"));
+    }
+
+    @Test
+    void outlivesWhatItsSiteKeepsForItself() {
+        start(1);
+        apply(EAST, allToCold());
+        await(() -> status(EAST).progress().moves().promoted() > 0);
+        deployment.movers().forEach(mover -> mover.machine().crash());
+        world.store().loseSitePartitions(EAST);
+        deployment.movers().forEach(SimulatedProcess::restart);
+        awaitPurged(TABLES);
+
+        assertThat(tablesOn("cold")).isEqualTo(TABLES);
+    }
+
+    @Test
+    void aPauseInALongCutReachesTheOtherSites() {
+        start(1);
+        apply(EAST, held());
+        world.runFor(Duration.ofSeconds(10));
+        world.store().replication().cutOff(WEST, true, true);
+        ask(EAST, server -> server.batches().pause("b"));
+        world.runFor(Duration.ofMinutes(1));
+        world.store().replication().loseHints();
+        world.store().heal();
+        world.runFor(Duration.ofSeconds(30));
+
+        assertThat(status(WEST).state()).isEqualTo(State.PAUSED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void isNotDoneWhileASiteUsesTheOldCopy(boolean movedAgain) {
+        start(1);
+        apply(EAST, "batch b\nt0 placement=cold hold=true");
+        await(() -> steps.contains("consistent"));
+        world.store().replication().cutOff(WEST, true, true);
+        String id = table("t0").move().orElseThrow().id();
+        ask(EAST, server -> server.moves().promote("t0", id));
+        await(() -> isOn("t0", "cold"));
+        if (movedAgain) {
+            MoveRequest again = new MoveRequest(
+                    Optional.empty(), Optional.of(2), Order.Terms.retaining(Duration.ZERO), Optional.empty());
+            ask(EAST, server -> server.moves().start(TableRef.named("t0"), again, "test"));
+        }
+        world.runFor(Duration.ofMinutes(1));
+        assertThat(status(EAST).state()).isEqualTo(State.RUNNING);
+
+        world.store().heal();
+        await(() -> status(EAST).state() == State.DONE);
+        assertThat(status(EAST).progress().moves().promoted()).isEqualTo(1);
+    }
+
+    /** Which of its calls about the batch and its tables a driver is paused at. They span its first few rounds. */
+    private static IntStream calls() {
+        return IntStream.iterate(1, call -> call < 80, call -> call + 1 + call / 8);
+    }
+
+    private Machine applyAndPauseDriverAt(int call) {
+        Machine driver = applyAndFindDriver(allToCold());
+        int[] made = {0};
+        pauseAt(driver, it -> it.target().toString().matches("(batch|facts#t|history).*") && ++made[0] == call);
+        await(() -> !driver.isRunning());
+        return driver;
+    }
+
+    /** Returns as the driver reads the items. */
+    private Machine applyAndFindDriver(String plan) {
+        List<Machine> readers = new ArrayList<>();
+        world.store().setFaultInjector(call -> {
+            if (call.verb() == Call.Verb.READ && call.target().toString().startsWith("batch/")) {
+                readers.add(call.caller());
+            }
+            return Optional.empty();
+        });
+        deployment.serversOf(EAST).get(0).ask(server -> server.batches().apply(MovePlan.parse(plan), "test"));
+        world.runUntil(() -> !readers.isEmpty(), Duration.ofMinutes(1));
+        return readers.get(0);
+    }
+
+    private void pauseAt(Machine machine, Predicate<Call> moment) {
+        world.store().setFaultInjector(call -> {
+            if (call.caller() != machine || !moment.test(call)) {
+                return Optional.empty();
+            }
+            world.store().setFaultInjector(any -> Optional.empty());
+            machine.pause(Duration.ofHours(1).toNanos());
+            return Optional.of(CallOutcome.HELD);
+        });
+    }
+
+    private void promoteByHandUntil(int promoted) {
+        for (String name : names().subList(0, promoted)) {
+            await(() -> table(name).move().isPresent());
+            String id = table(name).move().orElseThrow().id();
+            ask(EAST, server -> server.moves().promote(name, id));
+        }
+        await(() -> status(EAST).progress().moves().purged() == promoted);
+    }
+
+    private long pausedMoves() {
+        return names().stream()
+                .filter(name -> table(name).move().filter(MoveStatus::paused).isPresent())
+                .count();
+    }
+
+    private void loseWest() {
+        deployment.members().stream()
+                .filter(it -> it.site() == WEST)
+                .forEach(it -> it.machine().crash());
+    }
+
+    private void retireWest() {
+        ask(EAST, server -> server.sites().retire(List.of("west")));
+        world.runFor(Duration.ofSeconds(30));
+    }
+
+    private static String held() {
+        return allToCold().replace("retain=0s", "retain=0s hold=true");
     }
 
     private static List<String> names() {

@@ -1,0 +1,16 @@
+package dev.decant.mover.schedule;
+
+import dev.decant.protocol.catalog.Order;
+import java.util.concurrent.CompletableFuture;
+
+/** What a batch has to say about one of its moves. An order may land long after its batch has been cancelled, or has ended. */
+public interface BatchGate {
+    /**
+     * Whether a queued order may begin, by a look at its batch that is taken now. If not, it has been cancelled. As the
+     * order was written before this look, a cancel of the batch that the look misses will find the order.
+     */
+    CompletableFuture<Boolean> admits(String table, Order order);
+
+    /** Whether its batch's driver has a cancel to pass on, as lately heard. */
+    boolean isCancelling(Order order);
+}
