@@ -34,6 +34,8 @@ public final class PlacementRegistry {
     private final Map<String, MetadataRow> stored = new TreeMap<>();
     private Map<String, Placement> known;
     private boolean loaded;
+    private CompletableFuture<Void> lastLook = Async.done();
+    private boolean isLookWaiting;
 
     public PlacementRegistry(Ports ports, Limits limits, List<Placement> configured) {
         this.ports = ports;
@@ -76,6 +78,18 @@ public final class PlacementRegistry {
         return opened().filter(it -> it.isCalled(given)).map(Placement::name).findFirst();
     }
 
+    /** By a read that begins after this call, so that it knows of every closing that has returned. Callers share reads. */
+    public CompletableFuture<Void> lookAgain() {
+        if (!isLookWaiting) {
+            isLookWaiting = true;
+            lastLook = Async.bestEffort(lastLook).thenCompose(ended -> {
+                isLookWaiting = false;
+                return refresh();
+            });
+        }
+        return lastLook;
+    }
+
     /** What to tell an operator whose name does not {@link #resolve}. */
     public String choices() {
         return "placement must be one of: " + opened().map(Placement::shortName).collect(joining(", "));
@@ -115,12 +129,16 @@ public final class PlacementRegistry {
                 .thenCompose(heard -> requireCompatible(placement));
     }
 
-    /** Closes all that are so called, or one that had lost the name would get it. */
+    /**
+     * Closes all that are so called, or one that had lost the name would get it. It then waits for the orders that have
+     * just found the placement open.
+     */
     public CompletableFuture<Void> close(String given) {
         return settle().thenCompose(settled -> write(known.values().stream()
-                .filter(it -> it.isCalled(given))
-                .map(Placement::close)
-                .toList()));
+                        .filter(it -> it.isCalled(given))
+                        .map(Placement::close)
+                        .toList()))
+                .thenCompose(everywhere -> Async.sleep(ports.loop(), limits.lately()));
     }
 
     /** Only after {@link #settle}, so that the stamp is above that of every change that was acknowledged anywhere. */

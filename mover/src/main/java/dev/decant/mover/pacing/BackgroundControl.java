@@ -12,10 +12,10 @@ import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.protocol.support.RecordCodec;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -25,10 +25,16 @@ public final class BackgroundControl {
     private static final String LIMITS_KEY = "limits";
     private static final String HOLD_KEY = "hold/";
 
-    /** @param endsAt by this process's monotonic clock */
-    private record Hold(long stamp, long endsAt) {}
+    /**
+     * The times are by this process's monotonic clock.
+     *
+     * @param overAt when it has ended whatever the wall clocks show: its whole length after this process first saw it
+     */
+    private record Hold(long stamp, long endsAt, Optional<Long> overAt) {}
 
     private record StoredHold(long untilMicros, long lengthMicros) {
+        static final StoredHold ENDED = new StoredHold(0, 0);
+
         byte[] toBytes() {
             return RecordCodec.out().number(untilMicros).number(lengthMicros).seal();
         }
@@ -38,7 +44,7 @@ public final class BackgroundControl {
     private final Limits limits;
     private final String ownHoldKey;
     private final PeriodicTask telling;
-    private final Map<String, Hold> holds = new HashMap<>();
+    private final Map<String, Hold> holds = new TreeMap<>();
     private BackgroundLimits current = BackgroundLimits.NONE;
     private long limitsStamp;
     private Optional<Long> lastReadAt = Optional.empty();
@@ -66,11 +72,13 @@ public final class BackgroundControl {
 
     public CompletableFuture<BackgroundLimits> read() {
         long began = ports.loop().nanos();
-        return MetadataReads.all(ports, PARTITION, limits.partitionPageLines()).thenApply(rows -> {
-            rows.forEach(this::learn);
-            lastReadAt = Optional.of(began);
-            return current;
-        });
+        return MetadataReads.all(ports, PARTITION, limits.partitionPageLines())
+                .thenCompose(rows -> {
+                    rows.forEach(this::learn);
+                    lastReadAt = Optional.of(began);
+                    return Async.bestEffort(recordEnds());
+                })
+                .thenApply(recorded -> current);
     }
 
     /**
@@ -87,7 +95,9 @@ public final class BackgroundControl {
     public CompletableFuture<?> hold(Duration length) {
         long micros = length.toMillis() * 1000;
         StoredHold hold = new StoredHold(ports.loop().wallMicros() + micros, micros);
-        return read().thenCompose(before -> write(ownHoldKey, ownHold().stamp(), hold.toBytes()));
+        // One stamp is left for the end of the hold before, which somebody may be about to record.
+        return read().thenCompose(before -> write(ownHoldKey, ownHold().stamp() + 1, hold.toBytes()))
+                .thenRun(() -> ports.loop().after(length.plus(limits.holdPoll()), () -> Async.bestEffort(read())));
     }
 
     /** What is left of this site's hold. */
@@ -133,6 +143,20 @@ public final class BackgroundControl {
         });
     }
 
+    /** A process that starts later has only wall clocks to go by, and might take a hold up again that is long over. */
+    private CompletableFuture<Void> recordEnds() {
+        List<MetadataRow> ends = holds.entrySet().stream()
+                .filter(it -> it.getValue()
+                        .overAt()
+                        .filter(at -> ports.loop().nanos() - at >= 0)
+                        .isPresent())
+                .map(it -> new MetadataRow(it.getKey(), it.getValue().stamp() + 1, StoredHold.ENDED.toBytes()))
+                .toList();
+        return ends.isEmpty()
+                ? Async.done()
+                : ports.metadata().write(PARTITION, ends).thenRun(() -> ends.forEach(this::learn));
+    }
+
     private void learn(MetadataRow row) {
         if (row.key().equals(LIMITS_KEY) && row.stamp() > limitsStamp) {
             limitsStamp = row.stamp();
@@ -140,16 +164,19 @@ public final class BackgroundControl {
             telling.hurry();
         } else if (row.key().startsWith(HOLD_KEY)
                 && row.stamp() > holdOf(row.key()).stamp()) {
-            holds.put(row.key(), new Hold(row.stamp(), ports.loop().nanos() + 1000 * microsLeft(row)));
+            StoredHold hold = RecordCodec.read(row.value(), in -> new StoredHold(in.number(), in.number()));
+            long now = ports.loop().nanos();
+            Optional<Long> overAt =
+                    Optional.of(now + 1000 * hold.lengthMicros()).filter(at -> hold.lengthMicros() > 0);
+            holds.put(row.key(), new Hold(row.stamp(), now + 1000 * microsLeft(row.key(), hold), overAt));
             telling.hurry();
         }
     }
 
     /** Clocks may differ, but a hold of this site that the last read did not show has begun since. */
-    private long microsLeft(MetadataRow row) {
-        StoredHold hold = RecordCodec.read(row.value(), in -> new StoredHold(in.number(), in.number()));
+    private long microsLeft(String key, StoredHold hold) {
         long atLeast = lastReadAt
-                .filter(at -> row.key().equals(ownHoldKey))
+                .filter(at -> key.equals(ownHoldKey))
                 .map(at -> hold.lengthMicros() - (ports.loop().nanos() - at) / 1000)
                 .orElse(0L);
         return Math.min(
@@ -162,7 +189,7 @@ public final class BackgroundControl {
     }
 
     private Hold holdOf(String key) {
-        return holds.getOrDefault(key, new Hold(0, ports.loop().nanos()));
+        return holds.getOrDefault(key, new Hold(0, ports.loop().nanos(), Optional.empty()));
     }
 
     private CompletableFuture<?> tellNodes() {

@@ -50,8 +50,12 @@ final class MetadataRepair implements RepairScheduler.Task {
 
     private CompletableFuture<Void> round() {
         List<MetadataPartition> partitions = new ArrayList<>(further.get());
-        partitions.addAll(
-                List.of(RepairRequests.STATES, CatalogIndexes.BATCHES, CatalogIndexes.DIRECTORY, CatalogIndexes.MOVES));
+        partitions.addAll(List.of(
+                RepairRequests.STATES,
+                RepairAdoption.REQUESTS,
+                CatalogIndexes.BATCHES,
+                CatalogIndexes.DIRECTORY,
+                CatalogIndexes.MOVES));
         return Async.forEach(partitions, 1, this::settle)
                 .thenCompose(settled -> lastStep.get())
                 .whenComplete((settled, failure) -> isSettled = failure == null);

@@ -98,7 +98,8 @@ public final class RepairRequests {
                         settings.limits().catalogCalls(),
                         table -> catalog.load(table)
                                 .thenApply(facts -> facts.current().orElseThrow(() -> RequestRefused.noTable(table))))
-                .thenCompose(known -> ports.metadata().write(STATES, List.of(lineOf(open, State.RUNNING))))
+                .thenCompose(known -> RepairAdoption.share(ports, settings.site(), open))
+                .thenCompose(shared -> ports.metadata().write(STATES, List.of(lineOf(open, State.RUNNING))))
                 .thenCompose(written -> ports.metadata().write(OPEN, List.of(open.toRow())))
                 .thenApply(written -> open.id());
     }

@@ -62,7 +62,7 @@ public final class RepairScheduler {
     }
 
     public List<PeriodicTask> routines() {
-        return List.of(sharing, probing, requested.routine());
+        return List.of(sharing, probing, requested.routine(), new RepairAdoption(context).routine());
     }
 
     /** For after its routines have been stopped. */

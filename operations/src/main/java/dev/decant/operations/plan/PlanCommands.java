@@ -41,7 +41,7 @@ public record PlanCommands(
                 .thenApply(limits -> Math.round(DurationEstimate.seconds(moves, bytes, limits.maxBytesPerSecond())));
     }
 
-    /** Closes a placement that holds nothing any more. */
+    /** Closes a placement that holds nothing any more, and then looks again, for an order that came in between. */
     public CompletableFuture<Placement> remove(String name) {
         List<Placement> meant = placements.all().stream()
                 .filter(it -> it.isCalled(name))
@@ -51,20 +51,22 @@ public record PlanCommands(
             throw new RequestRefused(RequestRefused.Kind.NOT_FOUND, "placement-not-found", placements.choices());
         }
         return surveyor.fresh()
-                .thenAccept(survey -> meant.forEach(it -> requireEmpty(it.name(), survey)))
+                .thenAccept(survey -> meant.forEach(it -> requireEmpty(it.name(), survey, "")))
                 .thenCompose(empty -> placements.close(name))
-                .thenApply(closed -> meant.get(0).close());
+                .thenCompose(closed -> surveyor.ofEverySite())
+                .thenAccept(survey -> meant.forEach(it -> requireEmpty(it.name(), survey, " is closed now, but")))
+                .thenApply(stillEmpty -> meant.get(0).close());
     }
 
-    private static void requireEmpty(String name, TableSurvey survey) {
+    private static void requireEmpty(String name, TableSurvey survey, String state) {
         int storages = survey.storages().getOrDefault(name, 0);
         if (storages > 0) {
             int tables = survey.tablesIn(name).size();
             throw new RequestRefused(
                     RequestRefused.Kind.CONFLICT,
                     "placement-not-empty",
-                    "%s holds %d tables and %d other copies: drain it, and wait until those are purged"
-                            .formatted(name, tables, storages - tables));
+                    "%s%s holds %d tables and %d other copies: drain it, and wait until those are purged"
+                            .formatted(name, state, tables, storages - tables));
         }
     }
 }

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes surveys: two small reads for each table. Whoever asks while one is under way gets that one. */
@@ -60,12 +61,38 @@ public final class TableSurveyor {
     public CompletableFuture<TableSurvey> fresh() {
         if (latest == null || latest.isDone()) {
             long began = ports.loop().nanos();
-            latest = usage.read().thenCompose(this::take).thenApply(survey -> {
-                goodUntil = began + REUSE * (ports.loop().nanos() - began);
-                return survey;
-            });
+            latest = usage.read()
+                    .thenCompose(readings -> take(readings, List.of()))
+                    .thenApply(survey -> {
+                        goodUntil = began + REUSE * (ports.loop().nanos() - began);
+                        return survey;
+                    });
         }
         return latest;
+    }
+
+    /** One that begins now, and counts every order that any site has taken. Needs every site. */
+    CompletableFuture<TableSurvey> ofEverySite() {
+        return MetadataReads.all(
+                        (from, limit) -> ports.metadata().settle(CatalogIndexes.OPEN_ORDERS, from, limit),
+                        settings.limits().partitionPageLines())
+                .thenCompose(open -> Async.forEach(open, settings.limits().tablesMeasuredAtOnce(), this::fetch)
+                        .thenCompose(fetched -> usage.read())
+                        .thenCompose(readings -> take(
+                                readings,
+                                open.stream()
+                                        .map(CatalogIndexes::tableOfOpenOrder)
+                                        .toList())));
+    }
+
+    private CompletableFuture<TableFacts> fetch(MetadataRow openOrder) {
+        String table = CatalogIndexes.tableOfOpenOrder(openOrder);
+        String rank = CatalogIndexes.rankOfOpenOrder(openOrder);
+        return catalog.load(table)
+                .thenCompose(
+                        here -> here.orders().anyMatch(it -> it.rank().key().equals(rank))
+                                ? CompletableFuture.completedFuture(here)
+                                : catalog.settle(table));
     }
 
     /** Of one table, with no survey. */
@@ -77,13 +104,16 @@ public final class TableSurveyor {
                 .thenCombine(usage.rates(), (bytes, rates) -> new TableLoad(bytes, rates.getOrDefault(table, 0.0)));
     }
 
-    private CompletableFuture<TableSurvey> take(TableUsage.Readings readings) {
+    /** @param further tables that this site's directory may lack */
+    private CompletableFuture<TableSurvey> take(TableUsage.Readings readings, List<String> further) {
         List<TableSurvey.Table> tables = new ArrayList<>();
         Map<String, Integer> storages = new HashMap<>();
         return MetadataReads.all(
                         ports, CatalogIndexes.DIRECTORY, settings.limits().partitionPageLines())
                 .thenCompose(names -> Async.forEach(
-                        names.stream().map(MetadataRow::key).toList(),
+                        Stream.concat(names.stream().map(MetadataRow::key), further.stream())
+                                .distinct()
+                                .toList(),
                         settings.limits().tablesMeasuredAtOnce(),
                         name -> catalog.load(name).thenCompose(facts -> {
                             unpurged(facts).forEach(it -> storages.merge(it.placement(), 1, Integer::sum));

@@ -87,10 +87,17 @@ public final class TableCommandQueue {
                 .filter(TableIncarnation::isDeleted)
                 .map(it -> new Fact.Reached(it.top().order(), it.top().step()))
                 .toList();
-        return catalogAccess
-                .factWriter()
-                .place(facts.table(), fact, deletions)
+        return requireOpen(order)
+                .thenCompose(open -> catalogAccess.factWriter().place(facts.table(), fact, deletions))
                 .thenApply(placed -> noticed(facts.with(fact)));
+    }
+
+    /** The placement of a new storage may have been removed since this process last read the list. */
+    private CompletableFuture<Void> requireOpen(Order order) {
+        return order.target()
+                .filter(order.rank()::made)
+                .map(made -> settings.placements().lookAgain().thenRun(() -> resolve(made.placement())))
+                .orElse(Async.done());
     }
 
     CompletableFuture<TableFacts> record(TableFacts facts, Fact fact) {

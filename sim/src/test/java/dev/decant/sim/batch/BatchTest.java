@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.pacing.BackgroundLimits;
+import dev.decant.mover.repair.RepairRequests;
 import dev.decant.operations.batch.InvalidPlan;
 import dev.decant.operations.batch.MoveBatch;
 import dev.decant.operations.batch.MoveBatch.Counts;
@@ -317,6 +318,49 @@ class BatchTest {
         ask(WEST, server -> server.background().hold(Duration.ZERO));
         awaitPurged(TABLES);
         assertThat(steps).contains("mirroring");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHoldThatHasEndedStaysOverForAMoverThatStartsLater(boolean serverDies) {
+        start(1);
+        SimulatedProcess<ServerRole> server = deployment.serversOf(WEST).get(0);
+        server.machine().clocks().stepWall(Duration.ofDays(1).toNanos());
+        ask(WEST, role -> role.background().hold(Duration.ofMinutes(10)));
+        if (serverDies) {
+            server.machine().crash();
+            server.restart();
+        } else {
+            deployment.movers().forEach(mover -> mover.machine().crash());
+        }
+        world.runFor(Duration.ofSeconds(605));
+        deployment.movers().forEach(mover -> mover.machine().crash());
+        deployment.movers().forEach(SimulatedProcess::restart);
+        apply(EAST, allToCold());
+        awaitPurged(TABLES);
+
+        ask(WEST, role -> role.background().hold(Duration.ofMinutes(1)));
+        assertThat(server.role().background().isHeld()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRequestedRepairOutlivesItsSitesList(boolean retired) {
+        start(1);
+        deployment.movers().forEach(mover -> mover.machine().crash());
+        String id = ask(WEST, server -> server.repairs().start(Optional.empty()));
+        world.runFor(Duration.ofSeconds(1));
+        world.store().loseSitePartitions(WEST);
+        deployment.movers().forEach(SimulatedProcess::restart);
+        if (retired) {
+            loseWest();
+            retireWest();
+        }
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(this.<RepairRequests.State>ask(
+                        EAST, server -> server.repairs().status(id, "")))
+                .isEqualTo(RepairRequests.State.DONE);
     }
 
     @Test

@@ -20,6 +20,9 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.World;
+import dev.decant.sim.machine.Machine;
+import dev.decant.sim.store.CallOutcome;
+import dev.decant.sim.store.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +77,31 @@ class PlacementTest {
         move(WEST, "t", "hot");
         world.runFor(Duration.ofMinutes(2));
         assertThat(table("t").storages()).extracting(Storage::placement).containsExactly("hot");
+    }
+
+    @Test
+    void noSiteTakesATableOnceARemovalHasReturned() {
+        create(EAST, "t", "hot");
+        world.runFor(Duration.ofSeconds(5));
+        Machine west = deployment.serversOf(WEST).get(0).machine();
+        world.store()
+                .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
+                        .filter(it -> call.caller() == west && call.target().equals("placements")));
+        ask(EAST, server -> server.plans().remove("cold"));
+        world.store().setFaultInjector(call -> Optional.empty());
+
+        assertThatThrownBy(() -> create(WEST, "u", "cold")).hasMessageEndingWith("one of: hot");
+        assertThatThrownBy(() -> move(WEST, "t", "cold")).hasMessageEndingWith("one of: hot");
+    }
+
+    @Test
+    void aRemovalCountsATableThatItsSiteHasNotHeardOf() {
+        world.runFor(Duration.ofSeconds(5));
+        world.store().ring(Store.CATALOG).setLag(EAST, Duration.ofMinutes(1).toNanos());
+        create(WEST, "t", "cold");
+
+        assertThatThrownBy(() -> ask(EAST, server -> server.plans().remove("cold")))
+                .hasMessageContaining("drain it");
     }
 
     private void create(int site, String table, String placement) {

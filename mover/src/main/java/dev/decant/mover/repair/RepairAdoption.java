@@ -1,0 +1,63 @@
+package dev.decant.mover.repair;
+
+import dev.decant.mover.repair.RepairRequests.Open;
+import dev.decant.mover.repair.RepairRequests.State;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.PeriodicTask;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Puts a requested repair back on its site's list when that has lost it, and on the first remaining site's when its own
+ * is retired. For that every site has a copy of each request, until its repair has ended.
+ */
+record RepairAdoption(RepairContext context) {
+    /** Each is the row of an {@link Open}, under its id and its site. */
+    static final MetadataPartition REQUESTS =
+            MetadataPartition.everywhere("repair-requests").keptFor(RepairRequests.STATES.keep());
+
+    static CompletableFuture<Void> share(Ports ports, String site, Open open) {
+        MetadataRow row = open.toRow();
+        return ports.metadata()
+                .write(REQUESTS, List.of(new MetadataRow(row.key() + " " + site, row.stamp(), row.value())));
+    }
+
+    PeriodicTask routine() {
+        Ports ports = context.ports();
+        return new PeriodicTask(
+                ports,
+                context.limits()::openOrdersPoll,
+                () -> MetadataReads.all(ports, REQUESTS, context.limits().partitionPageLines())
+                        .thenCompose(requests ->
+                                Async.forEach(requests, context.limits().catalogCalls(), this::attend)));
+    }
+
+    private CompletableFuture<Void> attend(MetadataRow request) {
+        Ports ports = context.ports();
+        String[] idAndSite = request.key().split(" ", 2);
+        String id = idAndSite[0];
+        List<String> sites = context.settings().sites();
+        String home = sites.contains(idAndSite[1]) ? idAndSite[1] : sites.get(0);
+        if (!home.equals(context.settings().site()) || !context.membership().owns(id)) {
+            return Async.done();
+        }
+        // The list first: a repair leaves it only after its state says that it has ended.
+        return MetadataReads.line(ports, RepairRequests.OPEN, id)
+                .thenCompose(listed -> listed.isPresent()
+                        ? Async.done()
+                        : MetadataReads.line(ports, RepairRequests.STATES, id)
+                                .thenCompose(state -> state.filter(it -> it.stamp() != State.RUNNING.code())
+                                                .isPresent()
+                                        ? ports.metadata()
+                                                .erase(REQUESTS, request.key(), request.key(), request.stamp())
+                                        : ports.metadata()
+                                                .write(
+                                                        RepairRequests.OPEN,
+                                                        List.of(new MetadataRow(
+                                                                id, request.stamp(), request.value())))));
+    }
+}
