@@ -46,6 +46,42 @@ class PacerTest {
     }
 
     @Test
+    void aSmallerTableWaitsOnlyForWhatALargerOneHasOnOffer() {
+        Pacer pacer = pacer(0, 10 * MB);
+        CompletableFuture<?> larger = table(pacer, 200, 10 * MB);
+
+        assertThat(secondsFor(table(pacer, 3, 10 * MB))).isLessThan(11.0);
+        assertThat(larger).isNotDone();
+    }
+
+    @Test
+    void noRunOfSmallerTablesHoldsUpALargerOneForEver() {
+        Pacer pacer = pacer(0, 10 * MB);
+        Async.forEach(
+                Collections.nCopies(1_000, 1),
+                Limits.STANDARD.largeMovesAtOnce(),
+                count -> table(pacer, count, 10 * MB));
+
+        assertThat(secondsFor(table(pacer, 3, 100 * MB))).isLessThan(40.0);
+    }
+
+    @Test
+    void anEndlessRunOfSmallChunksLeavesLargeOnesHalfTheRate() {
+        Pacer pacer = pacer(0, 10 * MB);
+        chunks(pacer, 10_000, true, MB, MB);
+
+        assertThat(secondsFor(table(pacer, 11, 10 * MB))).isBetween(10.0, 23.0);
+    }
+
+    @Test
+    void withoutACapAChunkThatHeldFarMoreThanExpectedHoldsUpNoOtherTable() {
+        Pacer pacer = pacer(10 * MB, Pacer.UNLIMITED);
+        world.await(chunks(pacer, 1, false, MB, 600 * MB));
+
+        assertThat(secondsFor(table(pacer, 3, 10 * MB))).isLessThan(0.2);
+    }
+
+    @Test
     void onlyWorkThatIsBehindTheLeastRateGoesOutOfTurn() {
         // The nodes take 80 MB/s.
         world.await(chunks(pacer(10 * MB, Pacer.UNLIMITED), 1_000, false, MB, MB));
@@ -68,6 +104,14 @@ class PacerTest {
 
     private Pacer pacer(long least, long most) {
         return new Pacer(ports, Limits.STANDARD, control, WorkPriority.MOVE, () -> least, () -> most);
+    }
+
+    /** Like a pass, it has only so many chunks on offer at a time. */
+    private CompletableFuture<?> table(Pacer pacer, int count, long bytes) {
+        return Async.forEach(
+                Collections.nCopies(count, bytes),
+                Limits.STANDARD.lanes(),
+                size -> chunks(pacer, 1, false, size, size));
     }
 
     private CompletableFuture<?> chunks(Pacer pacer, int count, boolean small, long expectedBytes, long bytes) {
