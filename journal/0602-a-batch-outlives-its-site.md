@@ -11,6 +11,7 @@ looks at the table of each item that is waiting or refused before it takes the i
 The moves of a batch that is being cancelled take no further step, so that none is promoted between the retirement and the new driver's first round.
 
 **Tests.** In `BatchTest`: `aPausedBatchOfARetiredSiteIsResumedInAnother`, `aCancelThatARetiredSiteNeverPassedOnStopsMovesWhoseStagesWereLost` and `outlivesWhatItsSiteKeepsForItself`.
+`aBatchOfAnEarlierVersionGoesOnOrSaysThatItsLinesAreLost` covers the old layout.
 
 **Cost.** Applying a plan takes two more exchanges with every site. Items are written twice, since movers of earlier versions know only the site's own copy.
 A change of driver reads the facts of every waiting table, 2,048 a round. A batch that an earlier version stored is copied to all sites when a new mover first drives it.

@@ -23,6 +23,7 @@ import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Storage;
@@ -537,6 +538,30 @@ class BatchTest {
         awaitPurged(TABLES);
 
         assertThat(tablesOn("cold")).isEqualTo(TABLES);
+    }
+
+    /** An earlier version kept the items in the batch's own site alone. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBatchOfAnEarlierVersionGoesOnOrSaysThatItsLinesAreLost(boolean lost) {
+        start(1);
+        deployment.movers().forEach(mover -> mover.machine().crash());
+        apply(EAST, allToCold());
+        MetadataPartition shared = MetadataPartition.everywhere(
+                "batch-items/b/" + status(EAST).header().digest());
+        world.await(world.ports(world.boot("eraser", "east"), (event, subject, detail) -> {})
+                .metadata()
+                .erase(shared, "t", "u", 1));
+        if (lost) {
+            world.store().loseSitePartitions(EAST);
+        }
+        world.runFor(Duration.ofSeconds(1));
+        deployment.movers().forEach(SimulatedProcess::restart);
+        await(() -> status(EAST).hasEnded());
+
+        assertThat(tablesOn("cold")).isEqualTo(lost ? 0 : TABLES);
+        assertThat(status(EAST).progress().moves().refused()).isEqualTo(lost ? TABLES : 0);
+        assertThat(status(EAST).progress().problems()).hasSize(lost ? 1 : 0);
     }
 
     @Test
