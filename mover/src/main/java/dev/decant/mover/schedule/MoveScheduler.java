@@ -108,10 +108,18 @@ public final class MoveScheduler {
     }
 
     private CompletableFuture<Optional<Duration>> take(TableJob job) {
-        job.takeWakeUp();
+        boolean woken = job.takeWakeUp();
         return owns(job.table())
-                ? reconciler.take(job, admission, () -> owns(job.table()))
+                ? reconciler
+                        .take(job, admission, () -> owns(job.table()))
+                        .thenApply(rest -> woken && job.isBusy() ? rest.map(this::shortened) : rest)
                 : CompletableFuture.completedFuture(MoveReconciler.NO_MORE);
+    }
+
+    /** A notification may get here before its facts. So one more look follows soon, however long the table has waited. */
+    private Duration shortened(Duration rest) {
+        Duration soon = limits.firstRetry().plus(batchingDelay.step());
+        return rest.compareTo(soon) < 0 ? rest : soon;
     }
 
     private void ended(TableJob job, Optional<Duration> rest, boolean loaded) {
