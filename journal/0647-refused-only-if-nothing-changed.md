@@ -4,7 +4,7 @@
 
 **Cause.** Any 4xx became exit code 3, whatever the command had done before. So it did in an import's later batches, and in the wait after an order.
 
-**Fix.** A restore checks its placements first. After its first change, a refusal ends it with exit code 1, and so it does an import, a creation, and any `--wait`.
+**Fix.** A restore checks its placements first, and `--placement` puts the tables elsewhere. After its first change, a refusal ends it with exit code 1, and so it does an import, a creation, and any `--wait`.
 
 **Test.** The case.
 

@@ -151,9 +151,10 @@ class CommandLineIT {
         String saved = client.documents("ahead").put("k", "{}").execute();
         Path backup = folder.resolve("backup");
         decant("backup %s --table ahead", backup).exits(OK);
-        String restore = "restore %s --table ahead --as behind";
+        String restore = "restore %s --table ahead --as behind --placement cold";
 
         decant(restore, backup).exits(OK);
+        assertThat(primaryOf("behind").path("placement").asText()).isEqualTo("cold");
         assertThat(decant(restore, backup).exits(OK).out()).contains("copied 0 documents");
         decant("move start behind --shards 2 --retain 0s").exits(OK);
         decant("move watch behind --until purged").exits(OK);

@@ -15,6 +15,7 @@ import dev.decant.client.DecantException.Refused;
 import dev.decant.client.DecantException.Unanswered;
 import dev.decant.client.Document;
 import dev.decant.client.Op;
+import dev.decant.client.Shape;
 import dev.decant.client.Table;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -54,6 +55,9 @@ public final class RestoreVerb implements Callable<Void> {
 
     @Option(names = "--as", paramLabel = "TABLE", description = "With --table: restore it under this name.")
     private String newName;
+
+    @Option(names = "--placement", paramLabel = "NAME", description = "Put the tables there (default: where each was).")
+    private String placement;
 
     @Option(
             names = "--progress",
@@ -209,7 +213,7 @@ public final class RestoreVerb implements Callable<Void> {
 
     /** So that a missing one leaves no empty tables behind. The first creation checks its own, if there is no other. */
     private void requirePlacements(List<SavedTable> tables) {
-        Set<String> lacking = tables.stream().map(it -> it.shape().placement()).collect(toCollection(TreeSet::new));
+        Set<String> lacking = tables.stream().map(it -> shapeOf(it).placement()).collect(toCollection(TreeSet::new));
         if (lacking.size() < (change.isDryRun() ? 1 : 2)) {
             return;
         }
@@ -223,7 +227,7 @@ public final class RestoreVerb implements Callable<Void> {
         }
         if (!lacking.isEmpty()) {
             throw ExitCode.REFUSED.because(
-                    "first add the placements that the backup needs: " + String.join(", ", lacking));
+                    "give --placement, or first add what the backup needs: " + String.join(", ", lacking));
         }
     }
 
@@ -247,14 +251,14 @@ public final class RestoreVerb implements Callable<Void> {
     private Table order(SavedTable saved, Progress attempt) {
         return change.client()
                 .tables()
-                .createForRestore(nameOf(saved), saved.shape(), attempt.versionFloor(), attempt.creation())
+                .createForRestore(nameOf(saved), shapeOf(saved), attempt.versionFloor(), attempt.creation())
                 .execute();
     }
 
     private void fill(SavedTable saved, Target target, DocumentCounter tally) throws IOException {
         Table table = TableVerbs.awaitReady(change, watch, target.table());
         if (table.move() == null) {
-            TableVerbs.requireShape(table, saved.shape());
+            TableVerbs.requireShape(table, shapeOf(saved));
         }
         var writer = new Import(change, entry -> Op.restore(table.name(), entry).onlyIn(table.id()), tally);
         List<Part> parts = backup.partsOf(saved);
@@ -266,6 +270,12 @@ public final class RestoreVerb implements Callable<Void> {
             }
             log.note(new Progress(from.subject(), from.creation(), from.versionFloor(), site, done + 1));
         }
+    }
+
+    private Shape shapeOf(SavedTable saved) {
+        return placement == null
+                ? saved.shape()
+                : new Shape(placement, saved.shape().shards());
     }
 
     private String nameOf(SavedTable saved) {
