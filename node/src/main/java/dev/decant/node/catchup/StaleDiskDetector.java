@@ -159,8 +159,11 @@ public final class StaleDiskDetector {
         ticks++;
     }
 
-    private static void tell(InetAddressAndPort witness, long generation) {
-        GENERATION.ask(witness, Longs.toByteArray(generation));
+    /** A witness whose record has gone bad, and is ahead, would otherwise condemn this disk at its next start. */
+    private void tell(InetAddressAndPort witness, long generation) {
+        GENERATION
+                .ask(witness, Longs.toByteArray(generation))
+                .thenAccept(answer -> answer.ifPresent(seen -> generations.raise(self, Longs.fromByteArray(seen))));
     }
 
     private byte[] remember(InetAddressAndPort peer, byte[] generation) {
