@@ -12,6 +12,7 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.InstantSource;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Executors;
@@ -58,13 +59,22 @@ public final class DiskContinuityMarker implements AutoCloseable {
     private final Path onDisk;
     private final Path offDisk;
     private final UUID boot;
+    private final InstantSource clock;
     private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor(task -> {
         Thread thread = new Thread(task, "continuity-marker");
         thread.setDaemon(true);
         return thread;
     });
 
+    /** It never goes back, or after the clock was set back the node's own files would seem changed since its last beat. */
+    private volatile long wallMillis;
+
     DiskContinuityMarker(Path dataDir, Path runDir, UUID boot) {
+        this(dataDir, runDir, boot, InstantSource.system());
+    }
+
+    DiskContinuityMarker(Path dataDir, Path runDir, UUID boot, InstantSource clock) {
+        this.clock = clock;
         this.dataDir = dataDir;
         this.onDisk = dataDir.resolve("pulse");
         this.offDisk = runDir.resolve("pulse");
@@ -100,7 +110,8 @@ public final class DiskContinuityMarker implements AutoCloseable {
     private DiskState verdict() throws IOException {
         Optional<Beat> kept = Beat.read(onDisk);
         Optional<Beat> last = Beat.read(offDisk).filter(beat -> beat.boot().equals(boot));
-        if (kept.isEmpty() || (last.isPresent() && changedAfter(last.get().wallMillis()))) {
+        wallMillis = lastChange();
+        if (kept.isEmpty() || (last.isPresent() && wallMillis > last.get().wallMillis())) {
             return DiskState.DAMAGED;
         }
         if (last.isEmpty()) {
@@ -111,7 +122,9 @@ public final class DiskContinuityMarker implements AutoCloseable {
         return current ? DiskState.INTACT : DiskState.DAMAGED;
     }
 
-    private boolean changedAfter(long millis) throws IOException {
+    /** The earliest time of a last beat that would account for every file. */
+    private long lastChange() throws IOException {
+        long latest = 0;
         try (Stream<Path> tree = Files.walk(dataDir, FileVisitOption.FOLLOW_LINKS)) {
             // Nothing rests on hints, and to call a disk damaged for them would cost a full repair of all that it
             // holds.
@@ -119,12 +132,10 @@ public final class DiskContinuityMarker implements AutoCloseable {
                     tree.filter(it -> !it.startsWith(dataDir.resolve("hints"))).toList()) {
                 FileTime changed = (FileTime) Files.getAttribute(path, "unix:ctime");
                 boolean written = Files.isRegularFile(path) && changed.equals(Files.getLastModifiedTime(path));
-                if (changed.toMillis() > millis + (written ? WRITE_SLACK_MILLIS : SLACK_MILLIS)) {
-                    return true;
-                }
+                latest = Math.max(latest, changed.toMillis() - (written ? WRITE_SLACK_MILLIS : SLACK_MILLIS));
             }
         }
-        return false;
+        return latest;
     }
 
     /** From now on the disk lacks nothing. Whoever finds otherwise holds this object's lock until the process has ended. */
@@ -152,7 +163,9 @@ public final class DiskContinuityMarker implements AutoCloseable {
     }
 
     private Beat now() {
-        return new Beat(boot, System.nanoTime(), System.currentTimeMillis());
+        long millis = Math.max(wallMillis, clock.millis());
+        wallMillis = millis;
+        return new Beat(boot, System.nanoTime(), millis);
     }
 
     private static MappedByteBuffer map(Path file) throws IOException {

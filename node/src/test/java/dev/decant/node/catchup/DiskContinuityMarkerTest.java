@@ -7,6 +7,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.InstantSource;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,17 @@ class DiskContinuityMarkerTest {
     @Test
     void aDiskLeftAloneIsIntact() throws Exception {
         runAndDie();
+        assertThat(judge()).isEqualTo(DiskState.INTACT);
+    }
+
+    @Test
+    void aKillAfterTheClockWasSetBackIsNoDamage() throws Exception {
+        runAndDie();
+        InstantSource slow = InstantSource.offset(InstantSource.system(), Duration.ofHours(-1));
+        try (DiskContinuityMarker marker = new DiskContinuityMarker(data, run, boot, slow)) {
+            assertThat(marker.judge()).isEqualTo(DiskState.INTACT);
+            marker.start();
+        }
         assertThat(judge()).isEqualTo(DiskState.INTACT);
     }
 
