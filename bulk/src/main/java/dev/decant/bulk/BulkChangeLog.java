@@ -96,7 +96,7 @@ final class BulkChangeLog implements ChangeLog {
 
     @Override
     public CompletableFuture<Map<ShardId, String>> push(
-            String placement, Map<ShardId, List<Long>> hashes, WorkPriority priority) {
+            String placement, Optional<String> onlySite, Map<ShardId, List<Long>> hashes, WorkPriority priority) {
         List<ShardKeys> shards = new ArrayList<>();
         hashes.forEach((shard, ofShard) -> {
             List<Long> sorted = ofShard.stream().sorted().distinct().toList();
@@ -107,7 +107,7 @@ final class BulkChangeLog implements ChangeLog {
                         sorted.subList(first, Math.min(sorted.size(), first + ShardKeys.MOST))));
             }
         });
-        return client.callApart(priority, () -> client.ring(placement).push(shards))
+        return client.callApart(priority, () -> client.ring(placement).push(onlySite, shards))
                 .handle((reasons, failure) -> {
                     Map<ShardId, String> failed = new HashMap<>();
                     if (failure == null) {

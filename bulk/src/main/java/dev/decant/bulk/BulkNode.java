@@ -216,6 +216,12 @@ public interface BulkNode {
     /** Like {@link #versions}, and a quorum of every other site then has those versions or later ones. */
     List<List<Stamp>> push(String keyspace, List<ShardKeys> shards);
 
+    /** Like {@link #versions}, where only that site has to be able to take a push. */
+    List<List<Stamp>> versionsFor(String site, String keyspace, List<ShardKeys> shards);
+
+    /** Like {@link #push}, to that site alone. */
+    List<List<Stamp>> pushTo(String site, String keyspace, List<ShardKeys> shards);
+
     Disk disk(String keyspace);
 
     /** For each range, of the whole shards that it touches. */

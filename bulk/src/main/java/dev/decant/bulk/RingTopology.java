@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,13 +50,13 @@ final class RingTopology {
     }
 
     /** Gives the reason for each shard that failed. Those of different replicas go side by side, and fail apart. */
-    Map<ShardKeys, String> push(List<ShardKeys> shards) {
+    Map<ShardKeys, String> push(Optional<String> onlySite, List<ShardKeys> shards) {
         List<ShardOwners> owners = nodes.askAny(known(), node -> node.owners(keyspace, shards));
         Map<ShardOwners, List<ShardKeys>> byOwners = new HashMap<>();
         for (int i = 0; i < shards.size(); i++) {
             byOwners.computeIfAbsent(owners.get(i), first -> new ArrayList<>()).add(shards.get(i));
         }
-        QuorumPush push = new QuorumPush(nodes, keyspace);
+        QuorumPush push = new QuorumPush(nodes, keyspace, onlySite);
         Map<ShardKeys, String> failed = new ConcurrentHashMap<>();
         byOwners.entrySet().stream()
                 .map(group -> CompletableFuture.runAsync(

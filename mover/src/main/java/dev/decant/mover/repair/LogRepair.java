@@ -1,19 +1,14 @@
 package dev.decant.mover.repair;
 
-import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.changes.RepairCursors;
 import dev.decant.protocol.changes.RepairCursors.Gap;
 import dev.decant.protocol.changes.RepairCursors.Progress;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
-import dev.decant.protocol.port.WorkPriority;
-import dev.decant.protocol.row.ShardId;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,16 +16,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /**
  * Follows the change logs of some nodes of one placement. A round reads the logs to their ends, then pushes the keys that
  * this site wrote to every other, and only then stores the cursors. It costs what was written.
  */
 final class LogRepair implements RepairScheduler.Task {
-    /** About 20 MB. With more than this, a round ends early and the next follows at once. */
-    private static final int MOST_PENDING_KEYS = 250_000;
-
     /** Nodes that lose their logs together come back one by one. They share a full repair, which starts over for each. */
     private static final Duration SHARE_FULL_REPAIR = Duration.ofMinutes(10);
 
@@ -42,16 +33,16 @@ final class LogRepair implements RepairScheduler.Task {
     private final String placement;
     private final List<String> nodes;
     private final RepairCursors cursors;
-    private final PendingKeys pending = new PendingKeys();
+    private final SiteBySiteRepair siteBySite;
 
     private final FullRepair full;
     private final PeriodicTask rounds;
-    private final List<NodeLogCursor> logs = new ArrayList<>();
     private final Set<String> fullRepairs = new HashSet<>();
 
+    private LogFollower follower;
     private long beganAt;
     private long caughtUpAt;
-    private Optional<String> failure = Optional.empty();
+    private long workedAt;
 
     private Duration rest = Duration.ZERO;
 
@@ -61,7 +52,10 @@ final class LogRepair implements RepairScheduler.Task {
         this.placement = placement;
         this.nodes = nodes;
         this.cursors = new RepairCursors(ports, context.limits());
+        this.siteBySite = new SiteBySiteRepair(context, placement);
+        this.follower = new LogFollower(context, placement, Optional.empty(), Map.of());
         this.caughtUpAt = ports.loop().nanos();
+        this.workedAt = caughtUpAt;
         this.full = full;
         this.rounds = new PeriodicTask(ports, () -> rest, this::round);
     }
@@ -76,89 +70,71 @@ final class LogRepair implements RepairScheduler.Task {
         rounds.hurry();
     }
 
-    /** A long round stops now and then to say how it stands. It reads no more meanwhile, or its cursors would never move. */
+    /** A long round stops now and then to say how it stands. */
     private CompletableFuture<Void> round() {
         rest = context.limits().lately();
-        boolean goesOn = pending.size() > 0 && failure.isEmpty();
-        return (logs.isEmpty() ? resume() : Async.done())
-                .thenCompose(resumed -> goesOn ? Async.done() : readLogs())
+        return (follower.logs().isEmpty() ? resume() : Async.done())
+                .thenCompose(resumed -> follower.isDueToRead() ? readLogs() : Async.done())
                 .thenCompose(read -> {
-                    logs.forEach(log -> log.gap().map(Gap::id).ifPresent(this::repairGap));
-                    return pushKeys();
+                    follower.logs().forEach(log -> log.gap().map(Gap::id).ifPresent(this::repairGap));
+                    return follower.push(rounds::isStarted);
                 })
-                .thenCompose(pushed -> {
-                    if (pending.size() == 0) {
-                        logs.forEach(NodeLogCursor::advance);
-                        caughtUpAt = hasUnread() ? caughtUpAt : ports.loop().nanos();
-                    }
+                .thenCompose(pushed -> serveSitesApartIfStuck())
+                .thenCompose(served -> {
+                    caughtUpAt = isBehind() ? caughtUpAt : ports.loop().nanos();
                     return store();
                 })
                 .thenRun(this::planNextRound);
     }
 
-    /** It only keeps work offered: the nodes' budgets set the pace. */
-    private CompletableFuture<?> pushKeys() {
-        long until = ports.loop().nanos() + context.limits().repairRound().toNanos();
-        failure = Optional.empty();
-        BooleanSupplier more = () -> pending.size() > 0
-                && failure.isEmpty()
-                && rounds.isStarted()
-                && ports.loop().nanos() - until < 0;
-        return Async.map(
-                Collections.nCopies(context.limits().pushesAtOnce(), more),
-                lane -> Async.repeatWhile(lane, this::pushNext));
+    /** Within the round, so that the two never push at once when a cut heals. */
+    private CompletableFuture<?> serveSitesApartIfStuck() {
+        if (follower.failure().isEmpty()) {
+            workedAt = ports.loop().nanos();
+            siteBySite.forget();
+        }
+        return ports.loop().nanos() - workedAt
+                        > 2 * context.limits().repairRound().toNanos()
+                ? siteBySite.round(follower.progress(Optional.empty()), rounds::isStarted)
+                : Async.done();
     }
 
-    private CompletableFuture<?> pushNext() {
-        Map<ShardId, List<Long>> keys = pending.take(context.limits().keysPerPush());
-        return ports.changeLog()
-                .push(placement, keys, WorkPriority.REPAIR)
-                .thenAccept(failed -> keys.forEach((shard, hashes) -> {
-                    if (!failed.containsKey(shard)) {
-                        context.counts().keys += hashes.size();
-                    } else if (Safeguard.SETTLE_BEFORE_CURSOR.holds()) {
-                        failure = Optional.of(failed.get(shard));
-                        hashes.forEach(hash -> pending.add(shard, hash));
-                    }
-                }));
-    }
-
-    private boolean hasUnread() {
-        return logs.stream().anyMatch(NodeLogCursor::hasMore);
+    private boolean isBehind() {
+        return follower.hasPending() || follower.hasUnread();
     }
 
     /** What a cut holds back counts as a backlog only once it is more than one round can take. */
     private Optional<String> obstacle() {
         String site = context.settings().site();
+        Optional<String> failure = follower.failure();
         boolean isLate = ports.loop().nanos() - caughtUpAt > BACKLOG_AFTER.toNanos();
-        String writes =
-                (isLate && (hasUnread() || failure.isEmpty()) ? RepairWatermark.BACKLOG + " from " : "the writes of ")
-                        + site;
+        String writes = (isLate && (follower.hasUnread() || failure.isEmpty())
+                        ? RepairWatermark.BACKLOG + " from "
+                        : "the writes of ")
+                + site;
         return Optional.of("the other sites to take " + writes
                         + failure.map(why -> ": " + why).orElse(""))
                 .filter(reason -> failure.isPresent() || isLate);
     }
 
     private CompletableFuture<Void> resume() {
-        return cursors.progress(placement)
-                .thenAccept(stored -> nodes.forEach(node ->
-                        logs.add(new NodeLogCursor(ports, placement, node, stored.getOrDefault(node, Progress.NONE)))));
+        return cursors.progress(placement).thenAccept(stored -> {
+            Map<String, Progress> from = new TreeMap<>();
+            nodes.forEach(node -> from.put(node, stored.getOrDefault(node, Progress.NONE)));
+            follower = new LogFollower(context, placement, Optional.empty(), from);
+        });
     }
 
-    /** All before any key is settled: a read that began before a replica logged the write does not answer for it. */
     private CompletableFuture<Void> readLogs() {
         beganAt = ports.loop().nanos();
-        logs.forEach(NodeLogCursor::beginRound);
-        return Async.repeatWhile(
-                () -> pending.size() < MOST_PENDING_KEYS && hasUnread(),
-                () -> Async.map(NodeLogCursor.nextToRead(logs), log -> log.read(pending, () -> openGap(log))));
+        return follower.read(this::openGap);
     }
 
     private void openGap(NodeLogCursor broken) {
         ports.events().record(Event.LOG_GAP_FOUND, "", placement + " on " + broken.node());
         String id = OrderRank.newId(ports.loop());
         long now = ports.loop().wallMicros();
-        for (NodeLogCursor log : logs) {
+        for (NodeLogCursor log : follower.logs()) {
             log.gap()
                     .filter(gap -> Math.abs(now - gap.foundMicros()) < SHARE_FULL_REPAIR.toNanos() / 1000)
                     .ifPresent(gap -> log.awaitFullRepair(id, gap.foundMicros()));
@@ -188,7 +164,7 @@ final class LogRepair implements RepairScheduler.Task {
     }
 
     private List<NodeLogCursor> awaiting(String id) {
-        return logs.stream()
+        return follower.logs().stream()
                 .filter(log -> log.gap().filter(gap -> gap.id().equals(id)).isPresent())
                 .toList();
     }
@@ -198,9 +174,7 @@ final class LogRepair implements RepairScheduler.Task {
         if (!rounds.isStarted()) {
             return Async.done();
         }
-        Map<String, Progress> own = new TreeMap<>();
-        logs.forEach(log -> own.put(log.node(), log.progress(context.settings().site(), obstacle())));
-        return cursors.store(placement, own)
+        return cursors.store(placement, follower.progress(obstacle()))
                 .thenCompose(stored -> cursors.progress(placement))
                 .thenCombine(
                         ports.changeLog().nodes(placement),
@@ -211,12 +185,13 @@ final class LogRepair implements RepairScheduler.Task {
     }
 
     private void planNextRound() {
-        if (failure.isEmpty()) {
+        if (follower.failure().isEmpty()) {
             // A node that is back should not hold up the agreement for a whole round more.
-            Duration period =
-                    context.limits().repairRound().dividedBy(logs.stream().anyMatch(NodeLogCursor::isSilent) ? 4 : 1);
+            Duration period = context.limits()
+                    .repairRound()
+                    .dividedBy(follower.logs().stream().anyMatch(NodeLogCursor::isSilent) ? 4 : 1);
             long left = beganAt + period.toNanos() - ports.loop().nanos();
-            rest = pending.size() > 0 || hasUnread() ? Duration.ZERO : Duration.ofNanos(Math.max(0, left));
+            rest = isBehind() ? Duration.ZERO : Duration.ofNanos(Math.max(0, left));
         }
     }
 }

@@ -27,6 +27,7 @@ final class NodeLogCursor {
     /** When the log last ended at or before the position. */
     private long endedMicros;
 
+    private long roundMicros;
     private boolean atEnd;
     private boolean isSilent;
 
@@ -71,15 +72,15 @@ final class NodeLogCursor {
         return isSilent;
     }
 
-    void beginRound() {
+    /** @param passedMicros a time that has passed */
+    void beginRound(long passedMicros) {
+        roundMicros = passedMicros;
         atEnd = false;
         isSilent = false;
     }
 
     /** Reads on by one excerpt. If the node cannot say what has changed, it goes on from a new mark, and says so. */
     CompletableFuture<Void> read(PendingKeys pending, Runnable onGap) {
-        // Before the call: whatever was acknowledged by then is in the answer.
-        long now = ports.loop().wallMicros();
         return ports.changeLog()
                 .read(placement, node, Optional.empty(), position, CHANGES_PER_READ)
                 .thenCompose(
@@ -95,12 +96,12 @@ final class NodeLogCursor {
                     isBehind = 2 * (pending.size() - before) < writes.size();
                     position = excerpt.next();
                     atEnd = excerpt.atEnd();
-                    endedMicros = atEnd ? now : endedMicros;
+                    endedMicros = atEnd ? roundMicros : endedMicros;
                 })
                 .exceptionally(failure -> {
                     PeriodicTask.reportIfBug(ports, "", failure);
                     isSilent = true;
-                    endedMicros = Safeguard.EVERY_LOG.holds() ? endedMicros : now;
+                    endedMicros = Safeguard.EVERY_LOG.holds() ? endedMicros : roundMicros;
                     return null;
                 });
     }

@@ -83,12 +83,16 @@ final class PeriodicRepair implements RepairScheduler.Task {
             if (!wasCut && Math.abs(now - last.endedMicros()) < rest.toNanos() / 1000) {
                 return Async.done();
             }
-            Run next = new Run(last.stamp() + 1, OrderRank.newId(ports.loop()), wasCut, now, 0);
-            wasCut = false;
-            return store(next)
-                    .whenComplete((stored, failure) -> wasCut |= failure != null && next.isUrgent())
-                    .thenCompose(stored -> repair(next));
+            return context.clock().passedMicros().thenCompose(began -> begin(last.stamp() + 1, began));
         });
+    }
+
+    private CompletableFuture<Void> begin(long stamp, long beganMicros) {
+        Run next = new Run(stamp, OrderRank.newId(ports.loop()), wasCut, beganMicros, 0);
+        wasCut = false;
+        return store(next)
+                .whenComplete((stored, failure) -> wasCut |= failure != null && next.isUrgent())
+                .thenCompose(stored -> repair(next));
     }
 
     /** A cut ends a slow run, but not an urgent one, or a flapping link would never let one finish. */

@@ -7,7 +7,13 @@ import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.port.Ports;
 
 /** What the parts of one mover's repairs share. */
-record RepairContext(Ports ports, Settings settings, Catalog catalog, MoverMembership membership, RepairCounts counts) {
+record RepairContext(
+        Ports ports,
+        Settings settings,
+        Catalog catalog,
+        MoverMembership membership,
+        SiteClock clock,
+        RepairCounts counts) {
     Limits limits() {
         return settings.limits();
     }

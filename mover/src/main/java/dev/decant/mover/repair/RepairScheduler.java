@@ -45,7 +45,8 @@ public final class RepairScheduler {
     public RepairScheduler(
             Ports ports, Settings settings, Catalog catalog, MoverMembership membership, BackgroundControl background) {
         Limits limits = settings.limits();
-        this.context = new RepairContext(ports, settings, catalog, membership, new RepairCounts());
+        this.context = new RepairContext(
+                ports, settings, catalog, membership, new SiteClock(ports, limits), new RepairCounts());
         this.ports = ports;
         this.settings = settings;
         this.slow = new FullRepair(

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.service.StorageService;
 
@@ -190,16 +191,27 @@ public final class BulkService implements BulkNode {
 
     @Override
     public List<List<Stamp>> versions(String keyspace, List<ShardKeys> shards) {
-        return asReplica(keyspace, shards, pusher -> pusher.versions(shards));
+        return asReplica(keyspace, shards, any -> true, pusher -> pusher.versions(shards));
     }
 
     @Override
     public List<List<Stamp>> push(String keyspace, List<ShardKeys> shards) {
-        return asReplica(keyspace, shards, pusher -> pusher.push(shards));
+        return asReplica(keyspace, shards, any -> true, pusher -> pusher.push(shards));
     }
 
-    private <T> T asReplica(String keyspace, List<ShardKeys> shards, Function<RowPusher, T> work) {
-        T answer = work.apply(new RowPusher(RowTable.of(keyspace), CallPriority.current()));
+    @Override
+    public List<List<Stamp>> versionsFor(String other, String keyspace, List<ShardKeys> shards) {
+        return asReplica(keyspace, shards, other::equals, pusher -> pusher.versions(shards));
+    }
+
+    @Override
+    public List<List<Stamp>> pushTo(String other, String keyspace, List<ShardKeys> shards) {
+        return asReplica(keyspace, shards, other::equals, pusher -> pusher.push(shards));
+    }
+
+    private <T> T asReplica(
+            String keyspace, List<ShardKeys> shards, Predicate<String> toSites, Function<RowPusher, T> work) {
+        T answer = work.apply(new RowPusher(RowTable.of(keyspace), toSites, CallPriority.current()));
         // Afterwards, since a node drops a shard's rows only once it knows that it no longer holds the shard.
         if (!owners(keyspace, shards).stream().allMatch(it -> it.replicas().contains(site.self()))) {
             throw new Unavailable("it is not a replica of all the shards that it was asked about");

@@ -37,13 +37,13 @@ record RemoteReplicas(String site, List<InetAddressAndPort> alive, int quorum) {
     /** Gossip takes far longer to notice a node that has stopped. */
     private static final long ASK_THE_REST_AFTER_SECONDS = 2;
 
-    /** For each other site. Fails if one has no quorum, so that a cut costs no reads. */
-    static List<RemoteReplicas> of(Keyspace keyspace, Token token) {
+    /** For each other site that is wanted. Fails if one has no quorum, so that a cut costs no reads. */
+    static List<RemoteReplicas> of(Keyspace keyspace, Token token, Predicate<String> wanted) {
         NetworkTopologyStrategy strategy = (NetworkTopologyStrategy) keyspace.getReplicationStrategy();
         EndpointsForToken replicas = strategy.getNaturalReplicasForToken(token);
         List<RemoteReplicas> sites = new ArrayList<>();
         for (String site : strategy.getDatacenters()) {
-            if (!site.equals(DatabaseDescriptor.getLocalDataCenter())) {
+            if (!site.equals(DatabaseDescriptor.getLocalDataCenter()) && wanted.test(site)) {
                 List<InetAddressAndPort> alive = replicas.filter(in(site).and(FailureDetector.isReplicaAlive))
                         .endpointList();
                 sites.add(new RemoteReplicas(site, List.copyOf(alive), ConsistencyLevel.localQuorumFor(strategy, site))

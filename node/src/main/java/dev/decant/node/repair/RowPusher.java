@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.db.Mutation;
 import org.apache.cassandra.db.partitions.PartitionUpdate;
@@ -35,13 +36,15 @@ public final class RowPusher {
 
     private final RowTable table;
     private final Keyspace keyspace;
+    private final Predicate<String> toSites;
     private final WorkPriority priority;
     private final List<Runnable> writes = new ArrayList<>();
     private long bytesOnTheirWay;
 
-    public RowPusher(RowTable table, WorkPriority priority) {
+    public RowPusher(RowTable table, Predicate<String> toSites, WorkPriority priority) {
         this.table = table;
         this.keyspace = table.store().keyspace;
+        this.toSites = toSites;
         this.priority = priority;
     }
 
@@ -119,7 +122,7 @@ public final class RowPusher {
     }
 
     private List<RemoteReplicas> replicasOf(ShardKeys shard) {
-        return RemoteReplicas.of(keyspace, table.partition(shard).getToken());
+        return RemoteReplicas.of(keyspace, table.partition(shard).getToken(), toSites);
     }
 
     private static List<List<Stamp>> stampsOf(List<HeldVersions> shards) {

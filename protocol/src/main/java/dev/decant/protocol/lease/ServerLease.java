@@ -124,7 +124,11 @@ public final class ServerLease {
         return registry.beat(
                 run,
                 ++counter,
-                new ServerRegistry.Heartbeat(settings.lease(), ports.wakeup().address(), applied));
+                new ServerRegistry.Heartbeat(
+                        settings.lease(),
+                        ports.wakeup().address(),
+                        applied,
+                        ports.loop().wallMicros()));
     }
 
     private void extend(Moment noted) {

@@ -4,6 +4,7 @@ import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.RecordCodec;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +18,9 @@ public final class ServerRegistry {
      *
      * @param lease how long its leases are, so that no mover has to be configured to match
      * @param applied how far it has applied each log of the invalidation log
+     * @param wallMicros what its clock showed, or zero from an older server. No lease rests on it
      */
-    public record Heartbeat(Duration lease, String wakeup, Map<String, Long> applied) {}
+    public record Heartbeat(Duration lease, String wakeup, Map<String, Long> applied, long wallMicros) {}
 
     public record Server(String run, Heartbeat heartbeat, Duration still) {
         public String name() {
@@ -48,8 +50,11 @@ public final class ServerRegistry {
                 .list(
                         heartbeat.applied().entrySet(),
                         (out, log) -> out.text(log.getKey()).number(log.getValue()));
-        // Format 2 ends with a field that is no longer used. A mover that cannot read a heartbeat stops all handshakes.
-        return value.bytes(new byte[0]).seal();
+        // In a field that older movers pass over. A mover that cannot read a heartbeat stops all handshakes.
+        return value.bytes(ByteBuffer.allocate(Long.BYTES)
+                        .putLong(heartbeat.wallMicros())
+                        .array())
+                .seal();
     }
 
     CompletableFuture<Void> leave(String run, long counter) {
@@ -79,7 +84,11 @@ public final class ServerRegistry {
         String wakeup = in.text();
         Map<String, Long> applied = new TreeMap<>();
         in.list(log -> Map.entry(log.text(), log.number())).forEach(log -> applied.put(log.getKey(), log.getValue()));
-        in.bytes();
-        return new Heartbeat(lease, wakeup, applied);
+        byte[] time = in.bytes();
+        return new Heartbeat(
+                lease,
+                wakeup,
+                applied,
+                time.length == Long.BYTES ? ByteBuffer.wrap(time).getLong() : 0);
     }
 }

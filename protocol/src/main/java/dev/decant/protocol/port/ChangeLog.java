@@ -69,6 +69,12 @@ public interface ChangeLog {
      *
      * @return the reason for each shard for which that may not have happened. The future itself never fails
      */
+    default CompletableFuture<Map<ShardId, String>> push(
+            String placement, Map<ShardId, List<Long>> hashes, WorkPriority priority) {
+        return push(placement, Optional.empty(), hashes, priority);
+    }
+
+    /** The same, but if a site is named then only to that one, whatever has become of the others. */
     CompletableFuture<Map<ShardId, String>> push(
-            String placement, Map<ShardId, List<Long>> hashes, WorkPriority priority);
+            String placement, Optional<String> onlySite, Map<ShardId, List<Long>> hashes, WorkPriority priority);
 }

@@ -66,7 +66,7 @@ record SimulatedChangeLog(StoreConnection session) implements ChangeLog {
     /** Each storage's keys fare by themselves, as those of each set of replicas do. */
     @Override
     public CompletableFuture<Map<ShardId, String>> push(
-            String placement, Map<ShardId, List<Long>> hashes, WorkPriority priority) {
+            String placement, Optional<String> onlySite, Map<ShardId, List<Long>> hashes, WorkPriority priority) {
         Map<Storage, List<ShardId>> shards = new LinkedHashMap<>();
         hashes.forEach((shard, ofShard) -> {
             Storage storage = session.store.storageOf(shard);
@@ -82,6 +82,7 @@ record SimulatedChangeLog(StoreConnection session) implements ChangeLog {
                         List.copyOf(shards.entrySet()),
                         some -> session.push(
                                         some.getKey(),
+                                        onlySite,
                                         some.getValue().stream()
                                                 .map(hashes::get)
                                                 .flatMap(List::stream)

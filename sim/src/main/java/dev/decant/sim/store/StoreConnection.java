@@ -11,6 +11,7 @@ import dev.decant.sim.machine.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -196,12 +197,12 @@ public final class StoreConnection {
      * Does the least that the contract allows: it reads one quorum of this site, repairs nothing here, and a step later
      * writes to one quorum of each other site what that lacks. If it fails, some of those writes may have landed.
      */
-    CompletableFuture<Void> push(Storage storage, List<Long> hashes) {
+    CompletableFuture<Void> push(Storage storage, Optional<String> onlySite, List<Long> hashes) {
         Call call = new Call(machine, Call.Verb.SETTLE, storage, hashes);
         Ring ring = ring(storage);
         Partition<Key, Row> partition = partition(storage);
         return send(call, ring, exchange -> {
-            int replicas = quorums(call, ring, partition.home());
+            int replicas = quorums(call, ring, onlySite.map(store::replicasIn).orElse(partition.home()));
             if (replicas == 0 || exchange.outcome() == CallOutcome.GHOST) {
                 exchange.fail("timed out");
                 return;

@@ -1,0 +1,134 @@
+package dev.decant.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.row.Key;
+import dev.decant.sim.store.Ring;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How three sites come together, and what is said of it. */
+class AgreementTest {
+    private static final int EAST = 0;
+    private static final int WEST = 1;
+    private static final int SOUTH = 2;
+    private static final TableRef TABLE = TableRef.named("t");
+
+    private World world;
+    private Deployment deployment;
+
+    @ParameterizedTest(name = "with change logs: {0}")
+    @ValueSource(booleans = {true, false})
+    void moversWhoseClocksAreAheadClaimNoWriteThatIsStillToCome(boolean hasLogs) {
+        deploy(hasLogs);
+        deployment
+                .movers()
+                .forEach(mover ->
+                        mover.machine().clocks().stepWall(Duration.ofMinutes(10).toNanos()));
+        long skewed = trueMicros();
+        world.runFor(Duration.ofMinutes(2));
+
+        world.store().replication().cutOff(EAST, true, true);
+        long written = trueMicros();
+        put("key");
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(isIn(WEST, "key")).isFalse();
+        assertThat(agreedMicros()).isBetween(skewed, written);
+        assertThat(ask(WEST, server -> server.repairs().agreementOf("east")).micros())
+                .isBetween(skewed, written);
+    }
+
+    @ParameterizedTest(name = "dead servers: {0}")
+    @ValueSource(ints = {1, 2})
+    void deadServersNeitherStopTheAgreementNorLetAMoversClockPass(int dead) {
+        deploy(true);
+        deployment
+                .serversOf(EAST)
+                .subList(0, dead)
+                .forEach(server -> server.machine().crash());
+        deployment
+                .movers()
+                .forEach(mover ->
+                        mover.machine().clocks().stepWall(Duration.ofMinutes(10).toNanos()));
+
+        world.runFor(Duration.ofMinutes(3));
+
+        assertThat(ask(WEST, server -> server.repairs().agreementOf("east")).micros())
+                .isBetween(trueMicros() - 30_000_000, trueMicros());
+    }
+
+    /** The log drops what the repair to all sites has yet to read, so the other must have kept a cursor of its own. */
+    @ParameterizedTest(name = "the movers restart: {0}")
+    @ValueSource(booleans = {false, true})
+    void aDeadSiteDoesNotKeepTheOthersApart(boolean moversRestart) {
+        deploy(true);
+        world.store().ring("hot").setHealth(SOUTH, Ring.Health.DEAD);
+        long died = trueMicros();
+        IntStream.range(0, 100).forEach(key -> put("early" + key));
+        world.runFor(Duration.ofMinutes(1));
+
+        world.store().replication().cutOff(EAST, true, true);
+        IntStream.range(0, 20).forEach(key -> put("key" + key));
+        world.runFor(Duration.ofSeconds(30));
+        if (moversRestart) {
+            IntStream.range(0, 6)
+                    .forEach(node -> world.store().ring("hot").logs().trim(EAST, node));
+            deployment.movers().forEach(mover -> {
+                mover.machine().crash();
+                mover.restart();
+            });
+        }
+        world.store().replication().loseHints();
+        world.store().replication().cutOff(EAST, false, false);
+        world.runFor(Duration.ofSeconds(10));
+        put("late");
+        world.runFor(Duration.ofSeconds(40));
+
+        assertThat(IntStream.range(0, 20)).allMatch(key -> isIn(WEST, "key" + key));
+        assertThat(agreedMicros()).isLessThanOrEqualTo(died);
+
+        world.store().heal();
+        world.runFor(Duration.ofMinutes(1));
+        assertThat(IntStream.range(0, 20)).allMatch(key -> isIn(SOUTH, "key" + key));
+        assertThat(agreedMicros()).isGreaterThan(died);
+    }
+
+    private void deploy(boolean hasLogs) {
+        world = new World(1, List.of("east", "west", "south"), Map.of("hot", hasLogs));
+        deployment = new Deployment(world, new Deployment.Shape(2, 1, Duration.ofSeconds(10), Limits.STANDARD));
+        ask(EAST, server -> server.tables().create("t", "hot", 4, Optional.empty(), "test"));
+        world.runFor(Duration.ofMinutes(1));
+    }
+
+    private long trueMicros() {
+        return deployment.serversOf(WEST).get(0).machine().wallMicros();
+    }
+
+    private long agreedMicros() {
+        return ask(WEST, server -> server.repairs().agreement()).get("hot").micros();
+    }
+
+    private void put(String key) {
+        ask(EAST, server -> server.documents().put(TABLE, Key.of(key), "{}".getBytes(UTF_8)));
+    }
+
+    private boolean isIn(int site, String key) {
+        return ask(site, server -> server.documents().get(TABLE, Key.of(key))).isPresent();
+    }
+
+    private <T> T ask(int site, Function<ServerRole, CompletableFuture<T>> call) {
+        return world.await(deployment.serversOf(site).get(0).ask(call));
+    }
+}
