@@ -95,6 +95,28 @@ final class BulkChangeLog implements ChangeLog {
     }
 
     @Override
+    public CompletableFuture<Boolean> hasRows(String node, Storage storage) {
+        RpcAddress address = RpcAddress.parse(node);
+        return client.callApart(WorkPriority.MOVE, () -> {
+            for (HashRange rest = HashRange.ALL; !rest.isEmpty(); ) {
+                ReplicaReader replicas = client.locate(storage, rest);
+                for (RangeOwnership.Run run : replicas.layout().runs()) {
+                    if (run.holders().replicas().contains(address)
+                            && replicas.nodes()
+                                            .ask(address, reached -> reached.sample(replicas.ref(), run.range()))
+                                            .tally()
+                                            .rows()
+                                    > 0) {
+                        return true;
+                    }
+                }
+                rest = rest.startingAt(replicas.layout().end());
+            }
+            return false;
+        });
+    }
+
+    @Override
     public CompletableFuture<Map<ShardId, String>> push(
             String placement, Optional<String> onlySite, Map<ShardId, List<Long>> hashes, WorkPriority priority) {
         List<ShardKeys> shards = new ArrayList<>();

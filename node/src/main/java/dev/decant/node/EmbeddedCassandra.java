@@ -94,7 +94,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
         SSTableVerifier.start(config.dataDir(), errors);
         // Past this count, hints for a site that is cut off would make the node refuse its own site's writes.
         Overrides.liftLimitOnHintsInProgress();
-        HintPolicy.leaveCutsToTheRepair();
+        HintPolicy.limitHints();
         VersionQuery.startAnswering();
         BoundedQueryHandler.install();
         StorageService.instance.addPreShutdownHook(() -> ScheduledExecutors.scheduledFastTasks.schedule(

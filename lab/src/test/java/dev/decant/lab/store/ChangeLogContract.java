@@ -49,6 +49,22 @@ abstract class ChangeLogContract {
     }
 
     @Test
+    void eachReplicaSaysWhetherItHasRows() {
+        assertThat(nodesWithRows()).isZero();
+
+        write(0, storage, rows.subList(0, 1));
+
+        assertThat(nodesWithRows()).isBetween(2L, 3L);
+    }
+
+    private long nodesWithRows() {
+        return marks(0).keySet().stream()
+                .filter(node ->
+                        subject.<Boolean>call(0, ports -> ports.changeLog().hasRows(node, storage)))
+                .count();
+    }
+
+    @Test
     void anAcknowledgedWriteIsInTheLogsOfAQuorumAndNoOtherStorageIs() {
         Map<String, Mark> marks = marks(0);
 

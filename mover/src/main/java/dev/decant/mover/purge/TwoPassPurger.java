@@ -29,6 +29,7 @@ public final class TwoPassPurger implements StoragePurger {
     private final MoverMembership membership;
     private final Pacer pacer;
     private final StorageEraser eraser;
+    private final MissedPurges missed;
     private final PeriodicTask polls;
 
     public TwoPassPurger(Ports ports, Settings settings, MoverMembership membership, Pacer pacer) {
@@ -37,7 +38,9 @@ public final class TwoPassPurger implements StoragePurger {
         this.settings = settings;
         this.membership = membership;
         this.eraser = new StorageEraser(ports, settings.limits());
-        this.polls = new PeriodicTask(ports, settings.limits()::roundRest, this::runDueSecondPurges);
+        this.missed = new MissedPurges(ports, settings, membership, storage -> erase(storage, true));
+        this.polls = new PeriodicTask(
+                ports, settings.limits()::roundRest, () -> runDueSecondPurges().thenCompose(ran -> missed.makeUp()));
     }
 
     public PeriodicTask routine() {
@@ -73,8 +76,9 @@ public final class TwoPassPurger implements StoragePurger {
     private CompletableFuture<Void> purgeAgain(MetadataRow entry) {
         Storage storage = RecordCodec.read(entry.value(), RecordCodec.In::storage);
         boolean gone = !settings.placements().open().contains(storage.placement());
-        CompletableFuture<Boolean> found =
-                Safeguard.PURGE_AGAIN.holds() ? erase(storage, false) : CompletableFuture.completedFuture(false);
+        CompletableFuture<Boolean> found = Safeguard.PURGE_AGAIN.holds()
+                ? erase(storage, false).thenCompose(any -> missed.note(storage).thenApply(noted -> any))
+                : CompletableFuture.completedFuture(false);
         return (gone ? found.exceptionally(failure -> false) : found).thenCompose(stragglers -> {
             if (stragglers) {
                 ports.events().record(Event.STRAGGLERS_PURGED, "", storage.toString());

@@ -5,7 +5,10 @@ import dev.decant.node.bulk.RowTable;
 import dev.decant.node.internals.MessageHooks;
 import dev.decant.node.internals.Overrides;
 import dev.decant.protocol.port.WorkPriority;
+import java.io.File;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -64,8 +67,10 @@ public final class HintPolicy {
     /**
      * A site that is cut off gets no hints. They would bring each write three times and one by one, where the repair brings
      * each key once and many together. But the catalog has no change logs, so its ring keeps them.
+     *
+     * <p>On any ring, no site gets more hints than it has room for: gossip can go round a link that writes cannot cross.
      */
-    public static void leaveCutsToTheRepair() {
+    public static void limitHints() {
         ScheduledExecutors.scheduledTasks.scheduleWithFixedDelay(
                 () -> {
                     boolean holdsOnlyRows = Schema.instance.getUserKeyspaces().stream()
@@ -74,13 +79,15 @@ public final class HintPolicy {
                     Set<String> reached = Gossiper.instance.getLiveMembers().stream()
                             .map(DatabaseDescriptor.getEndpointSnitch()::getDatacenter)
                             .collect(Collectors.toSet());
+                    File folder = DatabaseDescriptor.getHintsDirectory().toJavaIOFile();
+                    Set<String> full = HintFolder.sitesWithoutRoom(folder, folder.getUsableSpace(), HintPolicy::siteOf);
                     for (String site : StorageService.instance
                             .getTokenMetadata()
                             .cachedOnlyTokenMap()
                             .getTopology()
                             .getDatacenterRacks()
                             .keySet()) {
-                        if (holdsOnlyRows && !reached.contains(site)) {
+                        if (full.contains(site) || (holdsOnlyRows && !reached.contains(site))) {
                             DatabaseDescriptor.disableHintsForDC(site);
                         } else {
                             DatabaseDescriptor.enableHintsForDC(site);
@@ -90,5 +97,10 @@ public final class HintPolicy {
                 1,
                 1,
                 TimeUnit.SECONDS);
+    }
+
+    private static Optional<String> siteOf(UUID hostId) {
+        return Optional.ofNullable(StorageService.instance.getEndpointForHostId(hostId))
+                .map(DatabaseDescriptor.getEndpointSnitch()::getDatacenter);
     }
 }

@@ -62,6 +62,9 @@ public interface ChangeLog {
     CompletableFuture<Optional<Excerpt>> read(
             String placement, String node, Optional<String> storage, Mark from, int limit);
 
+    /** Whether the node by itself shows any row of the storage, in the shards that it holds now. */
+    CompletableFuture<Boolean> hasRows(String node, Storage storage);
+
     /**
      * Gives every other site's quorum the rows with these hashes that this site's quorum had at the call, unless it has
      * them or later versions. No row crosses to a site that has that version, and nothing comes back. The nodes do it within

@@ -72,6 +72,10 @@ public final class NodeLogs {
         return node % 2 == shard % 2;
     }
 
+    static int replicaOf(int node) {
+        return node / 2;
+    }
+
     void append(int replicas, Storage storage, long hash, int sender) {
         ShardId shard = ShardId.of(storage, hash);
         HashRange range = sender == Partition.BY_FILE ? storage.rangeOf(shard.index()) : new HashRange(hash, hash + 1);

@@ -63,6 +63,17 @@ record SimulatedChangeLog(StoreConnection session) implements ChangeLog {
                 Verb.CHANGES, placement, node, (logs, number) -> logs.read(session.site, number, wanted, from, limit));
     }
 
+    @Override
+    public CompletableFuture<Boolean> hasRows(String node, Storage storage) {
+        return ask(
+                Verb.CHANGES,
+                storage.placement(),
+                node,
+                (logs, number) -> session.store.heldBy(session.site, NodeLogs.replicaOf(number), storage).stream()
+                        .anyMatch(row ->
+                                NodeLogs.holds(number, storage.shardOf(row.key().hash()))));
+    }
+
     /** Each storage's keys fare by themselves, as those of each set of replicas do. */
     @Override
     public CompletableFuture<Map<ShardId, String>> push(

@@ -1,0 +1,72 @@
+package dev.decant.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Storage;
+import dev.decant.sim.store.Call;
+import dev.decant.sim.store.CallOutcome;
+import dev.decant.sim.store.NodeLogs;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MissedPurgeTest {
+    private static final TableRef TABLE = TableRef.named("t");
+
+    private final World world = new World(1, List.of("east"), Map.of("hot", true));
+    private final Deployment deployment =
+            new Deployment(world, new Deployment.Shape(1, 2, Duration.ofSeconds(10), Limits.STANDARD));
+
+    @ParameterizedTest(name = "the nodes answer meanwhile: {0}")
+    @ValueSource(booleans = {false, true})
+    void aReplicaThatMissedBothPurgesLosesTheRowsAllTheSame(boolean nodesAnswer) {
+        ask(server -> server.tables().create("t", "hot", 4, Optional.empty(), "test"));
+        world.runFor(Duration.ofSeconds(5));
+        Storage storage = ask(server -> server.tables().describe("t")).primary().orElseThrow();
+        IntStream.range(0, 20)
+                .forEach(key -> ask(server -> server.documents().put(TABLE, Key.of("k" + key), "{}".getBytes(UTF_8))));
+        world.store()
+                .setFaultInjector(
+                        call -> Optional.of(CallOutcome.SKIMPED).filter(toAQuorum -> call.verb() == Call.Verb.PURGE));
+        IntStream.range(0, NodeLogs.NODES_PER_SITE)
+                .forEach(node -> world.store().ring("hot").logs().setSilent(0, node, !nodesAnswer));
+
+        ask(server -> server.tables().delete(TABLE, Duration.ZERO, "test"));
+        world.runFor(Duration.ofMinutes(20));
+        assertThat(holdersOf(storage)).isOne();
+
+        deployment.movers().forEach(mover -> {
+            mover.machine().crash();
+            mover.restart();
+        });
+        world.store().setFaultInjector(call -> Optional.empty());
+        world.store().heal();
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(holdersOf(storage)).isZero();
+        assertThat(world.store().visible(0, MetadataPartition.ofSite("missed-purges")))
+                .isEmpty();
+    }
+
+    private long holdersOf(Storage storage) {
+        return IntStream.range(0, 3)
+                .filter(replica -> !world.store().heldBy(0, replica, storage).isEmpty())
+                .count();
+    }
+
+    private <T> T ask(Function<ServerRole, CompletableFuture<T>> call) {
+        return world.await(deployment.servers().get(0).ask(call));
+    }
+}
