@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
+import dev.decant.cluster.layout.ProcessFiles;
 import dev.decant.lab.faults.DataFolderFaults;
 import dev.decant.lab.load.RetryingCalls;
+import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.ChangeLog.Change;
 import dev.decant.protocol.port.ChangeLog.Mark;
 import dev.decant.protocol.port.ChangeLog.Source;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -184,6 +187,57 @@ abstract class ChangeLogCases extends ChangeLogContract {
         });
 
         assertThat(sent.min().orElseThrow()).isLessThan(documents.size() * DOCUMENT_BYTES / 10);
+    }
+
+    /**
+     * The nodes set the pace, from a push's first row on: with 1% of their cores, 200 rows a second for each. Only a least
+     * time is demanded, so a slow machine cannot fail it.
+     */
+    @Test
+    void theRepairAfterACutBeginsWithNoBurst() throws IOException {
+        List<Row> stranded = Samples.rows(2_048, 10);
+        Storage origin = Samples.storage("hot", 1);
+        Storage target = Samples.storage("hot", 1);
+        IntStream.range(0, 8).forEach(part -> write(0, origin, stranded.subList(256 * part, 256 * part + 256)));
+        // A load reaches no other site, like the writes of a cut.
+        load(origin, target);
+        double mostRowsASecond = 200.0 * coresOf(a);
+
+        setShare(1, 1);
+        try {
+            // A node takes up a new share at its next sample, and a rest must earn it no credit.
+            RetryingCalls.sleep(Duration.ofSeconds(5));
+            long began = System.nanoTime();
+            assertThat(push(target, stranded)).isEmpty();
+            double seconds = (System.nanoTime() - began) / 1e9;
+
+            // Each write of 64 rows is paid for after it has left.
+            assertThat((stranded.size() - 2 * 64) / seconds).isLessThanOrEqualTo(mostRowsASecond);
+        } finally {
+            setShare(2, 0);
+        }
+    }
+
+    private void setShare(long stamp, int percent) {
+        assertThat(RetryingCalls.await(
+                        Duration.ofMinutes(1),
+                        () -> store.callUntilAnswered(
+                                                0,
+                                                ports ->
+                                                        ports.bulk().follow(new BackgroundPolicy(stamp, percent, 0, 0)))
+                                        .size()
+                                == 3))
+                .isTrue();
+    }
+
+    private int coresOf(ClusterProcess node) throws IOException {
+        Path options = cluster.dir().resolve("conf").resolve(node.name()).resolve(ProcessFiles.ARGUMENTS);
+        return Pattern.compile("ActiveProcessorCount=(\\d+)")
+                .matcher(Files.readString(options))
+                .results()
+                .mapToInt(found -> Integer.parseInt(found.group(1)))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** No mover runs here, and this ring keeps its hints in a cut, as it holds the catalog. */

@@ -59,7 +59,7 @@ final class RealStore implements Subject, AutoCloseable {
         for (int site = 0; site < cluster.sites().size(); site++) {
             CassandraStore store = CassandraStore.open(config(site), loop, new DriverNetwork(loop.netty(), () -> {}));
             stores.add(store);
-            BulkClient bulk = new BulkClient(loop, store::bulkRing, List.of(), () -> {});
+            BulkClient bulk = new BulkClient(loop, store::bulkRing, List.of("hot"), () -> {});
             bulks.add(bulk);
             ports.add(new Ports(loop, store.metadata(), store.rows(), bulk, bulk.changeLog(), null, null));
         }
