@@ -43,7 +43,7 @@ class MissedPurgeTest {
         IntStream.range(0, NodeLogs.NODES_PER_SITE)
                 .forEach(node -> world.store().ring("hot").logs().setSilent(0, node, !nodesAnswer));
 
-        ask(server -> server.tables().delete(TABLE, Duration.ZERO, "test"));
+        ask(server -> server.tables().delete(TABLE, Duration.ZERO, Optional.empty(), "test"));
         world.runFor(Duration.ofMinutes(20));
         assertThat(holdersOf(storage)).isOne();
 
