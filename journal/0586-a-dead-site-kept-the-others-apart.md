@@ -7,7 +7,7 @@
 **Fix.** Once pushes have failed for two rounds, the same round also follows the logs for each site by itself, with stored cursors of its own (`SiteBySiteRepair`).
 The cursors that moves and "sites agree up to" rest on are as before. Following each site apart at all times would have read every row once for each site.
 
-**Test.** `AgreementTest.aDeadSiteDoesNotKeepTheOthersApart`, also with a log that overflows and movers that restart.
+**Test.** `AgreementTest.aDeadSiteDoesNotKeepTheOthersApart`, also with a log that overflows and movers that restart. The case itself runs on real nodes.
 
 **Cost.** Two new bulk calls, `versionsFor` and `pushTo`, which fail on an older node and leave things as they were. While a site is away, keys are compared once for each site, and once more when it is back.
 
