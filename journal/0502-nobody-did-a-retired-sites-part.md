@@ -12,3 +12,4 @@ What comes later from a site that did confirm is carried before the promotion, o
 Random seeds now lose a site in the middle of a move, and `PurgedWrites` counts a retired site's writes.
 
 **Cost.** Once a site is retired, every move has one more round of confirmations, and lists them under `consistent`. No fact changed its format.
+The site that writes CONSISTENT sends the confirmations of COPIED along, so that no other takes a late one for missing.

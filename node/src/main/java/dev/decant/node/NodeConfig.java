@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Properties;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
  * @param bulkPort where the node takes bulk calls from its own site
  * @param secrets callers of the bulk port must show one of them, and this node shows the first
  * @param changeLogBytes the most that the change log may take
+ * @param lease the longest lease of the site's servers if this ring holds the catalog, or else zero
  * @param founding whether this is the ring's very first start, the only one at which an empty disk lacks nothing
  */
 public record NodeConfig(
@@ -39,7 +41,11 @@ public record NodeConfig(
         int bulkPort,
         List<String> secrets,
         long changeLogBytes,
+        Duration lease,
         boolean founding) {
+    /** The servers' own default, for a file that was rendered before it said. */
+    private static final String DEFAULT_LEASE_MILLIS = "10000";
+
     private static final long DEFAULT_CHANGE_LOG_PERCENT = 2;
     private static final long MAX_DEFAULT_CHANGE_LOG_BYTES = 32L << 30;
 
@@ -63,6 +69,7 @@ public record NodeConfig(
                 Integer.parseInt(file.getProperty("bulk.port")),
                 list(file.getProperty("secret")),
                 changeLogBytes(file.getProperty("change.log.mib"), dataDir),
+                Duration.ofMillis(Long.parseLong(file.getProperty("lease.ms", DEFAULT_LEASE_MILLIS))),
                 founding);
     }
 

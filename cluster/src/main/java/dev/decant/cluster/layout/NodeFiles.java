@@ -67,6 +67,11 @@ public record NodeFiles(Topology topology, Credentials credentials, Ring ring, R
                                 .collect(Collectors.joining(",")))
                 .with("data", data)
                 .with("run", run)
+                .with(
+                        "leaseMillis",
+                        ring.name().equals(topology.catalogRing())
+                                ? topology.lease().toMillis()
+                                : 0)
                 .with("bulkPort", Ring.BULK_PORT)
                 .with("secret", String.join(",", credentials.storageSecrets()))
                 .text();

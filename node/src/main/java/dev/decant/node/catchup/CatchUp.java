@@ -40,6 +40,7 @@ public final class CatchUp implements ReplicaPeers {
     private final OrderToGoOn goOn;
     private final List<InetAddressAndPort> neighbours;
     private final List<InetAddressAndPort> distant;
+    private final Duration lease;
     private final Predicate<InetAddressAndPort> isRetired;
     private @Nullable UUID schema;
     private int missedDeadlines;
@@ -50,11 +51,13 @@ public final class CatchUp implements ReplicaPeers {
             OrderToGoOn goOn,
             List<InetAddressAndPort> neighbours,
             List<InetAddressAndPort> distant,
+            Duration lease,
             Predicate<InetAddressAndPort> isRetired) {
         this.goOn = goOn;
         this.staleDiskDetector = staleDiskDetector;
         this.neighbours = neighbours;
         this.distant = distant;
+        this.lease = lease;
         this.isRetired = isRetired;
     }
 
@@ -187,6 +190,11 @@ public final class CatchUp implements ReplicaPeers {
     @Override
     public Duration uptime() {
         return Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
+    }
+
+    @Override
+    public Duration lease() {
+        return lease;
     }
 
     @Override

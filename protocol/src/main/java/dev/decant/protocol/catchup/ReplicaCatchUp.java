@@ -2,6 +2,7 @@ package dev.decant.protocol.catchup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.decant.protocol.lease.ServerRegistry;
 import dev.decant.protocol.port.ReplicaPeers;
 import dev.decant.protocol.port.ReplicaPeers.Status;
 import dev.decant.protocol.port.Unavailable;
@@ -49,6 +50,7 @@ public final class ReplicaCatchUp {
     }
 
     private CompletableFuture<List<Source>> withOtherSitesIfNeeded(List<Source> near) {
+        requireLeasesLapsed(near);
         boolean allCaughtUp = near.stream().allMatch(source -> source.status().caughtUp());
         if (!near.isEmpty() && !damaged) {
             return peers.hearWitnesses(allCaughtUp ? List.of() : peers.inOtherSites())
@@ -59,6 +61,18 @@ public final class ReplicaCatchUp {
         }
         return ask(peers.inOtherSites())
                 .thenApply(far -> Stream.concat(near.stream(), far.stream()).toList());
+    }
+
+    /**
+     * No other site has this one's server registry and invalidation logs. If they may be lost, a mover would overlook a
+     * server, or a server an announcement. So the site's catalog stays shut until every lease from before has lapsed.
+     */
+    private void requireLeasesLapsed(List<Source> near) {
+        boolean mayBeLost = near.isEmpty()
+                || (damaged && !near.stream().allMatch(source -> source.status().caughtUp()));
+        if (mayBeLost && !ServerRegistry.leaseEndsWithin(peers.lease(), peers.uptime())) {
+            throw new Unavailable("waiting for the servers' leases to lapse");
+        }
     }
 
     /** Asks again afterwards: a peer that has restarted meanwhile may have given from a disk that lacks things too. */

@@ -27,9 +27,8 @@ public final class ServerRegistry {
             return HeartbeatTable.nameOf(run);
         }
 
-        /** Whether a lease of this server is over after so long. The tenth is for clocks that tick at other rates. */
         public boolean leaseEndsWithin(Duration time) {
-            return time.compareTo(heartbeat.lease().plus(heartbeat.lease().dividedBy(10))) > 0;
+            return ServerRegistry.leaseEndsWithin(heartbeat.lease(), time);
         }
     }
 
@@ -37,6 +36,11 @@ public final class ServerRegistry {
 
     public ServerRegistry(Ports ports, ProtocolLimits limits) {
         this.runs = new HeartbeatTable(ports, limits, MetadataPartition.ofSite("roster"));
+    }
+
+    /** Whether such a lease is over after so long. The tenth is for clocks that tick at other rates. */
+    public static boolean leaseEndsWithin(Duration lease, Duration time) {
+        return time.compareTo(lease.plus(lease.dividedBy(10))) > 0;
     }
 
     CompletableFuture<Void> beat(String run, long counter, Heartbeat heartbeat) {

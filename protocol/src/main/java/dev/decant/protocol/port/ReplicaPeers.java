@@ -39,6 +39,9 @@ public interface ReplicaPeers {
     /** How long this run has lasted. */
     Duration uptime();
 
+    /** The longest lease of this site's servers, if this node's ring holds the catalog. Otherwise zero. */
+    Duration lease();
+
     /** No write is acknowledged, and no read answered, later than this after it first reached a replica. */
     Duration requestTimeout();
 }

@@ -64,7 +64,8 @@ final class Nemesis {
                 this::stopGently,
                 this::isolate,
                 this::failRing,
-                this::replaceNode);
+                this::replaceNode,
+                this::loseCatalog);
         (onlyBetweenSites ? gentle : Stream.concat(gentle, harsh))
                 .filter(kind -> random.chance(0.5))
                 .forEach(kinds::add);
@@ -204,6 +205,20 @@ final class Nemesis {
         note(site, "loses a node of ring " + ring + ", and its hints");
         ring.replaceNode(site, random.nextInt(3));
         store.replication().loseHints();
+    }
+
+    /** What the protocol keeps in this site alone is gone. The catalog's nodes stay shut until every lease has lapsed. */
+    private void loseCatalog() {
+        Ring catalog = store.ring(Store.CATALOG);
+        if (!catalog.isOpenEverywhere() || random.chance(0.5)) {
+            return;
+        }
+        int site = anySite();
+        note(site, "LOSES ITS CATALOG'S DISKS");
+        Duration lease = deployment.shape().lease();
+        catalog.setShut(site, true);
+        store.loseSitePartitions(site, name -> name.matches("roster|movers|bulletin.*|baselines#.*|proofs#.*"));
+        world.timeline().after(lease.plus(lease.dividedBy(5)).toNanos(), () -> catalog.setShut(site, false));
     }
 
     /** One node restarts uncleanly, or a whole site does. */

@@ -4,6 +4,7 @@ import dev.decant.sim.machine.SeededRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The storage nodes of the catalog or of one placement, in all sites, and the faults that they take. */
 public final class Ring {
@@ -17,6 +18,7 @@ public final class Ring {
     private final String name;
     private final boolean offersBulk;
     private final Health[] health;
+    private final boolean[] shut;
     private final int[] avoided;
     private final long[] lagNanos;
     private final boolean[][] fenced;
@@ -27,6 +29,7 @@ public final class Ring {
         this.name = name;
         this.offersBulk = offersBulk;
         health = new Health[sites];
+        shut = new boolean[sites];
         avoided = new int[sites];
         lagNanos = new long[sites];
         fenced = new boolean[sites][sites];
@@ -35,6 +38,15 @@ public final class Ring {
 
     public void setHealth(int site, Health newHealth) {
         health[site] = newHealth;
+    }
+
+    /** The site's nodes answer nothing while they catch up, whatever their health. */
+    public void setShut(int site, boolean isShut) {
+        shut[site] = isShut;
+    }
+
+    public boolean isOpenEverywhere() {
+        return IntStream.range(0, shut.length).noneMatch(site -> shut[site]);
     }
 
     /** What other sites write from now on takes this much longer to reach the site. */
@@ -97,7 +109,7 @@ public final class Ring {
     }
 
     Health health(int site) {
-        return health[site];
+        return shut[site] ? Health.DEAD : health[site];
     }
 
     long lagNanos(int site) {

@@ -21,11 +21,13 @@ final class CatchUpSimulation {
         A_PEER_RESTARTED,
         A_PEER_IS_BEHIND,
         WRITES_ARE_UNDER_WAY,
+        LEASES_STILL_RUN,
         GENERATIONS,
         WITNESSES_ARE_SILENT
     }
 
     static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(4);
+    static final Duration LEASE = Duration.ofSeconds(40);
 
     private static final int MOST_LOST_DISKS = 2;
     private static final Duration FAULT_PERIOD = Duration.ofMinutes(3);
@@ -42,6 +44,9 @@ final class CatchUpSimulation {
     private final BitSet lostOnce = new BitSet();
     /** Lost by two replicas, at a time when no other had it. Nothing can bring those back. */
     private final BitSet beyondHelp = new BitSet();
+
+    /** Writes that never leave their site, and that count for a lease from their start, however many disks are lost. */
+    private final BitSet heartbeats = new BitSet();
 
     private int writes;
     private String violation;
@@ -84,10 +89,14 @@ final class CatchUpSimulation {
         int site = random.nextInt(2);
         long deadline = time.now() + REQUEST_TIMEOUT.toNanos();
         int[] acks = {0};
+        if (random.chance(0.2)) {
+            heartbeats.set(write);
+            time.after(LEASE.toNanos(), () -> acknowledged.get(site).clear(write));
+        }
         for (SimulatedReplica replica : replicas) {
             time.after(random.between(Duration.ofMillis(1), REQUEST_TIMEOUT.multipliedBy(2)), () -> {
                 boolean local = replica.site == site;
-                boolean arrives = (local || !cut) && !random.chance(missedWrites);
+                boolean arrives = (local || (!cut && !heartbeats.get(write))) && !random.chance(missedWrites);
                 if (arrives && replica.take(write) && local && ++acks[0] == 2 && time.now() < deadline) {
                     acknowledged.get(site).set(write);
                     check();
@@ -121,6 +130,7 @@ final class CatchUpSimulation {
 
     void noteLost(BitSet lost) {
         lost.stream()
+                .filter(write -> !heartbeats.get(write))
                 .filter(write -> lostOnce.get(write) && replicas.stream().noneMatch(it -> it.disk.get(write)))
                 .forEach(beyondHelp::set);
         lostOnce.or(lost);

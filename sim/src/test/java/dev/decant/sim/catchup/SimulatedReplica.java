@@ -187,6 +187,11 @@ final class SimulatedReplica {
             return world.hidden == Evidence.WRITES_ARE_UNDER_WAY ? Duration.ZERO : CatchUpSimulation.REQUEST_TIMEOUT;
         }
 
+        @Override
+        public Duration lease() {
+            return world.hidden == Evidence.LEASES_STILL_RUN ? Duration.ZERO : CatchUpSimulation.LEASE;
+        }
+
         private SimulatedReplica reach(String peer) {
             return world.replicas.stream()
                     .filter(it -> it.name.equals(peer) && it.run != null && (it.site == site || !world.cut))

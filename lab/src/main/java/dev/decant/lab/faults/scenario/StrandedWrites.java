@@ -49,8 +49,8 @@ public final class StrandedWrites {
         script.onTwoTables("paused", moves -> script.lagBeforeTheMove(moves, true));
         if (run.form() == ScenarioLength.LONG) {
             script.onTwoTables("early", moves -> script.lagBeforeTheMove(moves, false));
-            script.onTwoTables("late", script::lagDuringTheHandshake);
         }
+        script.onTwoTables("late", script::lagDuringTheHandshake);
         for (ClusterProcess node : run.faultCluster().nodes(run.sites().get(0), "hot")) {
             run.expect(
                     DataFolderFaults.list(new DataFolderFaults(node).path().resolve("hints"))
