@@ -6,9 +6,11 @@ The cases are `destination-emptied-after-its-fill`, `two-bad-destination-disks-l
 **Cause.** The baseline said that the target was whole, and every later step asked only the *source's* logs what had changed since. The simulator never emptied a storage.
 
 **Fix.** One routine, the [carry](../docs/design.md#nothing-is-promoted-or-purged-unproven), asks the logs of both storages, and compares each shard for which any replica cannot vouch.
-It is the sweep, it runs again at COPIED and around the promotion, and every site runs it as its work of DROPPED, before any purges.
+It is the sweep, it runs again at COPIED and around the promotion, every site runs it as its work of DROPPED, before any purges, and the first to purge runs it once more.
+A site that finds a loss as it is about to promote also pushes what it has carried, since other sites' servers switch on its word.
 
-**Tests.** The stories `a-mirror-is-emptied-after-its-fill`, `a-held-mirror-is-emptied`, `a-retained-copy-is-emptied` and `a-new-primary-is-emptied` each break a promise without their rule. `a-cancelled-mirror-rots` shows that damage in a copy that is given up holds up nothing.
+**Tests.** The stories `a-mirror-is-emptied-after-its-fill`, `a-held-mirror-is-emptied`, `a-held-mirror-is-emptied-in-every-site`, `a-retained-copy-is-emptied` and `a-new-primary-is-emptied-at-the-last-step` each break a promise without their rule.
+`a-new-primary-is-emptied` has the loss during the retention, where either of two carries mends it. `a-cancelled-mirror-rots` shows that damage in a copy that is given up holds up nothing.
 Random seeds now empty mirrors and retained copies, and `PurgedWrites` checks every purge.
 
 The carries made up for five older rules in their stories, so that those passed without the rule. None was dropped, and each story is sharper now:
@@ -22,10 +24,12 @@ The carries made up for five older rules in their stories, so that those passed 
 
 **Cost.**
 
-- Four more carries in each move. With whole logs each is two reads of the catalog, two calls to each replica, and a look-up of the keys written since the last. A move that was held for long looks up all that was written meanwhile before it promotes.
+- Four more carries in each move, and five in the site that purges first. With whole logs each is two reads of the catalog, two calls to each replica, and a look-up of the keys written since the last. A move that was held for long looks up all that was written meanwhile before it promotes.
 - A shard with a replica that is down, in either storage, is compared at every carry. So is all of a source without logs whose target has them. Any other ring without logs is read once more, at DROPPED.
+- A promotion waits for every site if a replica of its target cannot tell what changed since the last carry.
 - A copy that outlives a second move has no proof against the new primary, and is compared in full. So is one whose logs do not reach back through its retention.
 - A new record in the catalog, the proof, and a new kind of pass. That kind is not offered to other movers, as one of the release before could not read the offer. While such a mover runs, its steps lack the carries.
 
 **What stays open.** Rows that a target loses after a site's last carry and before its servers switch are missing until the next carry, just as if the new primary had lost them a moment later.
+So are a site's own writes that had reached no other site when its mirror lost them, if another site promotes first. None of these is lost.
 A loss that the node itself does not notice leaves its log unbroken.

@@ -83,14 +83,18 @@ public enum Safeguard {
     COMPARE_SITES,
     /** A shard of the target is compared again if one of its replicas may have lost rows. {@code RowCarrier} */
     TARGETS_LOGS,
-    /** A site carries once more before it promotes. {@code StepExecutor} */
+    /** A site carries once more before it promotes. {@code StepCarries} */
     CARRY_BEFORE_PROMOTION,
+    /** And pushes what it has carried, if its target may have lost rows. {@code StepCarries} */
+    PUSH_AFTER_LOSS,
     /** An order carries from a superseded target, whose promotion may have been forgotten. {@code StepCarries} */
     CARRY_FROM_SUPERSEDED,
     /** The others make up for a site that was retired before it had compared the sites. {@code MoveStateMachine} */
     STAND_IN_FOR_RETIRED,
     /** Every site carries from a storage before any purges it. {@code StepCarries} */
     CARRY_BEFORE_PURGE,
+    /** And the first site to purge does so once more. {@code StepCarries} */
+    FIRST_TO_PURGE_CARRIES,
     /** The sites exchange all facts before a purge, so that none overlooks a storage. {@code StepExecutor} */
     SETTLE_BEFORE_PURGE,
     /** A storage is purged once more, for writes that were on their way. {@code TwoPassPurger} */

@@ -18,6 +18,10 @@ public record LogMarks(SortedMap<String, Mark> byNode) {
         return Optional.ofNullable(byNode.get(node));
     }
 
+    public boolean hasNodesOf(LogMarks other) {
+        return byNode.keySet().containsAll(other.byNode.keySet());
+    }
+
     /** A short name that stands for just these marks. */
     public static UUID digest(LogMarks one, LogMarks other) {
         return UUID.nameUUIDFromBytes((one.byNode + " " + other.byNode).getBytes(UTF_8));

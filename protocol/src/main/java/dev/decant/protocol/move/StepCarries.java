@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * From which storages a step carries rows to its order's target. A confirmation says what was true when it was written,
@@ -27,30 +28,40 @@ record StepCarries(
 
     /** The only carry that also writes to its source, which a rollback will need. */
     CompletableFuture<Void> sweep(Storage from) {
-        return new RowCarrier(ports, settings.limits(), copier, task, from, RangePass.Kind.SWEEP, SWEEP).run();
+        return carrier(from, RangePass.Kind.SWEEP, SWEEP).run(Async::done);
     }
 
-    /**
-     * From the storage that was the primary before the order. A target that keeps no logs could only be read in full, and
-     * that is left to {@link #fromRetired}.
-     */
+    /** A target that keeps no logs could only be read in full, and that is left to {@link #fromRetired}. */
     CompletableFuture<Void> checkAgain(String purpose) {
-        boolean hasLogs = task.order()
-                .target()
-                .filter(target -> ports.changeLog().covers(target.placement()))
-                .isPresent();
-        return hasLogs ? fromOldPrimary(purpose) : Async.done();
+        return targetHasLogs() ? fromOldPrimary(purpose) : Async.done();
     }
 
     CompletableFuture<Void> fromOldPrimary(String purpose) {
-        return carry(incarnation.primaryBelow(task.order().rank()).stream().toList(), purpose);
+        return carry(oldPrimary(), purpose, Async::done);
+    }
+
+    /**
+     * A held move may have waited for days. If the target has lost rows here, other sites may have had nothing to catch up
+     * from either, and their servers switch on this site's word. So what was carried is pushed to them first.
+     */
+    CompletableFuture<Void> beforePromotion(Supplier<CompletableFuture<Void>> push) {
+        return targetHasLogs() && Safeguard.CARRY_BEFORE_PROMOTION.holds()
+                ? carry(oldPrimary(), "promoting", Safeguard.PUSH_AFTER_LOSS.holds() ? push : Async::done)
+                : Async.done();
     }
 
     /** All of them, not only the last primary: a later order may have overtaken any step of an earlier one. */
     CompletableFuture<Void> fromRetired() {
-        return Safeguard.CARRY_BEFORE_PURGE.holds()
-                ? carry(incarnation.toCarryFrom(settings.sites()), Step.DROPPED.toString())
-                : Async.done();
+        return Safeguard.CARRY_BEFORE_PURGE.holds() ? fromRetired(Step.DROPPED) : Async.done();
+    }
+
+    /** The other sites' confirmations may have taken days, and this site's tombstones end the old copy in all of them. */
+    CompletableFuture<Void> beforeFirstPurge() {
+        return targetHasLogs() && Safeguard.FIRST_TO_PURGE_CARRIES.holds() ? fromRetired(Step.PURGED) : Async.done();
+    }
+
+    private CompletableFuture<Void> fromRetired(Step step) {
+        return carry(incarnation.toCarryFrom(settings.sites()), step.toString(), Async::done);
     }
 
     /** A superseded order may have been promoted in a site that has since been lost, or has forgotten it. */
@@ -76,7 +87,7 @@ record StepCarries(
                 Async.sleep(ports.loop(), settings.limits().supersededPatience());
         Async.repeatWhile(
                         () -> !over.isDone(),
-                        () -> carry(List.of(from), task.step().toString())
+                        () -> carry(List.of(from), task.step().toString(), Async::done)
                                 .thenRun(() -> over.complete(null))
                                 .exceptionallyCompose(failure -> patience.isDone()
                                         ? CompletableFuture.failedFuture(failure)
@@ -91,14 +102,29 @@ record StepCarries(
     }
 
     /** A deletion has no target: nothing is carried, and least of all into the next table of that name. */
-    private CompletableFuture<Void> carry(List<Storage> sources, String purpose) {
+    private CompletableFuture<Void> carry(
+            List<Storage> sources, String purpose, Supplier<CompletableFuture<Void>> afterLoss) {
         return Async.forEach(
                 sources.stream()
                         .filter(it ->
                                 !task.order().isDeletion() && !task.order().targets(it))
                         .toList(),
                 1,
-                from -> new RowCarrier(ports, settings.limits(), copier, task, from, RangePass.Kind.CARRY, purpose)
-                        .run());
+                from -> carrier(from, RangePass.Kind.CARRY, purpose).run(afterLoss));
+    }
+
+    private RowCarrier carrier(Storage from, RangePass.Kind kind, String purpose) {
+        return new RowCarrier(ports, settings.limits(), copier, task, from, kind, purpose);
+    }
+
+    private List<Storage> oldPrimary() {
+        return incarnation.primaryBelow(task.order().rank()).stream().toList();
+    }
+
+    private boolean targetHasLogs() {
+        return task.order()
+                .target()
+                .filter(target -> ports.changeLog().covers(target.placement()))
+                .isPresent();
     }
 }
