@@ -7,9 +7,11 @@ The cases are `retirement-mid-move-drops-replicated-writes`, `move-after-a-lost-
 
 **Fix.** If a retired site never confirmed COPIED, the others confirm CONSISTENT too, each after a carry and a push. That step is written after the fence, so nothing more arrives.
 What comes later from a site that did confirm is carried before the promotion, or at DROPPED ([0500](0500-a-move-promoted-an-emptied-copy.md)).
+The new check then found one more way: a retired site's prefill had copied a write into a mirror that never became live, and only that copy had crossed. So once a site is retired, DROPPED carries from such mirrors too.
+Before that it does not, as every early cancel would have to read the whole table, and the check leaves those mirrors out.
 
-**Tests.** `a-site-is-lost-before-it-has-compared` and `a-lost-sites-write-reaches-only-the-old-copy` break a promise without their rules, and `a-write-arrives-after-the-comparison` has three sites.
+**Tests.** `a-site-is-lost-before-it-has-compared` and `a-lost-sites-write-reaches-only-the-old-copy` break a promise without their rules, and `a-write-arrives-after-the-comparison` has three sites. `a-lost-sites-write-reaches-only-an-unused-mirror` shows the last way.
 Random seeds now lose a site in the middle of a move, and `PurgedWrites` counts a retired site's writes.
 
-**Cost.** Once a site is retired, every move has one more round of confirmations, and lists them under `consistent`. No fact changed its format.
+**Cost.** Once a site is retired, every move has one more round of confirmations, and lists them under `consistent`. An early cancel then compares its mirror before the purge. No fact changed its format.
 The site that writes CONSISTENT sends the confirmations of COPIED along, so that no other takes a late one for missing.

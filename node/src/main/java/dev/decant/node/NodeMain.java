@@ -107,7 +107,14 @@ public final class NodeMain {
             daemon.staleDiskDetector().askBriefly();
         }
         OrderToGoOn goOn = new OrderToGoOn(config.runDir());
-        new CatchUp(daemon.staleDiskDetector(), goOn, neighbours, distant, config.lease(), daemon.retiredSites()::contains).run(disk);
+        new CatchUp(
+                        daemon.staleDiskDetector(),
+                        goOn,
+                        neighbours,
+                        distant,
+                        config.lease(),
+                        daemon.retiredSites()::contains)
+                .run(disk);
         progress.follow(CommitLog.instance);
         marker.start();
         daemon.staleDiskDetector().caughtUp();

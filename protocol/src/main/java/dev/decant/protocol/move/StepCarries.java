@@ -61,7 +61,10 @@ record StepCarries(
     }
 
     private CompletableFuture<Void> fromRetired(Step step) {
-        return carry(incarnation.toCarryFrom(settings.sites()), step.toString(), Async::done);
+        // A mirror that no client has used holds only copies. But a retired site's copy may have come without the
+        // original.
+        Step usedFrom = settings.retiredSites().isEmpty() ? Step.MIRRORING : Step.CREATED;
+        return carry(incarnation.toCarryFrom(settings.sites(), usedFrom), step.toString(), Async::done);
     }
 
     /** A superseded order may have been promoted in a site that has since been lost, or has forgotten it. */

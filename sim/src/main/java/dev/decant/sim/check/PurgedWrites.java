@@ -3,6 +3,7 @@ package dev.decant.sim.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
@@ -17,7 +18,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** Checks that no purge takes an acknowledged write that a remaining site had, also if its own site was retired. */
+/**
+ * Checks that no purge of a storage that was ever live takes an acknowledged write that a remaining site had, also if its
+ * own site was retired.
+ */
 final class PurgedWrites {
     private record Owner(String table, int incarnation) {}
 
@@ -39,11 +43,15 @@ final class PurgedWrites {
     private void sent(Call call) {
         for (Fact.Reached step : InvariantChecker.stepsIn(call)) {
             Owner owner = new Owner(InvariantChecker.tableOf(call), step.rank().incarnation());
-            step.order().target().ifPresent(storage -> owners.put(storage, owner));
+            step.order()
+                    .target()
+                    .filter(storage -> step.step().isAtLeast(Step.MIRRORING))
+                    .ifPresent(storage -> owners.put(storage, owner));
         }
         if (call.verb() == Call.Verb.PURGE
                 && call.target() instanceof Storage storage
                 && !world.store().isFenced(call.caller().site())
+                && owners.containsKey(storage)
                 && begun.add(storage)) {
             Owner owner = requireNonNull(owners.get(storage));
             for (int site : world.unfencedSites()) {
