@@ -36,6 +36,7 @@ final class CatchUpSimulation {
     final EventQueue time = new EventQueue();
     final SeededRandom random;
     final Evidence hidden;
+    final boolean holdsCatalog;
     final List<SimulatedReplica> replicas = new ArrayList<>();
     boolean cut;
 
@@ -53,6 +54,11 @@ final class CatchUpSimulation {
 
     /** @param hidden null for the whole protocol */
     CatchUpSimulation(long seed, Evidence hidden) {
+        this(seed, hidden, hidden == Evidence.LEASES_STILL_RUN);
+    }
+
+    CatchUpSimulation(long seed, Evidence hidden, boolean holdsCatalog) {
+        this.holdsCatalog = holdsCatalog;
         this.random = new SeededRandom(seed);
         this.hidden = hidden;
         this.missedWrites = random.oneOf(0.0, 0.1, 0.4);
@@ -89,7 +95,7 @@ final class CatchUpSimulation {
         int site = random.nextInt(2);
         long deadline = time.now() + REQUEST_TIMEOUT.toNanos();
         int[] acks = {0};
-        if (random.chance(0.2)) {
+        if (holdsCatalog && random.chance(0.2)) {
             heartbeats.set(write);
             time.after(LEASE.toNanos(), () -> acknowledged.get(site).clear(write));
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.decant.sim.catchup.CatchUpSimulation.Evidence;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,12 @@ class CatchUpSimulationTest {
     @Test
     void withTwoLostDisksAtOnceNoQuorumLacksAWrite() {
         assertThat(violations(null).limit(3)).isEmpty();
+    }
+
+    @Test
+    void norDoesAQuorumOfTheCatalogLackAHeartbeatWhoseLeaseStillRuns() {
+        assertThat(LongStream.rangeClosed(1, SEEDS / 2).mapToObj(seed -> new CatchUpSimulation(seed, null, true).run()))
+                .containsOnly(Optional.empty());
     }
 
     @ParameterizedTest

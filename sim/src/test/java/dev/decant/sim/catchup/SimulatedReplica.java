@@ -189,7 +189,9 @@ final class SimulatedReplica {
 
         @Override
         public Duration lease() {
-            return world.hidden == Evidence.LEASES_STILL_RUN ? Duration.ZERO : CatchUpSimulation.LEASE;
+            return world.holdsCatalog && world.hidden != Evidence.LEASES_STILL_RUN
+                    ? CatchUpSimulation.LEASE
+                    : Duration.ZERO;
         }
 
         private SimulatedReplica reach(String peer) {
