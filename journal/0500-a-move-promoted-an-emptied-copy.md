@@ -30,6 +30,9 @@ The carries made up for five older rules in their stories, so that those passed 
 - A copy that outlives a second move has no proof against the new primary, and is compared in full. So is one whose logs do not reach back through its retention.
 - A new record in the catalog, the proof, and a new kind of pass. That kind is not offered to other movers, as one of the release before could not read the offer. While such a mover runs, its steps lack the carries.
 
+On a busy machine, with one site of three nodes and one client writing, a table of 500 MB took 6.6 s to its purge, of which 1.0 s came after the fill. With a node down each carry took under 3 s, and all of them 17 s.
+After one node had lost its log, a promotion took 3.2 s. 2,000 small moves took 48 s.
+
 **What stays open.** Rows that a target loses after a site's last carry and before its servers switch are missing until the next carry, just as if the new primary had lost them a moment later.
 So are a site's own writes that had reached no other site when its mirror lost them, if another site promotes first. None of these is lost.
 A loss that the node itself does not notice leaves its log unbroken.

@@ -15,3 +15,5 @@ Random seeds now lose a site in the middle of a move, and `PurgedWrites` counts 
 
 **Cost.** Once a site is retired, every move has one more round of confirmations, and lists them under `consistent`. An early cancel then compares its mirror before the purge. No fact changed its format.
 The site that writes CONSISTENT sends the confirmations of COPIED along, so that no other takes a late one for missing.
+
+**What stays open.** A carry reads at quorum. A retired site's write that had reached just one replica of a remaining site may be missed, and counts as not yet replicated.

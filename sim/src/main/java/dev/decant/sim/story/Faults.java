@@ -32,7 +32,7 @@ record Faults(StoryWorld stage, CallTraps traps) {
                 IntStream.range(0, words.number("replicas", 1))
                         .forEach(replica ->
                                 store.ring(words.word(1)).logs().restart(stage.site(words.after("in")), replica));
-            case "lose-site-catalog" -> store.loseSitePartitions(stage.site(words.after("in")), name -> true);
+            case "lose-site-catalog" -> store.loseSitePartitions(stage.site(words.after("in")));
             case "lose-disks" -> store.loseDisks(stage.site(words.after("in")), storageOf(words.word(1)), false);
             case "forget-facts" -> store.forgetOwnFacts(stage.site(words.after("in")), StoryWorld.TABLE);
             case "lose-hints" -> store.replication().loseHints();
