@@ -5,6 +5,11 @@ import java.time.Duration;
 /** The protocol's own bounds and periods. The simulator overrides some, so that rare paths run. */
 public interface ProtocolLimits {
 
+    /** Whether such a lease is over after so long. The tenth is for clocks that tick at other rates. */
+    static boolean leaseEndsWithin(Duration lease, Duration time) {
+        return time.compareTo(lease.plus(lease.dividedBy(10))) > 0;
+    }
+
     default Duration heartbeat() {
         return Duration.ofMillis(500);
     }

@@ -2,7 +2,7 @@ package dev.decant.protocol.catchup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.decant.protocol.lease.ServerRegistry;
+import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.port.ReplicaPeers;
 import dev.decant.protocol.port.ReplicaPeers.Status;
 import dev.decant.protocol.port.Unavailable;
@@ -70,7 +70,7 @@ public final class ReplicaCatchUp {
     private void requireLeasesLapsed(List<Source> near) {
         boolean mayBeLost = near.isEmpty()
                 || (damaged && !near.stream().allMatch(source -> source.status().caughtUp()));
-        if (mayBeLost && !ServerRegistry.leaseEndsWithin(peers.lease(), peers.uptime())) {
+        if (mayBeLost && !ProtocolLimits.leaseEndsWithin(peers.lease(), peers.uptime())) {
             throw new Unavailable("waiting for the servers' leases to lapse");
         }
     }

@@ -28,7 +28,7 @@ public final class ServerRegistry {
         }
 
         public boolean leaseEndsWithin(Duration time) {
-            return ServerRegistry.leaseEndsWithin(heartbeat.lease(), time);
+            return ProtocolLimits.leaseEndsWithin(heartbeat.lease(), time);
         }
     }
 
@@ -36,11 +36,6 @@ public final class ServerRegistry {
 
     public ServerRegistry(Ports ports, ProtocolLimits limits) {
         this.runs = new HeartbeatTable(ports, limits, MetadataPartition.ofSite("roster"));
-    }
-
-    /** Whether such a lease is over after so long. The tenth is for clocks that tick at other rates. */
-    public static boolean leaseEndsWithin(Duration lease, Duration time) {
-        return time.compareTo(lease.plus(lease.dividedBy(10))) > 0;
     }
 
     CompletableFuture<Void> beat(String run, long counter, Heartbeat heartbeat) {
