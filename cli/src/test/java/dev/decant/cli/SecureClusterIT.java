@@ -207,6 +207,36 @@ class SecureClusterIT {
         decant("table create after-strangers --placement hot --shards 1");
     }
 
+    @Test
+    void aNodeKeepsNothingOfStrangersThatHaveLeft() throws IOException {
+        for (int i = 0; i < 500; i++) {
+            try (Socket socket = new Socket(node.address(), Ring.INTERNODE_PORT)) {
+                socket.shutdownOutput();
+                bytesUntilClosed(socket);
+            }
+        }
+        // Each with a wrong checksum of its own, in the frame after STARTUP.
+        String startup = "050000010100000016" + "0001" + text("CQL_VERSION") + text("3.0.0");
+        for (int i = 0; i < 500; i++) {
+            try (SSLSocket socket = connect(node.address(), Ring.CQL_PORT)) {
+                String frame = "090002" + "%06x".formatted(i) + "050000010500000000" + "00000000";
+                socket.getOutputStream().write(HexFormat.of().parseHex(startup + frame));
+                bytesUntilClosed(socket);
+            }
+        }
+
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        Process histogram = new ProcessBuilder(jcmd, String.valueOf(node.pid()), "GC.class_histogram").start();
+        assertThat(histogram.inputReader().lines())
+                .filteredOn(
+                        line -> line.matches(
+                                ".*(InboundConnectionInitiator\\$Handler|NoSpamLogStatement|\\.EpollSocketChannel|\\.NioSocketChannel)"))
+                .isNotEmpty()
+                .allSatisfy(line -> assertThat(Integer.parseInt(line.strip().split("\\s+")[1]))
+                        .as(line)
+                        .isLessThan(250));
+    }
+
     /** After its first, each handshake is a key update that asks for an answer. */
     @Test
     void aStrangerThatUpdatesItsKeysAndNeverReadsIsClosedOn() throws IOException {
