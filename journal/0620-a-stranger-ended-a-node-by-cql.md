@@ -7,7 +7,7 @@ answers were never read, and large messages that never end. By the code, bad han
 
 **Fix.** `PortGuard` reaches every connection that Cassandra accepts, through Netty's extension point. Below TLS, `StrangerLimits` gives it 16 KiB, a deadline, and a place among 1,024.
 Above TLS, `CqlLoginFilter` passes only 8 whole, small, uncompressed messages of a login, and keeps errors from Cassandra, which remembers the text of each for good. Both leave the pipeline at the login.
-`PortLogLimit` holds the ports' loggers to 5 lines a minute each. `Strangers` decides who goes when a port is full: the oldest of the address with the most. The bulk port uses it too, for 512.
+`PortLogLimit` holds the ports' loggers to 5 lines a minute each. `Strangers` decides who goes when a port is full: the oldest of the address with the most. The bulk port uses it too, for up to 512.
 
 A fresh attack then still ended a node of 384 MiB by port 7000, with some 3,000 unfinished handshakes a second: Cassandra's timer kept each closed connection for 30 s. It is now cancelled at the close.
 The same attack found that Cassandra remembers each wrong checksum of a frame, so the filter checks those, and that an unknown compression was logged by a logger that had no limit.

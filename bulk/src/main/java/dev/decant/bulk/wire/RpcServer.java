@@ -33,7 +33,11 @@ public final class RpcServer implements AutoCloseable {
 
     private static final System.Logger LOG = System.getLogger(RpcServer.class.getName());
     private static final int MAX_CONNECTIONS = 2048;
-    private static final int MOST_STRANGERS = 512;
+
+    /** One in an unfinished TLS handshake can take 150 KiB, so all together take under a tenth of the heap. */
+    private static final int MOST_STRANGERS =
+            (int) Math.min(512, Runtime.getRuntime().maxMemory() >> 21);
+
     private static final Duration TO_PROVE_THE_SECRET = Duration.ofSeconds(5);
     private static final Duration LONGEST_IDLE = Duration.ofMinutes(2);
 
