@@ -8,7 +8,7 @@ site waited for a lost site before it opened its CQL port, and the fence needed 
 **Fix.** The catch-up leaves out retired sites, and asks anew at each attempt. The bulk port opens before the catch-up, with the fence as its only call, and the node that takes it passes it to its neighbours.
 One mover of each site repeats the fence every 15 s, for a ring whose nodes have all lost their markers there.
 
-A site whose catalog itself waits for the lost site cannot agree to a retirement at all. There an operator renders with `retired`, and restarts those nodes: see the runbook.
+A site whose catalog itself waits for the lost site cannot agree to a retirement at all. There an operator tells those nodes to go on: see the runbook.
 
 **Test.** Both run among the scripted cases.
 
