@@ -11,6 +11,7 @@ Apart from that, a node takes nothing from a member of its ring that is no longe
 
 The first form of this broke `RestartCases.anEmptiedNodeBesideAStaleOne…`. The emptied node asked another site for the schema and dropped the answer, and Cassandra never asks again. So it took no writes.
 Now each node fetches the schema, once a second, from a peer that shows another version.
+It also made an operator's order to go on useless while a third site was down, so that order now passes over silent sites here too (case `told-to-go-on-beside-a-dead-site`).
 
 What remains: if every remaining site loses all its disks of one ring, and the configuration still lists the retired site, nothing on that ring knows of it until a mover repeats the fence.
 

@@ -107,6 +107,7 @@ public final class NodeMain {
             daemon.staleDiskDetector().askBriefly();
         }
         OrderToGoOn goOn = new OrderToGoOn(config.runDir());
+        daemon.fence().passOverSilentSitesIf(goOn::isGiven);
         new CatchUp(
                         daemon.staleDiskDetector(),
                         goOn,

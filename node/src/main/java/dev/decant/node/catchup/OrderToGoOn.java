@@ -14,7 +14,7 @@ public final class OrderToGoOn {
         Files.deleteIfExists(file);
     }
 
-    boolean isGiven() {
+    public boolean isGiven() {
         return Files.exists(file);
     }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.cassandra.concurrent.ExecutorFactory;
 import org.apache.cassandra.locator.InetAddressAndPort;
@@ -50,6 +51,7 @@ public final class FenceKeeper implements NodeFence {
     private final FenceInquiry<InetAddressAndPort> inquiry;
     private final Set<InetAddressAndPort> beingAsked = ConcurrentHashMap.newKeySet();
     private volatile boolean isSure;
+    private volatile BooleanSupplier isToldToGoOn = () -> false;
 
     /** Call it before the node listens. */
     public FenceKeeper(
@@ -73,6 +75,11 @@ public final class FenceKeeper implements NodeFence {
                 ExecutorFactory.Global.executorFactory().scheduled(false, "Fence");
         thread.scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
         thread.scheduleWithFixedDelay(new SchemaPuller(this::isShutOut), 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** Or a node that is told to catch up without a site that is down would stay shut to those that are up. */
+    public void passOverSilentSitesIf(BooleanSupplier isToldToGoOn) {
+        this.isToldToGoOn = isToldToGoOn;
     }
 
     /** It then has the schema of every replica that it depends on. */
@@ -118,14 +125,17 @@ public final class FenceKeeper implements NodeFence {
             isSure = true;
             return;
         }
-        peers.keySet().stream()
-                .filter(beingAsked::add)
-                .forEach(peer -> exchange(peer).whenComplete((answer, failure) -> {
-                    if (failure == null) {
-                        answer.ifPresent(it -> inquiry.heard(peer, it.isSure()));
+        peers.keySet().stream().filter(beingAsked::add).forEach(this::inquireOf);
+    }
+
+    private void inquireOf(InetAddressAndPort peer) {
+        exchange(peer)
+                .thenAccept(answer -> {
+                    if (answer.isPresent() || (isToldToGoOn.getAsBoolean() && !neighbours.contains(peer))) {
+                        inquiry.heard(peer, answer.filter(Fences::isSure).isPresent());
                     }
-                    beingAsked.remove(peer);
-                }));
+                })
+                .whenComplete((heard, failure) -> beingAsked.remove(peer));
     }
 
     private CompletableFuture<Optional<Fences>> exchange(InetAddressAndPort peer) {
