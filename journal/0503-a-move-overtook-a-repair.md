@@ -6,6 +6,6 @@
 
 **Fix.** Once a site is retired, a requested repair reads a table's facts again at its end, from every site, and goes on with any storage that has joined.
 
-**Test.** The story `a-move-overtakes-a-repair`.
+**Test.** The story `a-move-overtakes-a-repair`. Without the fix, one site does not find the write after the repair is done.
 
 **Cost.** After a retirement, one more read of the catalog for each table of a requested repair, and one more pass for a table that moved meanwhile.
