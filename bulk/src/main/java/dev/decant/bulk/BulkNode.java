@@ -12,6 +12,8 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -87,14 +89,37 @@ public interface BulkNode {
     @SuppressWarnings("ArrayRecordComponent") // never compared
     record RowDigests(HashRange range, byte[] rows) {}
 
-    record Stamp(Key key, Version version) {
+    /** Which of a key's rows a node holds. */
+    record Stamp(Key key, Version version, int checksum) {
+        /** As the store orders one key's cells. Restores can give two texts one version, and then the checksum decides. */
+        public static final Comparator<Stamp> ORDER =
+                Comparator.comparing(Stamp::version).thenComparing(Stamp::checksum, Integer::compareUnsigned);
+
+        /** The buffer's position stays as it is. A cell that is too short for a field has 0 there. */
+        public static Stamp of(Key key, long micros, ByteBuffer cell) {
+            long tag = cell.remaining() < Long.BYTES ? 0 : cell.getLong(cell.position());
+            int checksum = cell.remaining() < Row.HEADER_BYTES ? 0 : cell.getInt(cell.position() + Long.BYTES);
+            return new Stamp(key, new Version(micros, tag), checksum);
+        }
+
         /** The hashes of those wanted keys that are missing from the others, or older there. */
         public static List<Long> hashesLackingIn(List<Stamp> had, List<Stamp> wanted) {
-            Map<Key, Version> versions = had.stream().collect(Collectors.toMap(Stamp::key, Stamp::version));
+            Map<Key, Stamp> held = had.stream().collect(Collectors.toMap(Stamp::key, it -> it));
             return wanted.stream()
-                    .filter(it -> !versions.containsKey(it.key) || it.version.compareTo(versions.get(it.key)) > 0)
+                    .filter(it -> !held.containsKey(it.key) || ORDER.compare(it, held.get(it.key)) > 0)
                     .map(it -> it.key.hash())
                     .distinct()
+                    .toList();
+        }
+    }
+
+    /** A stamp as the previous release's movers ask for it. Nodes are upgraded first, so they still answer those. */
+    record BareStamp(Key key, Version version) {
+        static List<List<BareStamp>> of(List<List<Stamp>> lists) {
+            return lists.stream()
+                    .map(stamps -> stamps.stream()
+                            .map(it -> new BareStamp(it.key(), it.version()))
+                            .toList())
                     .toList();
         }
     }
@@ -175,7 +200,7 @@ public interface BulkNode {
     List<List<Digest>> recall(StorageRef ref, List<HashRange> buckets);
 
     /** Like {@link #digest}, but row by row. */
-    List<List<Stamp>> stamps(StorageRef ref, List<HashRange> buckets);
+    List<List<Stamp>> listRows(StorageRef ref, List<HashRange> buckets);
 
     /** Puts a page of rows into the buffer, range by range in the order given. */
     ReadPosition read(StorageRef ref, List<HashRange> ranges, ReusableBuffer into);
@@ -211,15 +236,27 @@ public interface BulkNode {
     List<ShardOwners> owners(String keyspace, List<ShardKeys> shards);
 
     /** For each shard, the versions of this node's rows with those hashes. Refused while a site could take no push. */
-    List<List<Stamp>> versions(String keyspace, List<ShardKeys> shards);
+    List<List<Stamp>> showRows(String keyspace, List<ShardKeys> shards);
 
-    /** Like {@link #versions}, and a quorum of every other site then has those versions or later ones. */
-    List<List<Stamp>> push(String keyspace, List<ShardKeys> shards);
+    /** Like {@link #showRows}, and a quorum of every other site then has those versions or later ones. */
+    List<List<Stamp>> pushRows(String keyspace, List<ShardKeys> shards);
 
-    /** Like {@link #versions}, where only that site has to be able to take a push. */
+    default List<List<BareStamp>> stamps(StorageRef ref, List<HashRange> buckets) {
+        return BareStamp.of(listRows(ref, buckets));
+    }
+
+    default List<List<BareStamp>> versions(String keyspace, List<ShardKeys> shards) {
+        return BareStamp.of(showRows(keyspace, shards));
+    }
+
+    default List<List<BareStamp>> push(String keyspace, List<ShardKeys> shards) {
+        return BareStamp.of(pushRows(keyspace, shards));
+    }
+
+    /** Like {@link #showRows}, where only that site has to be able to take a push. */
     List<List<Stamp>> versionsFor(String site, String keyspace, List<ShardKeys> shards);
 
-    /** Like {@link #push}, to that site alone. */
+    /** Like {@link #pushRows}, to that site alone. */
     List<List<Stamp>> pushTo(String site, String keyspace, List<ShardKeys> shards);
 
     Disk disk(String keyspace);

@@ -3,8 +3,6 @@ package dev.decant.bulk;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
 
 import dev.decant.bulk.BulkNode.Digest;
 import dev.decant.bulk.BulkNode.Stamp;
@@ -13,9 +11,7 @@ import dev.decant.bulk.wire.RpcThreads;
 import dev.decant.protocol.port.BulkTransfer.Chunk;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
-import dev.decant.protocol.row.Version;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -119,10 +115,10 @@ final class DigestComparison {
         List<Listing> ofSource = Listing.of(source, buckets);
         List<Listing> ofTarget = Listing.of(target, buckets);
         List<HashRange> unsettled = new ArrayList<>();
-        List<Map<Key, Version>> owedBySource = new ArrayList<>();
+        List<Map<Key, Stamp>> owedBySource = new ArrayList<>();
         for (int i = 0; i < buckets.size(); i++) {
             lacking.addAll(ofTarget.get(i).missing(ofSource.get(i).due()).keySet());
-            Map<Key, Version> owed = ofSource.get(i).missing(ofTarget.get(i).due());
+            Map<Key, Stamp> owed = ofSource.get(i).missing(ofTarget.get(i).due());
             if (!owed.isEmpty()) {
                 unsettled.add(buckets.get(i));
                 owedBySource.add(owed);
@@ -135,46 +131,46 @@ final class DigestComparison {
     }
 
     /** For each key of one bucket, its versions on the replicas that answered, the latest first. */
-    private record Listing(ShardOwners holders, int answers, Map<Key, List<Version>> versions) {
+    private record Listing(ShardOwners holders, int answers, Map<Key, List<Stamp>> versions) {
         /** All replicas are asked, as one may have missed a load. */
         static List<Listing> of(ReplicaReader storage, List<HashRange> buckets) {
             List<List<List<Stamp>>> stamps = storage.poll(
                     buckets,
                     ShardOwners::lastingQuorum,
                     holders -> holders.replicas().size(),
-                    BulkNode::stamps);
+                    BulkNode::listRows);
             return IntStream.range(0, buckets.size())
                     .mapToObj(i -> of(storage.holders(buckets.get(i)), stamps.get(i)))
                     .toList();
         }
 
         private static Listing of(ShardOwners holders, List<List<Stamp>> replicas) {
-            Map<Key, List<Version>> versions = replicas.stream()
+            Map<Key, List<Stamp>> versions = replicas.stream()
                     .flatMap(List::stream)
-                    .sorted(Comparator.comparing(Stamp::version).reversed())
-                    .collect(groupingBy(Stamp::key, mapping(Stamp::version, toList())));
+                    .sorted(Stamp.ORDER.reversed())
+                    .collect(groupingBy(Stamp::key));
             return new Listing(holders, replicas.size(), versions);
         }
 
         /** The latest versions that a quorum may have had, if the replicas that did not answer had them too. */
-        Map<Key, Version> due() {
+        Map<Key, Stamp> due() {
             int copies = Math.max(1, holders.quorum() - (holders.replicas().size() - answers));
-            Map<Key, Version> due = new HashMap<>();
+            Map<Key, Stamp> due = new HashMap<>();
             versions.keySet().forEach(key -> latestOn(copies, key).ifPresent(version -> due.put(key, version)));
             return due;
         }
 
         /** Those of the versions that no quorum has been seen to have reached. */
-        Map<Key, Version> missing(Map<Key, Version> due) {
-            Map<Key, Version> missing = new HashMap<>(due);
+        Map<Key, Stamp> missing(Map<Key, Stamp> due) {
+            Map<Key, Stamp> missing = new HashMap<>(due);
             missing.keySet()
                     .removeIf(key -> latestOn(holders.lastingQuorum(), key)
-                            .filter(held -> held.compareTo(requireNonNull(due.get(key))) >= 0)
+                            .filter(held -> Stamp.ORDER.compare(held, requireNonNull(due.get(key))) >= 0)
                             .isPresent());
             return missing;
         }
 
-        private Optional<Version> latestOn(int copies, Key key) {
+        private Optional<Stamp> latestOn(int copies, Key key) {
             return versions.getOrDefault(key, List.of()).stream()
                     .skip(copies - 1)
                     .findFirst();

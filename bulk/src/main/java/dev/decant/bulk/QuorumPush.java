@@ -46,11 +46,11 @@ record QuorumPush(NodeConnections nodes, String keyspace, Optional<String> onlyS
 
     private List<List<Stamp>> versions(BulkNode node, List<ShardKeys> shards) {
         return onlySite.isEmpty()
-                ? node.versions(keyspace, shards)
+                ? node.showRows(keyspace, shards)
                 : node.versionsFor(onlySite.get(), keyspace, shards);
     }
 
     private List<List<Stamp>> push(BulkNode node, List<ShardKeys> shards) {
-        return onlySite.isEmpty() ? node.push(keyspace, shards) : node.pushTo(onlySite.get(), keyspace, shards);
+        return onlySite.isEmpty() ? node.pushRows(keyspace, shards) : node.pushTo(onlySite.get(), keyspace, shards);
     }
 }

@@ -76,6 +76,15 @@ class DigestComparisonTest {
     }
 
     @Example
+    void anotherTextOfTheSameVersionIsDoubted() {
+        source.put(KEY, OLD, 0, 1, 2);
+        target.put(KEY, OLD, 0, 1, 2);
+        source.checksum = -1;
+
+        assertThat(doubts()).containsExactly(JUST_THAT_KEY);
+    }
+
+    @Example
     void aWriteThatOnlyTheTargetHasIsDoubtedAlone() {
         copyAll();
         target.put(KEY, NEW, 1, 2);

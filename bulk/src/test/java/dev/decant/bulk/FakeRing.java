@@ -33,6 +33,9 @@ final class FakeRing {
     /** What they recall instead of their rows, as of a file that cannot be read back. */
     FakeRing claim = this;
 
+    /** Of every row, as if all had another text than in another ring. */
+    int checksum;
+
     int scannedBuckets;
 
     private final List<TreeMap<Key, Version>> nodes = new ArrayList<>();
@@ -112,7 +115,7 @@ final class FakeRing {
                         .map(bucket ->
                                 nodes.get(node.port()).subMap(new Key(bucket.from(), ""), new Key(bucket.to(), "")))
                         .map(rows -> rows.entrySet().stream()
-                                .map(row -> new Stamp(row.getKey(), row.getValue()))
+                                .map(row -> new Stamp(row.getKey(), row.getValue(), checksum))
                                 .toList())
                         .toList();
     }

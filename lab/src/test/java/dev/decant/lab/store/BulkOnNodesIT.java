@@ -567,7 +567,7 @@ class BulkOnNodesIT {
     }
 
     private static Set<Stamp> shown(RpcAddress replica, StorageRef ref) {
-        return new HashSet<>(node(replica).stamps(ref, List.of(HashRange.ALL)).get(0));
+        return new HashSet<>(node(replica).listRows(ref, List.of(HashRange.ALL)).get(0));
     }
 
     private static List<HashRange> logged(RpcAddress replica, StorageRef ref, Mark from) {

@@ -112,7 +112,7 @@ public final class BulkService implements BulkNode {
     }
 
     @Override
-    public List<List<Stamp>> stamps(StorageRef ref, List<HashRange> buckets) {
+    public List<List<Stamp>> listRows(StorageRef ref, List<HashRange> buckets) {
         return LocalScanner.ask(site, ref, buckets, scans -> scans.stamps(buckets));
     }
 
@@ -190,12 +190,12 @@ public final class BulkService implements BulkNode {
     }
 
     @Override
-    public List<List<Stamp>> versions(String keyspace, List<ShardKeys> shards) {
+    public List<List<Stamp>> showRows(String keyspace, List<ShardKeys> shards) {
         return asReplica(keyspace, shards, any -> true, pusher -> pusher.versions(shards));
     }
 
     @Override
-    public List<List<Stamp>> push(String keyspace, List<ShardKeys> shards) {
+    public List<List<Stamp>> pushRows(String keyspace, List<ShardKeys> shards) {
         return asReplica(keyspace, shards, any -> true, pusher -> pusher.push(shards));
     }
 

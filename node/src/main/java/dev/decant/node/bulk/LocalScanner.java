@@ -16,7 +16,6 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
-import dev.decant.protocol.row.Version;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -178,7 +177,7 @@ record LocalScanner(RowTable table, Storage storage) {
 
         @Override
         public void row(long hash, ByteBuffer key, long micros, ByteBuffer cell) {
-            stamps.add(new Stamp(key(hash, key), new Version(micros, cell.getLong(cell.position()))));
+            stamps.add(Stamp.of(key(hash, key), micros, cell));
         }
     }
 }

@@ -9,7 +9,6 @@ import dev.decant.node.admission.BackgroundBudget;
 import dev.decant.node.bulk.RowTable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Key;
-import dev.decant.protocol.row.Version;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
@@ -55,8 +54,7 @@ record HeldVersions(ShardKeys keys, List<Stamp> stamps, long bytes, int largest)
         List<Stamp> stamps = new ArrayList<>();
         IntSummaryStatistics sizes = new IntSummaryStatistics();
         table.lookUp(keys, (hash, key, micros, cell) -> {
-            long tag = cell.remaining() < Long.BYTES ? 0 : cell.getLong(cell.position());
-            stamps.add(new Stamp(new Key(hash, UTF_8.decode(key.duplicate()).toString()), new Version(micros, tag)));
+            stamps.add(Stamp.of(new Key(hash, UTF_8.decode(key.duplicate()).toString()), micros, cell));
             sizes.accept(cell.remaining());
         });
         return new HeldVersions(keys, stamps, sizes.getSum(), Math.max(1, sizes.getMax()));
@@ -75,6 +73,7 @@ record HeldVersions(ShardKeys keys, List<Stamp> stamps, long bytes, int largest)
                 .putUnencodedChars(stamp.key().text())
                 .putLong(stamp.version().micros())
                 .putLong(stamp.version().tag())
+                .putInt(stamp.checksum())
                 .hash()
                 .asLong();
     }

@@ -48,13 +48,13 @@ public final class RowPusher {
         this.priority = priority;
     }
 
-    /** See {@link dev.decant.bulk.BulkNode#versions}. */
+    /** See {@link dev.decant.bulk.BulkNode#showRows}. */
     public List<List<Stamp>> versions(List<ShardKeys> shards) {
         shards.forEach(this::replicasOf);
         return stampsOf(HeldVersions.readAll(table, shards, priority));
     }
 
-    /** See {@link dev.decant.bulk.BulkNode#push}. */
+    /** See {@link dev.decant.bulk.BulkNode#pushRows}. */
     public List<List<Stamp>> push(List<ShardKeys> shards) {
         shards.forEach(this::replicasOf);
         List<HeldVersions> pushed = new ArrayList<>();
