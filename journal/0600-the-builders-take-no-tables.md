@@ -12,4 +12,4 @@ all ask for an open placement already. Adding a placement on that ring is refuse
 **Tests.** `MoveAdvisorTest.proposesNoMoveToTheBuildersAndDrainsThem` and `PlacementTest.noOrderPutsATableOnTheBuilders`. `aTableThatIsOnTheBuildersCanLeave` guards the way out.
 
 **Cost.** Like any closed placement, it is listed only while it holds something, and its disks are not in `decant status`.
-A cancel or rollback of a move away from the builders still goes back there, and a move there that was ordered by an earlier version goes on.
+A move there that was ordered by an earlier version goes on. For rollbacks see [0724](0724-two-more-ways-onto-the-builders.md).

@@ -20,4 +20,4 @@ The new tests showed a third form: an order that the sleeper was about to write 
 Random runs now pause movers at a batch's calls (`TargetedFaults`), and `BatchChecker` demands that no move begins after its batch has ended.
 
 **Cost.** One read for each move of a batch, and one for each round that orders any. A new row for each plan, which earlier versions ignore.
-Which of two racing orders wins still goes by clocks: with a sleeper's clock ahead, its late order can move a table once more to the same shape, while the batch is running.
+Which of two racing orders wins still goes by clocks, but [0721](0721-a-second-order-for-one-request.md) keeps the late one from moving the table again.

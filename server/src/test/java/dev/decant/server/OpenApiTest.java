@@ -57,6 +57,22 @@ class OpenApiTest {
                     .as("a page is too large for the lane that lets hundreds in")
                     .isNotEmpty()
                     .noneMatch(route -> route.lane() == Route.Lane.CONTROL);
+            assertThat(new Routes(groups).all())
+                    .filteredOn(route -> !route.method().name().equals("GET") && !route.actsOnEveryRepeat())
+                    .extracting(Route::pattern)
+                    .as("only a call that keeps its idempotency key, or whose late repeat undoes nothing, may take one")
+                    .containsOnly(
+                            "/v1/tables/{table}",
+                            "/v1/tables/{table}/moves",
+                            "/v1/tables/{table}/moves/{id}/cancel",
+                            "/v1/tables/{table}/moves/{id}/promote",
+                            "/v1/tables/{table}/moves/{id}/expire",
+                            "/v1/batches",
+                            "/v1/batches/{name}/cancel",
+                            "/v1/plans",
+                            "/v1/repairs",
+                            "/v1/retirements",
+                            "/v1/tokens/{id}");
             loop.execute(parts.store()::close);
         }
     }

@@ -10,6 +10,7 @@ import dev.decant.operations.tables.TableStatus;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.row.Storage;
 import dev.decant.sim.store.FaultRates;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,12 +78,39 @@ class ExpiryTest {
         for (int move = 1; move <= 100; move++) {
             moveTo(2 << move % 2, Duration.ofSeconds(40));
         }
-        TableStatus table = world.await(
-                deployment.servers().get(0).ask(server -> server.tables().describe("t")));
-        assertThat(table.storages()).hasSizeBetween(2, 5);
+        assertThat(table().storages()).hasSizeBetween(2, 5);
         List<String> pruned = detailsOf(Event.FACTS_PRUNED);
         moveTo(8, Duration.ofSeconds(40));
         assertThat(pruned).singleElement().asString().matches("[1-3] orders");
+    }
+
+    /** No site confirms a promotion once a later order has followed it. */
+    @Test
+    void aChainOfMovesFreesTheOldCopyOfOneThatWasFollowedAtOnce() {
+        create();
+        Storage first = table().primary().orElseThrow();
+        Order.Terms held = new Order.Terms(Duration.ofSeconds(40), true, 0, "");
+        ask(server -> server.moves()
+                .start(TABLE, new MoveRequest(Optional.empty(), Optional.of(8), held, Optional.empty()), "test"));
+        String id = table().move().orElseThrow().id();
+        world.store().replication().cutOff(1, true, true);
+        ask(server -> server.moves().promote("t", id));
+        deployment.movers().forEach(mover -> mover.machine().crash());
+        moveTo(16, Duration.ofSeconds(40));
+        world.store().heal();
+        world.runFor(Duration.ofSeconds(30));
+        deployment.movers().forEach(SimulatedProcess::restart);
+        world.runFor(Duration.ofSeconds(25));
+        for (int move = 1; move <= 10; move++) {
+            moveTo(2 << move % 2, Duration.ofSeconds(40));
+        }
+
+        assertThat(table().storages()).doesNotContain(first);
+    }
+
+    private TableStatus table() {
+        return world.await(
+                deployment.servers().get(0).ask(server -> server.tables().describe("t")));
     }
 
     private void moveTo(int shards, Duration retain) {

@@ -2,11 +2,13 @@ package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.repair.RepairRequests.State;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
@@ -77,6 +79,25 @@ class RequestedRepairTest {
 
         assertThat(outcomeOf(start())).isEqualTo(State.DONE);
         assertThat(world.store().visible(EAST, storage)).hasSize(1);
+    }
+
+    @Test
+    void itMendsARetainedTableThoughALaterOneOfItsNameIsPurged() {
+        plant(1);
+        ask(server -> server.tables().delete(TableRef.named("t"), Duration.ofMinutes(20), Optional.empty(), "test"));
+        ask(server -> server.tables().create("t", "hot", 1, Optional.empty(), "test"));
+        world.runFor(Duration.ofSeconds(10));
+        ask(server -> server.tables().delete(TableRef.named("t"), Duration.ZERO, Optional.empty(), "test"));
+        world.runFor(Duration.ofMinutes(2));
+        world.store().ring("hot").wipe(EAST);
+
+        assertThat(outcomeOf(start())).isEqualTo(State.DONE);
+        assertThat(world.store().visible(EAST, storage)).hasSize(1);
+
+        world.runFor(Duration.ofMinutes(20));
+        Ports ports = world.ports(world.boot("reader", "east"), (event, subject, detail) -> {});
+        assertThat(world.await(ports.metadata().read(CatalogIndexes.DIRECTORY, "", 1)))
+                .isEmpty();
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.decant.cluster.layout.JvmSize;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceProcess;
 import dev.decant.cluster.layout.Topology;
+import dev.decant.protocol.row.PlacementName;
 import dev.decant.server.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -113,6 +114,9 @@ record TopologyFile(
     }
 
     private void check() {
+        require(
+                !catalogRing.equals(PlacementName.BUILDERS),
+                "the ring builder only builds files: give another catalogRing");
         List<String> rings = ringNames();
         Stream.of(List.of(name), rings, placements.keySet(), sites.keySet())
                 .flatMap(Collection::stream)

@@ -44,6 +44,7 @@ class TopologyFileTest {
             name: small          | nmae: small          | give a name
             name: small          | name: Small          | the name Small must match
             catalogRing: main    | catalogRing: other   | exactly the rings [main, other]
+            catalogRing: main    | catalogRing: builder | the ring builder only builds files
             10.2.0.{1..3}        | 10.1.0.{3..5}        | 10.1.0.3 is listed twice
             10.2.0.{1..3}        | 10.2.0.{3..1}        | runs backwards
             10.2.0.{1..3}        | db{1..3}             | list ring main by IP address

@@ -3,6 +3,7 @@ package dev.decant.mover.catalog;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderState;
+import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
@@ -57,11 +58,22 @@ public final class CatalogIndexes {
         };
     }
 
-    /** Takes a finished order off the index of open orders, with the orders of its incarnation that it outranks. */
-    public CompletableFuture<Void> leave(String table, TableIncarnation finished) {
-        CompletableFuture<Void> unlisted = finished.top().order().isDeletion()
-                ? metadata.erase(DIRECTORY, table, table, finished.number())
-                : Async.done();
+    /**
+     * Takes a finished order off the index of open orders, with the orders of its incarnation that it outranks. The name
+     * stays in the directory until all of its tables are purged, since repairs find the retained ones by it.
+     *
+     * @param facts what any site knows, so that of two tables that finish at once, one sees the other
+     */
+    public CompletableFuture<Void> leave(TableFacts facts, TableIncarnation finished, List<String> sites) {
+        String table = facts.table();
+        int latest = facts.incarnations().stream()
+                .mapToInt(TableIncarnation::number)
+                .max()
+                .orElse(0);
+        CompletableFuture<Void> unlisted =
+                finished.isDeleted() && facts.incarnations().stream().allMatch(it -> it.isGoneFrom(sites))
+                        ? metadata.erase(DIRECTORY, table, table, Math.max(latest, finished.number()))
+                        : Async.done();
         return unlisted.thenCompose(erased -> close(table, finished.orders()));
     }
 

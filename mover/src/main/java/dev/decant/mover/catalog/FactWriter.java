@@ -113,9 +113,7 @@ public final class FactWriter implements FactRecorder {
         List<TableIncarnation> earlier = facts.incarnations().stream()
                 .filter(it -> it.number() < incarnation)
                 .toList();
-        return !earlier.isEmpty()
-                        && earlier.stream()
-                                .allMatch(it -> it.isDeleted() && it.top().isPurgedIn(sites))
+        return !earlier.isEmpty() && earlier.stream().allMatch(it -> it.isGoneFrom(sites))
                 ? file(facts, earlier.stream(), sites).thenCompose(filed -> catalog.forget(facts.table(), incarnation))
                 : Async.done();
     }

@@ -16,7 +16,7 @@ public record Placement(String name, boolean cold, boolean closed) {
         closed |= isOnBuilders(name);
     }
 
-    static boolean isOnBuilders(String name) {
+    public static boolean isOnBuilders(String name) {
         return PlacementName.parse(name).ring().equals(PlacementName.BUILDERS);
     }
 

@@ -131,7 +131,7 @@ public final class MoveReconciler {
             return steps.reach(task, reach.step());
         }
         if (task.action() instanceof NextAction.Prune) {
-            return prune(task);
+            return prune(task).thenAccept(facts -> {});
         }
         if (task.action() instanceof NextAction.RecoverDeletion) {
             return recoverDeletion(task);
@@ -269,14 +269,19 @@ public final class MoveReconciler {
 
     /** The last confirmations may not have reached every site, and nobody would send them once the order is closed. */
     private CompletableFuture<Void> close(MoveTask task) {
-        return prune(task).thenCompose(pruned -> catalogAccess.indexes().leave(task.table(), task.incarnation()));
+        return prune(task)
+                .thenCompose(facts -> catalogAccess.indexes().leave(facts, task.incarnation(), settings.sites()));
     }
 
-    private CompletableFuture<Void> prune(MoveTask task) {
+    /** Gives what any site knew before. */
+    private CompletableFuture<TableFacts> prune(MoveTask task) {
         return catalogAccess
                 .catalog()
                 .settle(task.table())
-                .thenCompose(facts -> catalogAccess.factWriter().prune(facts, task.order(), settings.sites()));
+                .thenCompose(facts -> catalogAccess
+                        .factWriter()
+                        .prune(facts, task.order(), settings.sites())
+                        .thenApply(pruned -> facts));
     }
 
     /** A creation is written only on top of the deletion before it. If no site has that, it was lost with its own. */

@@ -99,7 +99,7 @@ final class BatchItemExecutor {
 
     /** @param move absent if another order has put the table where the item wants it */
     private CompletableFuture<Seen> promotedOnceEverywhere(BatchItem item, Optional<MoveStatus> move) {
-        return tableOf(item).thenApply(table -> {
+        return lookAtPromoted(item).thenApply(table -> {
             boolean everywhere = table.map(it -> isInEverySite(
                             it,
                             move.map(own -> own.order().rank()).orElse(it.top().rank())))
@@ -125,18 +125,22 @@ final class BatchItemExecutor {
 
     /** Whether the table is down to one copy, be it through this move's purge or a rollback's. */
     CompletableFuture<Boolean> isPurged(BatchItem item) {
-        return tableOf(item).thenApply(table -> {
-            // An earlier driver's pause may have landed after the batch let go of the move.
-            table.map(TableIncarnation::top)
-                    .filter(top -> top.order().terms().batch().equals(header.name()))
-                    .filter(top -> DesiredState.isPauseOfABatch(top.toggles()))
-                    .ifPresent(top -> Async.bestEffort(
-                            moves.resume(item.table(), top.order().moveId())));
-            return table.map(it -> it.storages(settings.sites()).size() == 1).orElse(true);
-        });
+        return lookAtPromoted(item)
+                .thenApply(table -> table.map(
+                                it -> it.storages(settings.sites()).size() == 1)
+                        .orElse(true));
     }
 
-    private CompletableFuture<Optional<TableIncarnation>> tableOf(BatchItem item) {
-        return catalog.load(item.table()).thenApply(item.move().table()::in);
+    /** An earlier driver's pause may land after the batch has let go of the move, or on that driver's own late order. */
+    private CompletableFuture<Optional<TableIncarnation>> lookAtPromoted(BatchItem item) {
+        return catalog.load(item.table()).thenApply(facts -> {
+            Optional<TableIncarnation> table = item.move().table().in(facts);
+            table.map(it -> it.latestMove(settings.sites()))
+                    .filter(move -> move.order().terms().batch().equals(header.name()))
+                    .filter(move -> DesiredState.isPauseOfABatch(move.toggles()))
+                    .ifPresent(move -> Async.bestEffort(
+                            moves.resume(item.table(), move.order().moveId())));
+            return table;
+        });
     }
 }

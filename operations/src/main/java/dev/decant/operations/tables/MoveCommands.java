@@ -2,6 +2,7 @@ package dev.decant.operations.tables;
 
 import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.catalog.CatalogIndexes;
+import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Fact;
@@ -103,7 +104,11 @@ public final class MoveCommands {
                         return statuses.ofMove(facts, incarnation.latestMove(settings.sites()));
                     }
                     if (!StatusReporter.isUndoable(facts, move, back)) {
-                        throw conflict("old-copy-expired", "the old copy has expired; start a new move instead");
+                        throw conflict(
+                                "old-copy-expired",
+                                Placement.isOnBuilders(back.placement())
+                                        ? "no table goes back to the builders; start a new move instead"
+                                        : "the old copy has expired; start a new move instead");
                     }
                     if (mayBeLateRepeat(incarnation, move, back, onlyOnce)) {
                         throw conflict(

@@ -1,5 +1,6 @@
 package dev.decant.operations.tables;
 
+import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.copy.Checkpoints;
 import dev.decant.mover.copy.Checkpoints.Checkpoint;
@@ -102,6 +103,8 @@ final class StatusReporter {
         return facts.current()
                 .filter(incarnation ->
                         incarnation.number() == move.rank().incarnation() && !incarnation.hasExpired(from))
+                .filter(incarnation -> !Placement.isOnBuilders(from.placement())
+                        || incarnation.primary().equals(Optional.of(from)))
                 .isPresent();
     }
 
@@ -109,7 +112,7 @@ final class StatusReporter {
         OrderState top = incarnation.top();
         MoveStateMachine machine = MoveStateMachine.of(settings);
         long now = ports.loop().wallMicros();
-        NextAction action = machine.retentionOf(move, now).orElseGet(() -> machine.next(incarnation, now));
+        NextAction action = machine.retentionOf(incarnation, move, now).orElseGet(() -> machine.next(incarnation, now));
         if (action instanceof NextAction.AwaitResume) {
             return Optional.of("an operator to resume it");
         }

@@ -104,10 +104,12 @@ public final class TableCommandQueue {
         return catalogAccess.factWriter().record(facts.table(), fact).thenApply(recorded -> facts.with(fact));
     }
 
-    /** An order among the facts, or else among those that were filed and pruned. */
+    /** An order among the facts, or else among those that were filed and pruned. Of several, one that was promoted. */
     CompletableFuture<Optional<OrderState>> find(TableFacts facts, String filedUnder, Predicate<Order> wanted) {
-        Optional<OrderState> current =
-                facts.orders().filter(it -> wanted.test(it.order())).findFirst();
+        Optional<OrderState> current = facts.orders()
+                .filter(it -> wanted.test(it.order()))
+                .reduce((higher, lower) ->
+                        lower.reached(Step.PROMOTED) && !higher.reached(Step.PROMOTED) ? lower : higher);
         return current.isPresent()
                 ? CompletableFuture.completedFuture(current)
                 : catalogAccess

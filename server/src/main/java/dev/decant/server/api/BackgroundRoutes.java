@@ -52,8 +52,8 @@ public record BackgroundRoutes(BackgroundControl control, BatchCommands batches)
     @Override
     public void addTo(Routes routes) {
         routes.get("/v1/background", Role.READER, call -> control.read().thenApply(read -> state()));
-        routes.put("/v1/background", Role.OPERATOR, this::set);
-        routes.post("/v1/background/hold", Role.OPERATOR, this::hold);
+        routes.put("/v1/background", Role.OPERATOR, this::set).actingOnEveryRepeat();
+        routes.post("/v1/background/hold", Role.OPERATOR, this::hold).actingOnEveryRepeat();
     }
 
     private CompletableFuture<Reply> hold(ApiCall call) {

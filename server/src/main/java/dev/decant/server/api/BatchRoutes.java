@@ -82,8 +82,10 @@ public record BatchRoutes(BatchCommands batches, PlanCommands plans) implements 
         routes.get("/v1/batches", Role.READER, this::list).in(Route.Lane.LISTING);
         routes.get("/v1/batches/{name}", Role.READER, answer(200, batches::status));
         routes.post("/v1/batches/{name}/pause", Role.OPERATOR, answer(202, batches::pause))
+                .actingOnEveryRepeat()
                 .withoutBody();
         routes.post("/v1/batches/{name}/resume", Role.OPERATOR, answer(202, batches::resume))
+                .actingOnEveryRepeat()
                 .withoutBody();
         routes.post("/v1/batches/{name}/cancel", Role.OPERATOR, answer(202, batches::cancel))
                 .withoutBody();

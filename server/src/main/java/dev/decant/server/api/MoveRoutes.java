@@ -45,13 +45,16 @@ public record MoveRoutes(MoveCommands moves) implements RouteGroup {
         routes.post(ONE + "/cancel", Role.OPERATOR, answer(202, this::cancel)).withoutBody();
         steer(routes, "promote", moves::promote);
         steer(routes, "expire", moves::expire);
-        steer(routes, "pause", moves::pause);
-        steer(routes, "resume", moves::resume);
+        steer(routes, "pause", moves::pause).actingOnEveryRepeat();
+        steer(routes, "resume", moves::resume).actingOnEveryRepeat();
     }
 
-    private static void steer(
+    private static Route steer(
             Routes routes, String verb, BiFunction<String, String, CompletableFuture<MoveStatus>> action) {
-        routes.post(ONE + "/" + verb, Role.OPERATOR, answer(202, call -> action.apply(call.table(), call.path("id"))))
+        return routes.post(
+                        ONE + "/" + verb,
+                        Role.OPERATOR,
+                        answer(202, call -> action.apply(call.table(), call.path("id"))))
                 .withoutBody();
     }
 

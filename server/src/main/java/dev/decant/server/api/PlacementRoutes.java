@@ -63,8 +63,8 @@ public record PlacementRoutes(PlanCommands plans, PlacementKeyspaces keyspaces) 
     @Override
     public void addTo(Routes routes) {
         routes.get("/v1/placements", Role.READER, this::list);
-        routes.put("/v1/placements/{name}", Role.OPERATOR, this::add);
-        routes.delete("/v1/placements/{name}", Role.OPERATOR, this::remove);
+        routes.put("/v1/placements/{name}", Role.OPERATOR, this::add).actingOnEveryRepeat();
+        routes.delete("/v1/placements/{name}", Role.OPERATOR, this::remove).actingOnEveryRepeat();
     }
 
     /** A closed placement shows only while something lies there. */

@@ -103,7 +103,7 @@ public final class Route {
         return takesBody;
     }
 
-    boolean actsOnEveryRepeat() {
+    public boolean actsOnEveryRepeat() {
         return actsOnEveryRepeat;
     }
 

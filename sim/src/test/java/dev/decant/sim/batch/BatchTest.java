@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.pacing.BackgroundLimits;
@@ -449,6 +451,48 @@ class BatchTest {
                 .hasSize(cancel ? 0 : 3);
     }
 
+    /** Its clock is ahead, so its order outranks that of its successor. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateOrderMovesNoTableAgainWhileItsBatchRuns(boolean everySiteKnows) {
+        start(1);
+        Machine driver =
+                applyAndFindDriver("batch b\nt0 placement=cold retain=0s hold=true\nt1 placement=cold hold=true");
+        driver.clocks().stepWall(Duration.ofHours(1).toNanos());
+        pauseAt(driver, call -> !InvariantChecker.stepsIn(call).isEmpty());
+        await(() -> steps.stream().filter("consistent"::equals).count() >= 2);
+        world.runFor(Duration.ofSeconds(5));
+        if (!everySiteKnows) {
+            world.store().replication().cutOff(WEST, true, true);
+        }
+        promoteByHand("t0");
+        world.runFor(Duration.ofSeconds(15));
+        Storage moved = table("t0").primary().orElseThrow();
+        driver.wake();
+        world.runFor(Duration.ofSeconds(15));
+        world.store().heal();
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(movesOrdered).filteredOn("t0"::equals).hasSize(2);
+        assertThat(table("t0").storages()).containsExactly(moved);
+        assertThat(status(EAST).progress().moves()).isEqualTo(new Counts(2, 0, 1, 1, 1, 0, 0));
+    }
+
+    @Test
+    void aLatePauseIsLiftedFromAMoveThatAnExpiryFollows() {
+        start(1);
+        move("t0", 2, Duration.ofMinutes(1));
+        world.runFor(Duration.ofSeconds(15));
+        apply(EAST, "batch b\nt0 placement=cold retain=3m");
+        await(() -> status(EAST).hasEnded());
+        await(() -> table("t0").storages().size() == 2);
+        String id = table("t0").move().orElseThrow().id();
+        int firstPauseOfABatch = 4097;
+        ask(EAST, server -> server.moves().toggleTo("t0", id, firstPauseOfABatch));
+
+        awaitPurged(1);
+    }
+
     @Test
     void aPauseThatLandsAfterTheResumeStopsNoMove() {
         start(1);
@@ -547,11 +591,7 @@ class BatchTest {
         start(1);
         deployment.movers().forEach(mover -> mover.machine().crash());
         apply(EAST, allToCold());
-        MetadataPartition shared = MetadataPartition.everywhere(
-                "batch-items/b/" + status(EAST).header().digest());
-        world.await(world.ports(world.boot("eraser", "east"), (event, subject, detail) -> {})
-                .metadata()
-                .erase(shared, "t", "u", 1));
+        eraseSharedItems(1);
         if (lost) {
             world.store().loseSitePartitions(EAST);
         }
@@ -586,13 +626,10 @@ class BatchTest {
         apply(EAST, "batch b\nt0 placement=cold hold=true");
         await(() -> steps.contains("consistent"));
         world.store().replication().cutOff(WEST, true, true);
-        String id = table("t0").move().orElseThrow().id();
-        ask(EAST, server -> server.moves().promote("t0", id));
+        promoteByHand("t0");
         await(() -> isOn("t0", "cold"));
         if (movedAgain) {
-            MoveRequest again = new MoveRequest(
-                    Optional.empty(), Optional.of(2), Order.Terms.retaining(Duration.ZERO), Optional.empty());
-            ask(EAST, server -> server.moves().start(TableRef.named("t0"), again, "test"));
+            move("t0", 2, Duration.ZERO);
         }
         world.runFor(Duration.ofMinutes(1));
         assertThat(status(EAST).state()).isEqualTo(State.RUNNING);
@@ -600,6 +637,70 @@ class BatchTest {
         world.store().heal();
         await(() -> status(EAST).state() == State.DONE);
         assertThat(status(EAST).progress().moves().promoted()).isEqualTo(1);
+    }
+
+    @Test
+    void endsThoughALaterMoveOfItsTableIsPaused() {
+        start(1);
+        apply(EAST, "batch b\nt0 placement=cold hold=true");
+        await(() -> steps.contains("consistent"));
+        world.store().replication().cutOff(WEST, true, true);
+        promoteByHand("t0");
+        await(() -> isOn("t0", "cold"));
+        String later = move("t0", 2, Duration.ZERO);
+        ask(EAST, server -> server.moves().pause("t0", later));
+        deployment.movers().forEach(mover -> mover.machine().crash());
+        world.store().heal();
+        world.runFor(Duration.ofSeconds(30));
+        deployment.movers().forEach(SimulatedProcess::restart);
+        world.runFor(Duration.ofMinutes(3));
+
+        State whilePaused = status(EAST).state();
+        ask(EAST, server -> server.moves().resume("t0", later));
+        await(() -> status(EAST).state() == State.DONE);
+        assumeTrue(whilePaused == State.DONE, "expected to fail: the batch waits for the later move");
+    }
+
+    @Test
+    void aPausedBatchOfAnEarlierVersionThatLostItsLinesLeavesNoMovePaused() {
+        start(1);
+        apply(EAST, held());
+        world.runFor(Duration.ofSeconds(10));
+        ask(EAST, server -> server.batches().pause("b"));
+        world.runFor(Duration.ofSeconds(5));
+        deployment.movers().forEach(mover -> mover.machine().crash());
+        eraseSharedItems(2);
+        world.store().loseSitePartitions(EAST);
+        world.runFor(Duration.ofSeconds(1));
+        ask(EAST, server -> server.batches().resume("b"));
+        deployment.movers().forEach(SimulatedProcess::restart);
+        await(() -> status(EAST).hasEnded());
+        world.runFor(Duration.ofMinutes(1));
+
+        assumeTrue(pausedMoves() == 0, "expected to fail: nobody knows which tables the batch had");
+    }
+
+    @Test
+    void aHoldThatNoProcessOutlivedStaysOver() {
+        start(1);
+        deployment
+                .serversOf(WEST)
+                .get(0)
+                .machine()
+                .clocks()
+                .stepWall(Duration.ofDays(1).toNanos());
+        ask(WEST, server -> server.background().hold(Duration.ofMinutes(10)));
+        deployment.members().forEach(it -> it.machine().crash());
+        world.runFor(Duration.ofMinutes(11));
+        deployment.members().forEach(SimulatedProcess::restart);
+        world.runFor(Duration.ofSeconds(15));
+        apply(EAST, allToCold());
+        world.runFor(Duration.ofMinutes(2));
+
+        boolean heldAgain = !steps.contains("mirroring");
+        world.runFor(Duration.ofMinutes(8));
+        awaitPurged(TABLES);
+        assumeFalse(heldAgain, "expected to fail: by the clocks the hold is not over, and it is served once more");
     }
 
     /** Which of its calls about the batch and its tables a driver is paused at. They span its first few rounds. */
@@ -643,10 +744,31 @@ class BatchTest {
     private void promoteByHandUntil(int promoted) {
         for (String name : names().subList(0, promoted)) {
             await(() -> table(name).move().isPresent());
-            String id = table(name).move().orElseThrow().id();
-            ask(EAST, server -> server.moves().promote(name, id));
+            promoteByHand(name);
         }
         await(() -> status(EAST).progress().moves().purged() == promoted);
+    }
+
+    private void promoteByHand(String name) {
+        String id = table(name).move().orElseThrow().id();
+        ask(EAST, server -> server.moves().promote(name, id));
+    }
+
+    /** Gives the move's id. */
+    private String move(String name, int shards, Duration retain) {
+        MoveRequest request =
+                new MoveRequest(Optional.empty(), Optional.of(shards), Order.Terms.retaining(retain), Optional.empty());
+        return ask(EAST, server -> server.moves().start(TableRef.named(name), request, "test"))
+                .id();
+    }
+
+    /** Those up to the stage that has this stamp. */
+    private void eraseSharedItems(int stamp) {
+        MetadataPartition shared = MetadataPartition.everywhere(
+                "batch-items/b/" + status(EAST).header().digest());
+        world.await(world.ports(world.boot("eraser", "east"), (event, subject, detail) -> {})
+                .metadata()
+                .erase(shared, "t", "u", stamp));
     }
 
     private long pausedMoves() {

@@ -2,6 +2,7 @@ package dev.decant.sim.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.config.Limits;
@@ -59,24 +60,61 @@ class PlacementTest {
 
     @Test
     void aTableThatIsOnTheBuildersCanLeave() {
-        Ports ports = world.ports(world.boot("earlier", "east"), (event, subject, detail) -> {});
-        OrderRank rank = OrderRank.of(1, 1, OrderRank.newId(ports.loop()));
-        Order creation = new Order(
-                rank,
-                Order.Kind.CREATION,
-                Optional.empty(),
-                Optional.of(rank.newStorage("builder", 1)),
-                BRIEFLY,
-                new Order.Origin("east", "test", 0, ""));
-        world.await(CatalogAccess.open(ports, Limits.STANDARD, "earlier")
-                .factWriter()
-                .place("t", new Fact.Reached(creation, Step.MIRRORING)));
-        world.runFor(Duration.ofSeconds(15));
+        orderAsAnEarlierVersion(1, Optional.empty(), Step.MIRRORING);
         assertThat(table("t").storages()).extracting(Storage::placement).containsExactly("builder");
 
         move(WEST, "t", "hot");
         world.runFor(Duration.ofMinutes(2));
         assertThat(table("t").storages()).extracting(Storage::placement).containsExactly("hot");
+    }
+
+    @Test
+    void aMoveOffTheBuildersCanBeCancelledButNotRolledBack() {
+        orderAsAnEarlierVersion(1, Optional.empty(), Step.MIRRORING);
+        String held = move(WEST, "t", "cold", new Order.Terms(Duration.ZERO, true, 0, ""));
+        ask(WEST, server -> server.moves().cancel("t", held, true, "test"));
+        world.runFor(Duration.ofSeconds(15));
+        String promoted = move(WEST, "t", "hot", Order.Terms.retaining(Duration.ofDays(1)));
+        world.runFor(Duration.ofSeconds(15));
+
+        assertThatThrownBy(() -> ask(WEST, server -> server.moves().cancel("t", promoted, true, "test")))
+                .hasMessageContaining("builders");
+    }
+
+    @Test
+    void aMoveToTheBuildersThatAnEarlierVersionOrderedIsStopped() {
+        create(EAST, "t", "hot");
+        world.runFor(Duration.ofSeconds(5));
+        orderAsAnEarlierVersion(2, table("t").primary(), Step.QUEUED);
+        world.runFor(Duration.ofMinutes(1));
+
+        assumeTrue(table("t").primary().orElseThrow().placement().equals("hot"), "expected to fail: the move goes on");
+    }
+
+    @Test
+    void aServerThatIsPausedThroughARemovalPutsNoTableThere() {
+        world.runFor(Duration.ofSeconds(5));
+        Machine west = deployment.serversOf(WEST).get(0).machine();
+        world.store().setFaultInjector(call -> {
+            if (call.caller() != west || !call.target().equals("open-orders")) {
+                return Optional.empty();
+            }
+            world.store().setFaultInjector(any -> Optional.empty());
+            west.pause(Duration.ofHours(1).toNanos());
+            return Optional.of(CallOutcome.HELD);
+        });
+        deployment
+                .serversOf(WEST)
+                .get(0)
+                .ask(server -> server.tables().create("t", "cold", 1, Optional.empty(), "test"));
+        world.runUntil(() -> !west.isRunning(), Duration.ofSeconds(5));
+        ask(EAST, server -> server.plans().remove("cold"));
+        west.wake();
+        world.runFor(Duration.ofSeconds(30));
+
+        assumeTrue(
+                ask(EAST, server -> server.tables().list("", "", 1)).items().isEmpty(),
+                "expected to fail: the table is made on the placement that was removed");
     }
 
     @Test
@@ -108,9 +146,32 @@ class PlacementTest {
         ask(site, server -> server.tables().create(table, placement, 1, Optional.empty(), "test"));
     }
 
+    /** Orders the table t to the builders. */
+    private void orderAsAnEarlierVersion(int number, Optional<Storage> from, Step first) {
+        Ports ports = world.ports(world.boot("earlier", "east"), (event, subject, detail) -> {});
+        OrderRank rank = OrderRank.of(1, number, OrderRank.newId(ports.loop()));
+        Order order = new Order(
+                rank,
+                from.isEmpty() ? Order.Kind.CREATION : Order.Kind.MOVE,
+                from,
+                Optional.of(rank.newStorage("builder", 1)),
+                BRIEFLY,
+                new Order.Origin("east", "test", 0, ""));
+        world.await(CatalogAccess.open(ports, Limits.STANDARD, "earlier")
+                .factWriter()
+                .place("t", new Fact.Reached(order, first)));
+        world.runFor(Duration.ofSeconds(15));
+    }
+
     private void move(int site, String table, String placement) {
-        MoveRequest request = new MoveRequest(Optional.of(placement), Optional.empty(), BRIEFLY, Optional.empty());
-        ask(site, server -> server.moves().start(TableRef.named(table), request, "test"));
+        move(site, table, placement, BRIEFLY);
+    }
+
+    /** Gives the move's id. */
+    private String move(int site, String table, String placement, Order.Terms terms) {
+        MoveRequest request = new MoveRequest(Optional.of(placement), Optional.empty(), terms, Optional.empty());
+        return ask(site, server -> server.moves().start(TableRef.named(table), request, "test"))
+                .id();
     }
 
     private TableStatus table(String name) {
