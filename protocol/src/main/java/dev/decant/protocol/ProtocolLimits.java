@@ -101,8 +101,8 @@ public interface ProtocolLimits {
         return Duration.ofSeconds(30);
     }
 
-    /** How long a cancel waits for a destination that fails, and that may have been promoted. */
-    default Duration supersededPatience() {
+    /** How long a cancel or a promotion tries to carry from a ring that fails, before it frees clients from it. */
+    default Duration deadRingPatience() {
         return Duration.ofSeconds(10);
     }
 

@@ -85,7 +85,7 @@ public enum Safeguard {
     TARGETS_LOGS,
     /** A site carries once more before it promotes. {@code StepCarries} */
     CARRY_BEFORE_PROMOTION,
-    /** And pushes what it has carried, if its target may have lost rows. {@code StepCarries} */
+    /** Then, and at COPIED, it pushes what it has carried, if its target may have lost rows. {@code StepCarries} */
     PUSH_AFTER_LOSS,
     /** An order carries from a superseded target, whose promotion may have been forgotten. {@code StepCarries} */
     CARRY_FROM_SUPERSEDED,

@@ -5,6 +5,7 @@ import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
@@ -31,23 +32,51 @@ record StepCarries(
         return carrier(from, RangePass.Kind.SWEEP, SWEEP).run(Async::done);
     }
 
-    /** A target that keeps no logs could only be read in full, and that is left to {@link #fromRetired}. */
-    CompletableFuture<Void> checkAgain(String purpose) {
-        return targetHasLogs() ? fromOldPrimary(purpose) : Async.done();
+    /**
+     * Other sites may have lost their rows too since they last looked, and had nothing to catch up from. Their servers will
+     * switch on this site's word. So if the target has lost rows here, what was carried is pushed to them.
+     */
+    CompletableFuture<Void> checkAndSpread(String purpose, Supplier<CompletableFuture<Void>> push) {
+        return checkAgain(purpose, Safeguard.PUSH_AFTER_LOSS.holds() ? push : Async::done);
     }
 
-    CompletableFuture<Void> fromOldPrimary(String purpose) {
-        return carry(oldPrimary(), purpose, Async::done);
+    /** A held move may have waited for days. */
+    CompletableFuture<Void> beforePromotion(Supplier<CompletableFuture<Void>> push) {
+        return Safeguard.CARRY_BEFORE_PROMOTION.holds() ? checkAndSpread("promoting", push) : Async.done();
+    }
+
+    /** A target that keeps no logs could only be read in full, and that is left to {@link #fromRetired}. */
+    CompletableFuture<Void> checkAgain(String purpose, Supplier<CompletableFuture<Void>> afterLoss) {
+        return Async.forEach(
+                targetHasLogs() ? sources(oldPrimary()) : List.<Storage>of(),
+                1,
+                from -> carryUnlessNeedless(
+                        carrier(from, RangePass.Kind.CARRY, purpose),
+                        afterLoss,
+                        ports.loop().nanos()
+                                + settings.limits().deadRingPatience().toNanos()));
     }
 
     /**
-     * A held move may have waited for days. If the target has lost rows here, other sites may have had nothing to catch up
-     * from either, and their servers switch on this site's word. So what was carried is pushed to them first.
+     * A promotion must free clients from a dead source. Since the sweep they have written to both storages, so a target
+     * that has lost nothing lacks no acknowledged write.
      */
-    CompletableFuture<Void> beforePromotion(Supplier<CompletableFuture<Void>> push) {
-        return targetHasLogs() && Safeguard.CARRY_BEFORE_PROMOTION.holds()
-                ? carry(oldPrimary(), "promoting", Safeguard.PUSH_AFTER_LOSS.holds() ? push : Async::done)
-                : Async.done();
+    private CompletableFuture<Void> carryUnlessNeedless(
+            RowCarrier carrier, Supplier<CompletableFuture<Void>> afterLoss, long deadline) {
+        return carrier.run(afterLoss)
+                .exceptionallyCompose(failure -> carrier.targetStands().thenCompose(stands -> {
+                    if (!stands || !task.isWanted() || !(Async.cause(failure) instanceof Unavailable)) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    return ports.loop().nanos() >= deadline
+                            ? Async.done()
+                            : Async.sleep(ports.loop(), settings.limits().firstRetry())
+                                    .thenCompose(woken -> carryUnlessNeedless(carrier, afterLoss, deadline));
+                }));
+    }
+
+    CompletableFuture<Void> fromOldPrimary(String purpose) {
+        return carry(oldPrimary(), purpose);
     }
 
     /** All of them, not only the last primary: a later order may have overtaken any step of an earlier one. */
@@ -64,7 +93,7 @@ record StepCarries(
         // A mirror that no client has used holds only copies. But a retired site's copy may have come without the
         // original.
         Step usedFrom = settings.retiredSites().isEmpty() ? Step.MIRRORING : Step.CREATED;
-        return carry(incarnation.toCarryFrom(settings.sites(), usedFrom), step.toString(), Async::done);
+        return carry(incarnation.toCarryFrom(settings.sites(), usedFrom), step.toString());
     }
 
     /** A superseded order may have been promoted in a site that has since been lost, or has forgotten it. */
@@ -87,10 +116,10 @@ record StepCarries(
         CompletableFuture<Void> over = new CompletableFuture<>();
         Duration pause = settings.limits().firstRetry();
         CompletableFuture<Void> patience =
-                Async.sleep(ports.loop(), settings.limits().supersededPatience());
+                Async.sleep(ports.loop(), settings.limits().deadRingPatience());
         Async.repeatWhile(
                         () -> !over.isDone(),
-                        () -> carry(List.of(from), task.step().toString(), Async::done)
+                        () -> carry(List.of(from), task.step().toString())
                                 .thenRun(() -> over.complete(null))
                                 .exceptionallyCompose(failure -> patience.isDone()
                                         ? CompletableFuture.failedFuture(failure)
@@ -104,16 +133,18 @@ record StepCarries(
         return over.thenRun(task::requireWanted);
     }
 
-    /** A deletion has no target: nothing is carried, and least of all into the next table of that name. */
-    private CompletableFuture<Void> carry(
-            List<Storage> sources, String purpose, Supplier<CompletableFuture<Void>> afterLoss) {
+    private CompletableFuture<Void> carry(List<Storage> storages, String purpose) {
         return Async.forEach(
-                sources.stream()
-                        .filter(it ->
-                                !task.order().isDeletion() && !task.order().targets(it))
-                        .toList(),
+                sources(storages),
                 1,
-                from -> carrier(from, RangePass.Kind.CARRY, purpose).run(afterLoss));
+                from -> carrier(from, RangePass.Kind.CARRY, purpose).run(Async::done));
+    }
+
+    /** A deletion has no target: nothing is carried, and least of all into the next table of that name. */
+    private List<Storage> sources(List<Storage> storages) {
+        return storages.stream()
+                .filter(it -> !task.order().isDeletion() && !task.order().targets(it))
+                .toList();
     }
 
     private RowCarrier carrier(Storage from, RangePass.Kind kind, String purpose) {

@@ -32,8 +32,26 @@ import org.jspecify.annotations.Nullable;
 /** The commands of a story that clients and operators give. Their answers leave out ids, versions and times. */
 final class Requests {
     static final Set<String> VERBS = Set.of(
-            "put", "get", "delete", "scan", "create", "drop", "table", "move", "cancel", "promote", "expire", "hold",
-            "status", "repair", "export", "add", "tables", "retire", "sites");
+            "put",
+            "get",
+            "delete",
+            "scan",
+            "create",
+            "drop",
+            "table",
+            "move",
+            "cancel",
+            "promote",
+            "expire",
+            "hold",
+            "hold-site",
+            "status",
+            "repair",
+            "export",
+            "add",
+            "tables",
+            "retire",
+            "sites");
 
     private static final String BY = "operator";
 
@@ -96,6 +114,7 @@ final class Requests {
                                 shardsIn(words),
                                 words.option("key"),
                                 BY));
+            case "hold-site" -> ok(role.background().hold(StoryCommand.duration(words.word(1))));
             case "add" -> ok(role.plans().placements().add(new Placement(words.word(1), false, false)));
             case "retire" -> ok(role.sites().retire(List.of(words.word(1).split(","))));
             case "sites" -> CompletableFuture.completedFuture(describe(role.sites()));
