@@ -17,6 +17,6 @@ The change times are still looked at, as a further sign of damage. The checksums
 **Tests.** `InventoryTest`, `InventoryKeeperTest`, `DiskCheckTest.aListedFileThatIsGone…`, and on real nodes `DamageCases.aCommitLogThatIsDeletedBeforeAKillIsMissed` and `anSSTableThatIsDeletedBeforeAKillIsMissed`.
 
 **Cost.** One sync for each flush, load and compaction, one for each of a compaction's inputs, and three for each segment of 32 MiB, two of them in the path of its first write. A disk of the last release has no inventory, and is taken as it is found.
-One that goes back to that release and forward again has a stale one, and catches up once. A ring's only node does not start without a listed file.
+One that goes back to that release and forward again has a stale one, and catches up once. For a ring's only node, see 0760.
 
 **What is left.** For the milliseconds of a compaction's commit, neither its inputs nor its outputs are listed. A file that is deleted after a kill just then shows only by its folder's change time.

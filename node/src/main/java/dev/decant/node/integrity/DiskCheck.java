@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class DiskCheck {
     private static final Logger LOG = LoggerFactory.getLogger(DiskCheck.class);
+    private static final String SCHEMA = "data/system_schema";
     /** Keyspace, table, file. */
     private static final int TABLE_DEPTH = 3;
     /** A version, a time, a host id and a length. */
@@ -96,17 +97,29 @@ public final class DiskCheck {
     }
 
     private boolean lacksFiles() throws IOException {
+        refuseToReplayOnlyCopyWithPartOfSchema();
         Optional<Path> missing = inventory.missing("");
-        if (missing.isPresent() && !hasPeers) {
-            throw new IOException(missing.get() + " is gone, and no other node has a copy."
-                    + " Restore it, or delete the file inventory to do without");
-        }
         if (missing.isPresent()) {
-            LOG.error("{} is gone: what it held will come from other nodes", missing.get());
+            LOG.error(
+                    "{} is gone: what it held {}",
+                    missing.get(),
+                    hasPeers ? "will come from other nodes" : "is lost, since this ring has no other node");
         } else if (!inventory.isCurrent()) {
             LOG.error("The list of this disk's files is damaged, gone, or not the last that this node wrote");
         }
         return missing.isPresent() || !inventory.isCurrent();
+    }
+
+    /** The replay would drop the rows of each table that it does not know, and then delete the commit log. */
+    private void refuseToReplayOnlyCopyWithPartOfSchema() throws IOException {
+        Optional<Path> missing = inventory.missing(SCHEMA + "/");
+        if (missing.isPresent()
+                && !hasPeers
+                && Files.exists(dataDir.resolve(SCHEMA))
+                && !segments().isEmpty()) {
+            throw new IOException(missing.get() + " is gone, and no other node has a copy."
+                    + " Restore it, or delete the file inventory to do without");
+        }
     }
 
     private boolean hasDamagedCommitLog(DiskState judged) throws IOException {
@@ -158,7 +171,9 @@ public final class DiskCheck {
                 sstable.verifyData(bytes -> true);
             });
             if (fault.isPresent() && checksums.isPresent()) {
-                requirePeers(sstable + ": " + fault.get());
+                if (Files.exists(sstable.file(SSTableFiles.DATA))) {
+                    requirePeers(sstable + ": " + fault.get());
+                }
                 quarantine.takeDamaged(sstable, fault.get());
             } else if (fault.isPresent()) {
                 // As in a copy of a running node.
@@ -169,8 +184,7 @@ public final class DiskCheck {
 
     /** Its replay would drop every row, and bring back whichever pieces of the schema it happens to hold. */
     private void setAsideCommitLogWithoutSchema() throws IOException {
-        if (Files.notExists(dataDir.resolve("data/system_schema"))
-                && !segments().isEmpty()) {
+        if (Files.notExists(dataDir.resolve(SCHEMA)) && !segments().isEmpty()) {
             quarantine.take(segments(), "commitlog", "it cannot be replayed without the schema");
         }
     }

@@ -166,9 +166,22 @@ class DiskCheckTest {
         assertThat(disk.resolve("pulse")).doesNotExist();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"data/hot/table/da-1-bti-Data.db", "commitlog/CommitLog-8-1.log"})
+    void aRingsOnlyNodeStartsAsDamagedWithoutWhatNobodyCanGiveBack(String gone) throws IOException {
+        sstable("hot", 1);
+        SSTableFiles other = sstable("hot", 2);
+        new Inventory(disk, run).replace(List.of(gone));
+        Files.deleteIfExists(disk.resolve(gone));
+        assertThat(check(DiskState.INTACT, false)).isEqualTo(DiskState.DAMAGED);
+        assertThat(other.file("Data.db")).exists();
+    }
+
     @Test
-    void aRingsOnlyNodeDoesNotStartWithoutAListedFile() throws IOException {
-        new Inventory(disk, run).replace(List.of("commitlog/CommitLog-8-1.log"));
+    void aRingsOnlyNodeDoesNotReplayItsCommitLogWithPartOfTheSchema() throws IOException {
+        sstable("system_schema", 1);
+        Files.createFile(Files.createDirectory(disk.resolve("commitlog")).resolve("CommitLog-8-1.log"));
+        new Inventory(disk, run).replace(List.of("data/system_schema/table/da-2-bti-Data.db"));
         assertThatThrownBy(() -> check(DiskState.INTACT, false)).hasMessageContaining("no other node has a copy");
         Files.delete(disk.resolve("inventory"));
         assertThat(check(DiskState.INTACT, false)).isEqualTo(DiskState.DAMAGED);
