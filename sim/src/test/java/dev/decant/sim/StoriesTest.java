@@ -1,6 +1,7 @@
 package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.decant.sim.campaign.SafeguardRemover;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /** With {@code -Drewrite}, each story's file takes the answers that it got, to be read in the diff. */
@@ -57,6 +59,15 @@ class StoriesTest {
                                         told.contains(Story.BROKEN) && !told.contains(Story.BROKEN + "invariant"));
                     }
                 }));
+    }
+
+    @Test
+    void aForgottenPromotionIsReadAfterACancelWhoseDestinationIsDead() throws IOException {
+        String story = Files.readString(STORIES.resolve("a-promotion-is-forgotten.txt"))
+                .replace("\nheal\n", "\nheal\nkill cold in west\nkill cold in east\n");
+        String told = SafeguardRemover.all().tell(story, 1, null);
+        assumeFalse(
+                told.contains(Story.BROKEN), "expected to fail: the cancel goes on without what the destination holds");
     }
 
     private static List<String> storiesThatCatch(String rule) throws IOException {

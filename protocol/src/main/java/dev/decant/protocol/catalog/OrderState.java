@@ -66,6 +66,10 @@ public record OrderState(Order order, Step step, List<Fact> facts) {
         return step == Step.PURGED && awaited(sites).isEmpty();
     }
 
+    public boolean isPurgedAnywhere() {
+        return facts.stream().anyMatch(fact -> fact instanceof Fact.Confirmed it && it.step() == Step.PURGED);
+    }
+
     public boolean isHeld() {
         return order.terms().hold() && facts.stream().noneMatch(Fact.Released.class::isInstance);
     }
