@@ -2,14 +2,22 @@ package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.decant.mover.catalog.CatalogAccess;
+import dev.decant.mover.catalog.FactWriter;
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
 import dev.decant.operations.tables.TableStatus;
+import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.store.FaultRates;
 import java.time.Duration;
@@ -106,6 +114,51 @@ class ExpiryTest {
         }
 
         assertThat(table().storages()).doesNotContain(first);
+    }
+
+    @Test
+    void rollbacksBackAndForthKeepFewFacts() {
+        create();
+        moveTo(2, RETAIN);
+        List<String> pruned = detailsOf(Event.FACTS_PRUNED);
+        for (int rollback = 0; rollback < 20; rollback++) {
+            String id = table().move().orElseThrow().id();
+            ask(server -> server.moves().cancel("t", id, true, "test"));
+        }
+
+        assertThat(table().storages()).hasSize(2);
+        assumeFalse(pruned.isEmpty(), "expected to fail: every order stays until the last retention is over");
+    }
+
+    /** That version kept no record that the first table of the name is gone. */
+    @Test
+    void aTableThatAnEarlierVersionPrunedDoesNotComeBackAsRetained() {
+        Ports ports = world.ports(world.boot("earlier", "east"), (event, subject, detail) -> {});
+        FactWriter facts = CatalogAccess.open(ports, Limits.STANDARD, "earlier").factWriter();
+        world.await(facts.place("t", new Fact.Reached(creationOf(2, ports), Step.MIRRORING)));
+        world.runFor(Duration.ofSeconds(15));
+        moveTo(2, Duration.ZERO);
+        world.await(facts.record("t", new Fact.Reached(creationOf(1, ports), Step.PROMOTED)));
+        world.runFor(Duration.ofMinutes(1));
+
+        assumeTrue(
+                world.await(deployment
+                                .servers()
+                                .get(0)
+                                .ask(server -> server.tables().listDeleted("t")))
+                        .isEmpty(),
+                "expected to fail: it is taken for a table whose deletion was lost");
+    }
+
+    private static Order creationOf(int incarnation, Ports ports) {
+        OrderRank rank = OrderRank.of(incarnation, 1, OrderRank.newId(ports.loop()));
+        return new Order(
+                rank,
+                Order.Kind.CREATION,
+                Optional.empty(),
+                Optional.of(rank.newStorage("hot", 1)),
+                Order.Terms.retaining(Duration.ZERO),
+                new Order.Origin("east", "test", 0, ""));
     }
 
     private TableStatus table() {

@@ -11,6 +11,9 @@ public interface BatchGate {
      */
     CompletableFuture<Boolean> admits(String table, Order order);
 
-    /** Whether its batch's driver has a cancel to pass on, as lately heard. */
-    boolean isCancelling(Order order);
+    /** Whether operators have cancelled its batch, as lately heard. */
+    boolean isCancelled(Order order);
+
+    /** Whether that batch has ended too, so that no driver will pass the cancel on any more. */
+    boolean isLeftBehind(Order order);
 }

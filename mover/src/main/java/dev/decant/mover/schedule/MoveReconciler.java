@@ -76,6 +76,11 @@ public final class MoveReconciler {
             List<MoveTask> tasks = plan(job, facts).stream()
                     .filter(task -> !aside.contains(task.order().rank()))
                     .toList();
+            Optional<MoveTask> stray =
+                    tasks.stream().filter(this::hasLostItsCancel).findFirst();
+            if (stray.isPresent()) {
+                return work(job, stray.get(), owned, cancelAgain(stray.get()));
+            }
             CompletableFuture<Optional<Duration>> rest =
                     !tasks.isEmpty() && tasks.get(0).action() instanceof NextAction.Admit
                             ? admit(job, tasks, owned, admission)
@@ -146,7 +151,27 @@ public final class MoveReconciler {
 
     /** A batch that has just lost its site has no driver for a moment, and its moves must not slip through meanwhile. */
     private boolean awaitsItsCancel(MoveTask task) {
-        return !task.incarnation().top().reached(Step.PROMOTED) && batches.isCancelling(task.order());
+        return !task.incarnation().top().reached(Step.PROMOTED) && batches.isCancelled(task.order());
+    }
+
+    /** A batch's last report may have got out of a site that was then retired, and the cancel of this move not. */
+    private boolean hasLostItsCancel(MoveTask task) {
+        return awaitsItsCancel(task)
+                && task.facts().isDriven(task.order().rank())
+                && batches.isLeftBehind(task.order())
+                && MoveStateMachine.of(settings).isHome(task.incarnation().top());
+    }
+
+    /** Every site is asked first, as the batch's cancel has left a promoted move alone. */
+    private CompletableFuture<Void> cancelAgain(MoveTask task) {
+        return catalogAccess
+                .catalog()
+                .settle(task.table())
+                .thenCompose(facts -> facts.current()
+                        .map(TableIncarnation::top)
+                        .filter(top -> top.rank().equals(task.order().rank()) && !top.reached(Step.PROMOTED))
+                        .map(top -> batches.admits(task.table(), task.order()).thenAccept(admitted -> {}))
+                        .orElse(Async.done()));
     }
 
     private boolean isHeldBack(MoveTask task) {

@@ -37,6 +37,9 @@ public final class BatchScheduler implements BatchGate {
     /** Every site's unfinished batches, by id, as last scanned. That finds those of a retired site, and of a lost list. */
     private final Map<String, MoveBatch> scanned = new TreeMap<>();
 
+    /** By name, as last scanned. */
+    private final Map<String, MoveBatch> cancelled = new HashMap<>();
+
     /** @param catalogAccess of their own, as a mover does not hear the notifications that it sends itself */
     public BatchScheduler(
             Ports ports,
@@ -84,10 +87,14 @@ public final class BatchScheduler implements BatchGate {
     }
 
     @Override
-    public boolean isCancelling(Order order) {
-        return scanned.values().stream()
-                .anyMatch(it -> it.state() == MoveBatch.State.CANCELLING
-                        && it.header().name().equals(order.terms().batch()));
+    public boolean isCancelled(Order order) {
+        return cancelled.containsKey(order.terms().batch());
+    }
+
+    @Override
+    public boolean isLeftBehind(Order order) {
+        MoveBatch batch = cancelled.get(order.terms().batch());
+        return batch != null && batch.hasEnded();
     }
 
     private CompletableFuture<?> cancel(String table, Order order) {
@@ -104,6 +111,11 @@ public final class BatchScheduler implements BatchGate {
             plans.stream()
                     .filter(it -> !it.finished())
                     .forEach(it -> scanned.put(it.batch().header().id(), it.batch()));
+            cancelled.clear();
+            plans.stream()
+                    .map(Plan::batch)
+                    .filter(it -> it.desired().isCancel())
+                    .forEach(it -> cancelled.merge(it.header().name(), it, MoveBatch::plus));
         });
     }
 

@@ -572,6 +572,29 @@ class BatchTest {
     }
 
     @Test
+    void aBatchThatIsShownAsCancelledLeavesNoMoveWhoseCancelWasLostWithItsSite() {
+        start(1);
+        apply(WEST, held());
+        world.runFor(Duration.ofSeconds(10));
+        world.store()
+                .setFaultInjector(
+                        call -> Optional.of(call.verb() == Call.Verb.WRITE ? CallOutcome.SKIMPED : CallOutcome.REFUSED)
+                                .filter(it -> call.verb() != Call.Verb.READ
+                                        && !InvariantChecker.tableOf(call).isEmpty()));
+        ask(WEST, server -> server.batches().cancel("b"));
+        world.runFor(Duration.ofSeconds(3));
+        loseWest();
+        retireWest();
+        world.store().setFaultInjector(call -> Optional.empty());
+        await(() -> status(EAST).state() == State.CANCELLED);
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(tablesOn("hot")).isEqualTo(TABLES);
+        assertThat(names())
+                .allSatisfy(name -> assertThat(table(name).storages()).hasSize(1));
+    }
+
+    @Test
     void outlivesWhatItsSiteKeepsForItself() {
         start(1);
         apply(EAST, allToCold());
