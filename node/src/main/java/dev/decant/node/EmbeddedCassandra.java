@@ -113,6 +113,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
     /** Cassandra's last step before it reads the disk or listens. */
     @Override
     public void runStartupChecks() {
+        retiredSites = RetiredSites.among(config.members());
         installWritePath();
         gate.shut();
         startRememberingPeersDisks();
@@ -157,8 +158,9 @@ final class EmbeddedCassandra extends CassandraDaemon {
     private void installWritePath() {
         try {
             Set<InetAddressAndPort> otherSites = Set.copyOf(PeerRequests.resolve(config.distant()));
-            WriteHook.markWritesOf(otherSites);
-            CrossSiteWrites crossSite = new CrossSiteWrites(otherSites);
+            WriteHook.markWritesOf(otherSites, retiredSites().arrivals());
+            CrossSiteWrites crossSite =
+                    new CrossSiteWrites(otherSites, retiredSites().arrivals());
             crossSite.install();
             Stages.replaceExecutors(crossSite::takes);
         } catch (IOException e) {
@@ -168,9 +170,8 @@ final class EmbeddedCassandra extends CassandraDaemon {
 
     private void installFence() {
         try {
-            retiredSites = RetiredSites.among(config.members());
             fence = new FenceKeeper(
-                    retiredSites,
+                    retiredSites(),
                     PeerRequests.resolve(config.neighbours()),
                     PeerRequests.resolve(config.distant()),
                     disk == DiskState.INTACT);

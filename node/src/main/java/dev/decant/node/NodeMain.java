@@ -108,13 +108,7 @@ public final class NodeMain {
         }
         OrderToGoOn goOn = new OrderToGoOn(config.runDir());
         daemon.fence().passOverSilentSitesIf(goOn::isGiven);
-        new CatchUp(
-                        daemon.staleDiskDetector(),
-                        goOn,
-                        neighbours,
-                        distant,
-                        config.lease(),
-                        daemon.retiredSites()::contains)
+        new CatchUp(daemon.staleDiskDetector(), goOn, neighbours, distant, config.lease(), daemon.retiredSites())
                 .run(disk);
         progress.follow(CommitLog.instance);
         marker.start();

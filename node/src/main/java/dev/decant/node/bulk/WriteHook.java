@@ -3,6 +3,7 @@ package dev.decant.node.bulk;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.node.admission.BackgroundBudget;
+import dev.decant.node.fence.Arrivals;
 import dev.decant.node.internals.MessageHooks;
 import dev.decant.protocol.port.ChangeLog.Source;
 import java.util.EnumSet;
@@ -24,6 +25,7 @@ import org.apache.cassandra.db.rows.UnfilteredRowIteratorWithLowerBound;
 import org.apache.cassandra.io.sstable.SSTableReadsListener;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.net.Message;
 import org.apache.cassandra.net.Verb;
 import org.apache.cassandra.schema.TableId;
 import org.jspecify.annotations.Nullable;
@@ -59,12 +61,15 @@ public final class WriteHook implements StorageHook {
      * Handles the writes that these nodes coordinate, and tells the hook so through the thread. A write that Cassandra
      * applies on any other thread counts as local. Call it before any other filter is added, so that it runs last.
      */
-    public static void markWritesOf(Set<InetAddressAndPort> otherSites) {
+    public static void markWritesOf(Set<InetAddressAndPort> otherSites, Arrivals arrivals) {
         MessageHooks.filterInbound(message -> {
             // A write that a neighbour forwards is answered to its coordinator.
             boolean isRemote = WRITES.contains(message.verb()) && otherSites.contains(message.respondTo());
             if (isRemote) {
-                logAs(Source.REMOTE_WRITE, () -> MessageHooks.handle(message));
+                arrivals.letIn(
+                        List.of(message),
+                        Message::respondTo,
+                        writes -> logAs(Source.REMOTE_WRITE, () -> writes.forEach(MessageHooks::handle)));
             }
             return !isRemote;
         });

@@ -3,6 +3,7 @@ package dev.decant.node.catchup;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.decant.node.fence.RetiredSites;
 import dev.decant.node.internals.PeerRequests;
 import dev.decant.node.replication.QuorumDeadline;
 import dev.decant.protocol.catchup.ReplicaCatchUp;
@@ -16,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.cassandra.gms.Gossiper;
 import org.apache.cassandra.locator.InetAddressAndPort;
@@ -41,7 +41,7 @@ public final class CatchUp implements ReplicaPeers {
     private final List<InetAddressAndPort> neighbours;
     private final List<InetAddressAndPort> distant;
     private final Duration lease;
-    private final Predicate<InetAddressAndPort> isRetired;
+    private final RetiredSites retired;
     private @Nullable UUID schema;
     private int missedDeadlines;
 
@@ -52,13 +52,13 @@ public final class CatchUp implements ReplicaPeers {
             List<InetAddressAndPort> neighbours,
             List<InetAddressAndPort> distant,
             Duration lease,
-            Predicate<InetAddressAndPort> isRetired) {
+            RetiredSites retired) {
         this.goOn = goOn;
         this.staleDiskDetector = staleDiskDetector;
         this.neighbours = neighbours;
         this.distant = distant;
         this.lease = lease;
-        this.isRetired = isRetired;
+        this.retired = retired;
     }
 
     /** Returns when the node may answer reads, however long that takes. The log says what it waits for. */
@@ -101,7 +101,7 @@ public final class CatchUp implements ReplicaPeers {
     @Override
     public List<String> inOtherSites() {
         return sourcesAmong(distant.stream()
-                .filter(isRetired.negate())
+                .filter(peer -> !retired.contains(peer))
                 .filter(peer -> !goOn.isGiven() || Gossiper.instance.isAlive(peer))
                 .toList());
     }
@@ -149,7 +149,7 @@ public final class CatchUp implements ReplicaPeers {
             PeerRequests.pullSchema(address).join();
             throw new Unavailable("waiting for " + peer + " to have the same schema");
         }
-        pullsFrom(List.of(address)).forEach(this::run);
+        retired.arrivals().letIn(pullsFrom(List.of(address)), OneWayRepair::peer, pulls -> pulls.forEach(this::run));
         return completedFuture(null);
     }
 
@@ -162,7 +162,7 @@ public final class CatchUp implements ReplicaPeers {
 
     private void run(OneWayRepair pull) {
         try {
-            pull.run(missedDeadlines);
+            pull.run(missedDeadlines, () -> retired.contains(pull.peer()));
         } catch (ExecutionException failure) {
             // Apart, since the quiet logger keeps each text that it has seen.
             LOG.warn("Catching up: {} failed: {}", pull, failure.getMessage());

@@ -2,13 +2,16 @@ package dev.decant.node.catchup;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.decant.protocol.port.Unavailable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.dht.Range;
 import org.apache.cassandra.dht.Token;
@@ -26,6 +29,7 @@ import org.apache.cassandra.utils.progress.ProgressListener;
 record OneWayRepair(InetAddressAndPort peer, String keyspace, List<Range<Token>> ranges) {
     private static final Duration LEAST_PATIENCE = Duration.ofMinutes(1);
     private static final double SLOWEST_BYTES_PER_SECOND = 10 << 20;
+    private static final long LOOK_MILLIS = 100;
 
     /** One for each of the peers that shares some of the keyspace with this node. */
     static List<OneWayRepair> of(String keyspace, List<InetAddressAndPort> peers) {
@@ -45,9 +49,16 @@ record OneWayRepair(InetAddressAndPort peer, String keyspace, List<Range<Token>>
                 .toList();
     }
 
-    /** A repair that loses a message can wait for ever, so each has a deadline, the longer the more have missed theirs. */
-    void run(int missedDeadlines) throws InterruptedException, ExecutionException, TimeoutException {
+    /**
+     * A repair that loses a message can wait for ever, so each has a deadline, the longer the more have missed theirs.
+     *
+     * @param isPeerRetired ends it at once. The fence's filter sees no streams, and the fence waits for this to return
+     */
+    void run(int missedDeadlines, BooleanSupplier isPeerRetired)
+            throws InterruptedException, ExecutionException, TimeoutException {
         CompletableFuture<Void> done = new CompletableFuture<>();
+        CountDownLatch ended = new CountDownLatch(1);
+        done.whenComplete((success, failure) -> ended.countDown());
         ProgressListener listener = (tag, event) -> {
             if (event.getType() == ProgressEventType.SUCCESS) {
                 done.complete(null);
@@ -58,7 +69,17 @@ record OneWayRepair(InetAddressAndPort peer, String keyspace, List<Range<Token>>
         StorageService.instance.repair(keyspace, options(), List.of(listener));
         double bytes = LoadBroadcaster.instance.getLoadInfo().getOrDefault(peer, 0.0);
         long seconds = LEAST_PATIENCE.toSeconds() + (long) (bytes / SLOWEST_BYTES_PER_SECOND);
-        done.get(seconds << missedDeadlines, TimeUnit.SECONDS);
+        long since = System.nanoTime();
+        while (!ended.await(LOOK_MILLIS, TimeUnit.MILLISECONDS)) {
+            if (isPeerRetired.getAsBoolean()) {
+                StorageService.instance.forceTerminateAllRepairSessions();
+                throw new Unavailable("giving up " + this + ", whose site is retired");
+            }
+            if (System.nanoTime() - since > TimeUnit.SECONDS.toNanos(seconds << missedDeadlines)) {
+                throw new TimeoutException();
+            }
+        }
+        done.get();
     }
 
     /** Leaves the ranges out, which are many. */

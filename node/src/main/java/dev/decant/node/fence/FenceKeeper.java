@@ -65,7 +65,7 @@ public final class FenceKeeper implements NodeFence {
         this.inquiry = new FenceInquiry<>(retired.ownSite(), peers);
         this.isSure = isDiskIntact;
         FENCES.answerLaterWith(
-                (from, question) -> retired.add(Fences.of(question).sites()).thenApply(added -> own().bytes()));
+                (from, question) -> confirm(Fences.of(question).sites()).thenApply(Fences::bytes));
         RetiredSiteFilter.install(this::isShutOut, retired::contains);
     }
 
@@ -89,7 +89,7 @@ public final class FenceKeeper implements NodeFence {
 
     @Override
     public void fence(List<String> sites) {
-        retired.add(Set.copyOf(sites)).join();
+        confirm(Set.copyOf(sites)).join();
         Map<InetAddressAndPort, CompletableFuture<Optional<Fences>>> answers =
                 neighbours.stream().collect(toMap(it -> it, this::exchange));
         List<InetAddressAndPort> unfenced = answers.entrySet().stream()
@@ -105,6 +105,14 @@ public final class FenceKeeper implements NodeFence {
         if (!unfenced.isEmpty()) {
             throw new Unavailable("nodes " + unfenced + " are down, or run an earlier release");
         }
+    }
+
+    /** Adds these, and gives all of this node's fences once nothing more can come through them. */
+    private CompletableFuture<Fences> confirm(Set<String> sites) {
+        return retired.add(sites).thenCompose(added -> {
+            Fences own = own();
+            return retired.arrivals().endOfThoseFromRetiredSites().thenApply(ended -> own);
+        });
     }
 
     /** A member that the configuration lists as no peer is one that an operator has given up. */

@@ -25,6 +25,7 @@ public final class RetiredSites {
 
     private final String ownSite = DatabaseDescriptor.getLocalDataCenter();
     private final Map<InetAddressAndPort, String> members;
+    private final Arrivals arrivals = new Arrivals(this::contains);
     private volatile Reading last = new Reading(Keyspaces.none(), Set.of());
 
     private RetiredSites(Map<InetAddressAndPort, String> members) {
@@ -48,6 +49,10 @@ public final class RetiredSites {
     public boolean contains(InetAddressAndPort peer) {
         Set<String> retired = names();
         return !retired.isEmpty() && retired.contains(siteOf(peer));
+    }
+
+    public Arrivals arrivals() {
+        return arrivals;
     }
 
     boolean isMember(InetAddressAndPort peer) {

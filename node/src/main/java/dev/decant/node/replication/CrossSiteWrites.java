@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toList;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.decant.node.bulk.RowTable;
 import dev.decant.node.bulk.WriteHook;
+import dev.decant.node.fence.Arrivals;
 import dev.decant.node.internals.Envelope;
 import dev.decant.node.internals.GroupCommit;
 import dev.decant.node.internals.IncomingWrites;
@@ -49,6 +50,7 @@ public final class CrossSiteWrites {
     private static final ThreadLocal<Boolean> SENDER_WAITS = ThreadLocal.withInitial(() -> false);
 
     private final Set<InetAddressAndPort> otherSites;
+    private final Arrivals arrivals;
 
     /** Apart, so that a slow disk does not hold up what the node sends. */
     private final ScheduledExecutorService sender =
@@ -58,10 +60,11 @@ public final class CrossSiteWrites {
             Math.max(2, Runtime.getRuntime().availableProcessors() / 2), new NamedThreadFactory("CrossSiteApply"));
 
     private final Batcher<Envelope> outgoing = new Batcher<>(sender, SEND_DELAY, MAX_WRITES, CrossSiteWrites::send);
-    private final Batcher<Runnable> incoming = new Batcher<>(appliers, APPLY_DELAY, MAX_WRITES, CrossSiteWrites::apply);
+    private final Batcher<Runnable> incoming = new Batcher<>(appliers, APPLY_DELAY, MAX_WRITES, this::letIn);
     private final Batcher<Envelope> acks = new Batcher<>(sender, ACK_DELAY, MAX_ACKS, Envelope::sendTogether);
 
-    public CrossSiteWrites(Set<InetAddressAndPort> otherSites) {
+    public CrossSiteWrites(Set<InetAddressAndPort> otherSites, Arrivals arrivals) {
+        this.arrivals = arrivals;
         this.otherSites = otherSites;
     }
 
@@ -119,9 +122,12 @@ public final class CrossSiteWrites {
         Envelope.sendTogether(routed);
     }
 
+    private void letIn(List<Runnable> tasks) {
+        arrivals.letIn(admit(tasks), write -> write.message.respondTo(), CrossSiteWrites::apply);
+    }
+
     /** If it fails, none is acknowledged, and their coordinators keep hints. */
-    private static void apply(List<Runnable> tasks) {
-        List<Write> writes = admit(tasks);
+    private static void apply(List<Write> writes) {
         Envelope.sendTogether(writes.stream()
                 .flatMap(write -> Envelope.forwardsOf(write.message).stream())
                 .toList());
