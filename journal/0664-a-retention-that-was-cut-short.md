@@ -8,5 +8,6 @@
 If so, an expiry that spares that copy does the work in its place (0665). That also covers a racing move whose write arrives late, which no case had.
 
 **The tests.** The stories `a-cancel-that-raced-a-promotion-is-undone` and `a-late-order-spares-nothing`. `RetentionChecker` now watches every seed, and a third of them also have retentions of 20 s.
+The check was wrong at first beside the fault that destroys a promotion on every disk that has it (seeds 14 and 1001025 of that day): no site can know of that retention. It now leaves out just those promotions.
 
 **The cost.** None that was seen.

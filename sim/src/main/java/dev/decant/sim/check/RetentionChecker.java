@@ -3,7 +3,9 @@ package dev.decant.sim.check;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.row.Storage;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,6 +23,7 @@ final class RetentionChecker {
     private final Map<OrderRank, Order> promoted = new TreeMap<>();
     private final List<Fact.Confirmed> confirmedPromotions = new ArrayList<>();
     private final Map<OrderRank, Set<String>> sweptFrom = new TreeMap<>();
+    private final Set<OrderRank> lostPromotions = new HashSet<>();
     private final Set<OrderRank> ended = new HashSet<>();
     private final Set<OrderRank> dropped = new HashSet<>();
 
@@ -31,9 +34,12 @@ final class RetentionChecker {
         } else if (fact instanceof Fact.Confirmed it && it.step() == Step.MIRRORING) {
             sweptFrom.computeIfAbsent(it.rank(), rank -> new HashSet<>()).add(it.primary());
         } else if (fact instanceof Fact.Confirmed it && it.step() == Step.PROMOTED) {
-            confirmedPromotions.add(it);
+            if (!lostPromotions.contains(it.rank())) {
+                confirmedPromotions.add(it);
+            }
         } else if (fact instanceof Fact.Reached it && it.step() == Step.PROMOTED) {
             promoted.put(it.rank(), it.order());
+            lostPromotions.remove(it.rank());
         } else if (fact instanceof Fact.Reached it && it.step() == Step.DROPPED && dropped.add(it.rank())) {
             if (!it.order().isDeletion() && remains.test(it.order().origin().site())) {
                 confirmedPromotions.stream()
@@ -44,6 +50,16 @@ final class RetentionChecker {
                         .forEach(move -> expectKept(move, it.order()));
             }
         }
+    }
+
+    /** A promotion that was lost with every disk that had it takes its retention along. One that was pruned does not. */
+    void keepOnly(List<Fact> left) {
+        for (OrderState order : TableFacts.of("", left).orders().toList()) {
+            if (!order.reached(Step.PROMOTED) && promoted.containsKey(order.rank())) {
+                lostPromotions.add(order.rank());
+            }
+        }
+        confirmedPromotions.removeIf(it -> lostPromotions.contains(it.rank()));
     }
 
     private void expectKept(Order move, Order dropping) {
