@@ -31,6 +31,9 @@ final class Transport {
     private static final long LONGEST_BACKOFF_MILLIS = 2_000;
     private static final long LONGEST_RETRY_AFTER_SECONDS = 30;
 
+    /** @param isRepeat whether an earlier try may have taken effect too */
+    record Answer(HttpResponse<byte[]> response, boolean isRepeat) {}
+
     private final HttpSender wire;
     private final ServerRotation rotation;
     private final int attempts;
@@ -42,7 +45,14 @@ final class Transport {
     }
 
     Call<HttpResponse<byte[]>> call(Request request) {
-        return () -> new Delivery(request).attempt();
+        return deliver(request).map(Answer::response);
+    }
+
+    Call<Answer> deliver(Request request) {
+        return () -> {
+            Delivery delivery = new Delivery(request);
+            return delivery.attempt().thenApply(response -> new Answer(response, delivery.mayTakeEffect));
+        };
     }
 
     <T> Call<T> call(Request request, Class<T> answer) {

@@ -1,16 +1,19 @@
 package dev.decant.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.decant.client.DecantException.Refused;
+import dev.decant.client.DecantException.Unanswered;
 import dev.decant.client.Request.Effect;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,13 +48,60 @@ record Writes(Transport transport) {
     }
 
     Call<List<Op.Result>> batch(List<Op> ops) {
+        List<List<Integer>> stages = stagesOf(ops);
+        if (stages.size() < 2 || !transport.retries()) {
+            return together(ops);
+        }
+        return () -> {
+            Op.Result[] results = new Op.Result[ops.size()];
+            CompletableFuture<Void> done = run(stages.get(0), ops, results);
+            for (List<Integer> stage : stages.subList(1, stages.size())) {
+                done = done.thenCompose(earlier -> run(stage, ops, results).exceptionally(failure -> {
+                    Throwable cause = requireNonNullElse(failure.getCause(), failure);
+                    throw new Unanswered("a part of the batch was done, and then: " + cause.getMessage(), true, cause);
+                }));
+            }
+            return done.thenApply(all -> List.of(results));
+        };
+    }
+
+    /**
+     * The ops' positions, by the requests that they go in. A write that was reserved before a get or restore of its key
+     * might not go above the version that this finds or leaves, so it waits for the next stage.
+     */
+    private static List<List<Integer>> stagesOf(List<Op> ops) {
+        record Latest(int stage, Op op) {}
+        Map<List<String>, Latest> byKey = new HashMap<>();
+        List<List<Integer>> stages = new ArrayList<>();
+        for (int i = 0; i < ops.size(); i++) {
+            Op op = ops.get(i);
+            List<String> name = Arrays.asList(op.table(), op.key());
+            Latest latest = byKey.getOrDefault(name, new Latest(0, op));
+            int stage = latest.stage() + (op.lacksReservation() && !latest.op().lacksReservation() ? 1 : 0);
+            byKey.put(name, new Latest(stage, op));
+            if (stage == stages.size()) {
+                stages.add(new ArrayList<>());
+            }
+            stages.get(stage).add(i);
+        }
+        return stages;
+    }
+
+    private CompletableFuture<Void> run(List<Integer> stage, List<Op> ops, Op.Result[] results) {
+        return together(stage.stream().map(ops::get).toList()).async().thenAccept(answers -> {
+            for (int i = 0; i < stage.size(); i++) {
+                results[stage.get(i)] = answers.get(i);
+            }
+        });
+    }
+
+    private Call<List<Op.Result>> together(List<Op> ops) {
         if (ops.stream().noneMatch(Op::isPutOrDelete)) {
             return send(ops, Effect.REPEATABLE);
         }
         if (ops.stream().noneMatch(Op::lacksReservation)) {
             return send(ops, Effect.RESERVED);
         }
-        refuseWritesAfterRestores(ops);
         List<Op> reserves =
                 ops.stream().filter(Op::lacksReservation).map(Op::toReserve).toList();
         Call<List<Op.Result>> reserved = transport
@@ -97,18 +147,23 @@ record Writes(Transport transport) {
     }
 
     private Call<List<Op.Result>> send(List<Op> ops, Effect effect) {
-        return () -> transport.call(request(ops, effect), Results.class).async().thenApply(answer -> {
+        return transport.deliver(request(ops, effect)).map(answer -> {
             List<Op.Result> results = new ArrayList<>();
-            for (Op.Result it : answer.results()) {
-                Op op = ops.get(results.size());
-                boolean mayLandTwice = it.status() >= 500 && op.lacksReservation();
-                results.add(
-                        it.succeeded()
-                                ? it
-                                : Op.Result.failed(it.status(), it.code(), it.detail(), mayLandTwice ? null : op));
+            for (Op.Result it :
+                    Json.read(answer.response().body(), Results.class).results()) {
+                results.add(it.succeeded() ? it : failure(ops.get(results.size()), it, answer.isRepeat()));
             }
             return results;
         });
+    }
+
+    /** A refusal promises that nothing changed, which an earlier try of the batch may have made untrue. */
+    private static Op.Result failure(Op op, Op.Result answer, boolean isRepeat) {
+        if (isRepeat && answer.status() < 500 && !op.op().equals("get")) {
+            return Op.Result.failed(503, "unavailable", "one try went unanswered, and then: " + answer.detail(), op);
+        }
+        boolean mayLandTwice = answer.status() >= 500 && op.lacksReservation();
+        return Op.Result.failed(answer.status(), answer.code(), answer.detail(), mayLandTwice ? null : op);
     }
 
     private static Request request(List<Op> ops, Effect effect) {
@@ -116,18 +171,5 @@ record Writes(Transport transport) {
                 .query("reserved", (effect == Effect.RESERVED || effect == Effect.NONE) ? true : null)
                 .body(new Ops(ops))
                 .with(effect);
-    }
-
-    /** The write's version is chosen before the restore is stored, and might not be the greater. */
-    private static void refuseWritesAfterRestores(List<Op> ops) {
-        Set<List<String>> restored = new HashSet<>();
-        for (Op op : ops) {
-            List<String> name = Arrays.asList(op.table(), op.key());
-            if (op.version() != null) {
-                restored.add(name);
-            } else if (op.isPutOrDelete() && restored.contains(name)) {
-                throw new IllegalArgumentException("write " + op.key() + " in a later batch than its restore");
-            }
-        }
     }
 }

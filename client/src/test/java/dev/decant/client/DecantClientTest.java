@@ -153,6 +153,53 @@ class DecantClientTest {
     }
 
     @Test
+    void aWriteIsReservedOnlyAfterTheGetsOfItsKeyThatComeBeforeIt() {
+        String reserved = "{\"status\": 200, \"reservation\": \"r\"}";
+        other.answers(200, results(found("1"), found("2"), found("3")))
+                .answers(200, results(reserved, reserved))
+                .answers(200, results(found("4"), found("5"), found("6")));
+        List<Op> ops = List.of(
+                Op.get("t", "k"),
+                Op.put("t", "k", "{}"),
+                Op.get("t", "k"),
+                Op.restore("t", new Document("j", "2", "{}")),
+                Op.delete("t", "j"),
+                Op.get("t", "i"));
+
+        List<Op.Result> results = to(other.url()).build().batch(ops).execute();
+
+        assertThat(other.heard.get(0).body()).doesNotContain("reserve", "put", "delete");
+        assertThat(results).extracting(Op.Result::version).containsExactly("1", "4", "5", "2", "6", "3");
+    }
+
+    @Test
+    void aBatchIsNotRefusedOnceAPartOfItIsStored() {
+        server.answers(200, results(found("1"), found("2"))).answers(401, problem("invalid-token"));
+        List<Op> ops = List.of(Op.delete("t", "j"), Op.get("t", "k"), Op.delete("t", "k"));
+
+        assertThatExceptionOfType(Unanswered.class)
+                .isThrownBy(to(server.url()).build().batch(ops)::execute)
+                .matches(Unanswered::mayTakeEffect);
+    }
+
+    @Test
+    void aWriteIsNotRefusedInABatchWhoseEarlierTryMayHaveStoredIt() {
+        server.answers(503, problem("unavailable")).answers(200, results("{\"status\": 429}", "{\"status\": 404}"));
+        Call<List<Op.Result>> batch = to(server.url()).build().batch(List.of(Op.delete("t", "k"), Op.get("t", "j")));
+
+        assertThat(batch.execute()).extracting(Op.Result::status).containsExactly(503, 404);
+        assertThat(batch.execute()).extracting(Op.Result::status).containsExactly(429, 404);
+    }
+
+    private static String results(String... each) {
+        return "{\"results\": [" + String.join(",", each) + "]}";
+    }
+
+    private static String found(String version) {
+        return "{\"status\": 200, \"version\": \"" + version + "\"}";
+    }
+
+    @Test
     void aServerWithoutReservationsIsSentAWriteOnlyOnce() {
         other.answers(404, problem("unknown-path")).answers(200, WRITTEN);
         other.answers(404, problem("unknown-path")).answers(503, problem("unavailable"));
