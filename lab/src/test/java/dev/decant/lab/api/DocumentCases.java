@@ -178,6 +178,26 @@ abstract class DocumentCases {
     }
 
     @Test
+    void reservationsTakeNoRoomFromABatch() {
+        String table = sites.create("reserved-room", 1);
+        List<String> reserves = IntStream.range(0, 1000)
+                .mapToObj(n -> op("reserve", table, "k" + n, "null"))
+                .toList();
+        List<String> reservations = api.batch(reserves).findValuesAsText("reservation");
+        List<String> deletes = IntStream.range(0, 1000)
+                .mapToObj(n -> op("delete", table, "k" + n, "null,'reservation':'" + reservations.get(n) + "'"))
+                .toList();
+        String body = "{'ops':[" + String.join(",", deletes) + "]}";
+        int without = body.replaceAll(",'reservation':'[^']*'", "").length();
+        String full = body + " ".repeat(16 * MIB - without);
+
+        assertThat(api.post("/v1/batch?reserved=true", full).expect(200).findValuesAsText("version"))
+                .hasSize(1000);
+        api.post("/v1/batch?reserved=true", full + " ").expect(413, "batch-too-large");
+        api.post("/v1/batch", full).expect(413, "batch-too-large");
+    }
+
+    @Test
     void anyKeyIsItsOwnKey() {
         String table = sites.create("keys:a.b", 2);
         List<String> keys = List.of(

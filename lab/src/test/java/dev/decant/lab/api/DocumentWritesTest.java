@@ -67,6 +67,18 @@ class DocumentWritesTest {
     }
 
     @Test
+    void aServerTakesItsOwnReservationsAfterTheCatalogHasLostTheirSecret() {
+        world.await(reserve(one));
+        world.store().loseSitePartitions(0);
+        world.await(Async.sleep(fast.machine(), Duration.ofMinutes(1)));
+
+        String reservation = world.await(reserve(one));
+        world.await(Async.sleep(fast.machine(), Duration.ofSeconds(1)));
+
+        assertThat(put(one, reservation)).isNotNull();
+    }
+
+    @Test
     void aPlainWriteIsDroppedIfItsClientHangsUpWhileTheVersionIsRead() {
         boolean[] isConnected = {true};
         CompletableFuture<Version> written =

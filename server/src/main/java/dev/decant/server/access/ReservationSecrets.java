@@ -9,15 +9,17 @@ import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.RecordCodec;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The secrets with which a site's servers sign reservations. A server that finds none makes one, so there are several
- * only after a race, and then all are good. If the catalog loses them, open reservations are refused, and that is all.
+ * only after a race, and then all are good. If the catalog loses them, a server that never knew them refuses open reservations.
  */
 public final class ReservationSecrets {
     private static final MetadataPartition PARTITION = MetadataPartition.ofSite("reservation-secrets");
@@ -62,10 +64,16 @@ public final class ReservationSecrets {
                                 return stored().thenCompose(found -> found.isEmpty() ? make() : completedFuture(found));
                             },
                             loop)
-                    .thenApply(found -> known = found);
+                    .thenApply(found -> known = withEarlier(found));
             lastRead = nextRead;
         }
         return nextRead;
+    }
+
+    /** Those that the catalog has lost come last, so they sign nothing more. */
+    private List<byte[]> withEarlier(List<byte[]> found) {
+        Stream<byte[]> lost = known.stream().filter(old -> found.stream().noneMatch(it -> Arrays.equals(it, old)));
+        return Stream.concat(found.stream(), lost).toList();
     }
 
     private CompletableFuture<List<byte[]>> stored() {

@@ -32,10 +32,12 @@ import org.jspecify.annotations.Nullable;
  * <p>A reservation's text is {@code format (1) | incarnation (4) | timestamp (8) | tag (8) | signature (15)} in Base64.
  */
 public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
+    static final int CHARACTERS = 48;
+
     private static final byte FORMAT = 1;
     private static final int FIELD_BYTES = 21;
     private static final int SIGNATURE_BYTES = 15;
-    private static final Pattern FORM = Pattern.compile("[A-Za-z0-9_-]{48}");
+    private static final Pattern FORM = Pattern.compile("[A-Za-z0-9_-]{" + CHARACTERS + "}");
     private static final String HMAC = "HmacSHA256";
 
     /** What the client is given. */

@@ -21,6 +21,9 @@ public record OpsRoutes(ProtocolLoop loop, DocumentWrites writes, BodyParser par
         implements RouteGroup {
     private static final int BODY_BYTES = 16 << 20;
 
+    /** What a reservation adds to its op. A batch that fits without them must fit with them. */
+    private static final int RESERVATION_BYTES = ",\"reservation\":\"\"".length() + DocumentWrites.CHARACTERS;
+
     @Override
     public void addTo(Routes routes) {
         routes.post("/v1/batch", Role.READER, this::batch)
@@ -28,6 +31,7 @@ public record OpsRoutes(ProtocolLoop loop, DocumentWrites writes, BodyParser par
                 .actingOnEveryRepeat()
                 .in(Lane.MANY_DOCUMENTS)
                 .withBodyUpTo(BODY_BYTES, BatchOp.TOO_MANY)
+                .withMoreBodyFor(BatchOp.RESERVED, BatchOp.MOST * RESERVATION_BYTES)
                 .checkingPrefixItself();
     }
 

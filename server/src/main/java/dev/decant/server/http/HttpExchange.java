@@ -98,7 +98,7 @@ final class HttpExchange {
     private CompletableFuture<Void> admit() {
         long length = HttpUtil.getContentLength(head, 0L);
         if (route.role() == null) {
-            route.requireRoomFor(length);
+            route.requireRoomFor(length, target);
             return ResourceBudget.GRANTED;
         }
         CompletableFuture<Optional<Grant>> check = listener.authorizer().identify(head);
@@ -107,7 +107,7 @@ final class HttpExchange {
             grant = requireValid(found);
             connection.endStranger();
             table = listener.authorizer().authorize(grant, this);
-            route.requireRoomFor(length);
+            route.requireRoomFor(length, target);
             return share.enter(grant, route.lane(), length)
                     .thenRun(() -> body = length == 0 ? NO_BODY : new byte[(int) length]);
         });
@@ -176,7 +176,7 @@ final class HttpExchange {
         int length = (int) received + bytes.readableBytes();
         try {
             if (length > body.length) {
-                route.requireRoomFor(length);
+                route.requireRoomFor(length, target);
                 share.growBodyTo(length + length / 2);
                 body = Arrays.copyOf(body, length + length / 2);
             }
@@ -199,7 +199,7 @@ final class HttpExchange {
     }
 
     private CompletableFuture<Reply> answer(ApiCall call) {
-        route.requireRoomFor(received);
+        route.requireRoomFor(received, target);
         if (listener.routes().isKnown(route)) {
             UnsupportedInputCheck.refuse(route, target, head.headers(), call.body());
         }

@@ -35,6 +35,8 @@ public final class Route {
     private final boolean takesRest;
     private int bodyBytes = DEFAULT_BODY_BYTES;
     private String tooLargeCode = "body-too-large";
+    private String extraParameter = "";
+    private int extraBytes;
     private boolean checksPrefixItself;
     private Lane lane = Lane.CONTROL;
     private List<String> queryParameters = List.of();
@@ -54,6 +56,13 @@ public final class Route {
     public Route withBodyUpTo(int bytes, String codeIfLarger) {
         bodyBytes = bytes;
         tooLargeCode = codeIfLarger;
+        return this;
+    }
+
+    /** A request with this query parameter may have a body that is so much larger. */
+    public Route withMoreBodyFor(String parameter, int bytes) {
+        extraParameter = parameter;
+        extraBytes = bytes;
         return this;
     }
 
@@ -154,8 +163,10 @@ public final class Route {
         return handler;
     }
 
-    void requireRoomFor(long bytes) {
-        if (bytes > bodyBytes) {
+    void requireRoomFor(long bytes, RequestTarget target) {
+        if (bytes > bodyBytes
+                && (bytes > bodyBytes + extraBytes
+                        || target.parameter(extraParameter).isEmpty())) {
             throw new Problem(413, tooLargeCode, "send a body of at most " + bodyBytes + " bytes");
         }
     }
