@@ -9,10 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The release that a running cluster must be able to upgrade from, built from the history of the present checkout. */
-final class EarlierRelease {
-    static final String COMMIT = "e7a84db";
-
+/** A release that a running cluster must be able to upgrade from, built from the history of the present checkout. */
+record EarlierRelease(String commit) {
     private static final String UNPACK_AND_RUN = """
             set -euo pipefail
             if [ ! -d "$1" ]; then
@@ -23,11 +21,9 @@ final class EarlierRelease {
             exec "$1/decant" "${@:2}"
             """;
 
-    private EarlierRelease() {}
-
-    static boolean isInHistory() {
+    boolean isInHistory() {
         try {
-            return succeeds(new ProcessBuilder("git", "cat-file", "-e", COMMIT + "^{commit}")
+            return succeeds(new ProcessBuilder("git", "cat-file", "-e", commit + "^{commit}")
                     .redirectOutput(ProcessBuilder.Redirect.DISCARD));
         } catch (IOException noGit) {
             return false;
@@ -35,23 +31,23 @@ final class EarlierRelease {
     }
 
     /** With that release's own command, so the schema, the files and the disks are all as it makes them. */
-    static LocalCluster up(Path builds, Path dir, ClusterShape shape) {
-        Path log = builds.resolve("release-" + COMMIT + ".log");
+    LocalCluster up(Path builds, Path dir, ClusterShape shape) {
+        Path log = builds.resolve("release-" + commit + ".log");
         List<String> command = new ArrayList<>(List.of(
                 "bash",
                 "-c",
                 UNPACK_AND_RUN,
-                COMMIT,
-                builds.resolve("release-" + COMMIT).toString()));
+                commit,
+                builds.resolve("release-" + commit).toString()));
         command.addAll(List.of("cluster", "up", "--dir", dir.toString()));
         command.addAll(shape.toArguments());
         try {
             Files.createDirectories(builds);
             if (!succeeds(new ProcessBuilder(command).redirectOutput(log.toFile()))) {
-                throw new ClusterException("commit " + COMMIT + " did not build, or did not start: see " + log);
+                throw new ClusterException("commit " + commit + " did not build, or did not start: see " + log);
             }
         } catch (IOException e) {
-            throw new ClusterException("cannot run commit " + COMMIT, e);
+            throw new ClusterException("cannot run commit " + commit, e);
         }
         return LocalCluster.attach(dir);
     }

@@ -36,6 +36,7 @@ public enum Scenario {
     PAUSED_NODE(ScenarioClusterShape.REPLICAS, SilentNode::run),
     ROLLING_RESTART(ScenarioClusterShape.RINGS, CrashScenarios::rollingRestart),
     UPGRADE(ScenarioClusterShape.EARLIER_RELEASE, Upgrade::run),
+    UPGRADE_FROM_LAST(ScenarioClusterShape.LAST_RELEASE, Upgrade::run),
     EMPTY_DISK(ScenarioClusterShape.REPLICAS, DiskScenarios::empty),
     OLD_DISK(ScenarioClusterShape.REPLICAS, DiskScenarios::old),
     FULL_DISK(ScenarioClusterShape.REPLICAS, DiskScenarios::full),

@@ -2,6 +2,7 @@ package dev.decant.lab.faults;
 
 import dev.decant.cluster.ClusterShape;
 import java.time.Duration;
+import java.util.Optional;
 
 /** The clusters that scenarios run on. One with both replicas and rings would need 36 storage nodes. */
 public enum ScenarioClusterShape {
@@ -17,8 +18,19 @@ public enum ScenarioClusterShape {
     SECURE,
     /** One ring, and a last site that the usual clients and checks leave out, so that it can be retired. */
     SPARE_SITE,
-    /** Like {@link #REPLICAS}, but brought up by the {@link EarlierRelease}. */
-    EARLIER_RELEASE;
+    /** Like {@link #REPLICAS}, but brought up by a release with another bulk protocol, whose movers wait during an upgrade. */
+    EARLIER_RELEASE,
+    /** The same, by the release before this one, whose movers go on beside this one's. */
+    LAST_RELEASE;
+
+    /** Empty if this release brings the cluster up. */
+    Optional<EarlierRelease> release() {
+        return switch (this) {
+            case EARLIER_RELEASE -> Optional.of(new EarlierRelease("e7a84db"));
+            case LAST_RELEASE -> Optional.of(new EarlierRelease("555dafc"));
+            default -> Optional.empty();
+        };
+    }
 
     ClusterShape shape(ScenarioLength form) {
         ClusterShape shape = new ClusterShape()
@@ -31,7 +43,7 @@ public enum ScenarioClusterShape {
             shape.lease(Duration.ofSeconds(4));
         }
         return switch (this) {
-            case REPLICAS, SECURE, EARLIER_RELEASE ->
+            case REPLICAS, SECURE, EARLIER_RELEASE, LAST_RELEASE ->
                 shape.nodes(3).sharedRing(true).secure(this == SECURE);
             case RINGS, RINGS_WITHOUT_HINTS -> shape.nodes(1).catalogRing(true).hints(this == RINGS);
             case SPARE_SITE ->

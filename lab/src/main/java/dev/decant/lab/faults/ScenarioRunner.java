@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -55,9 +56,10 @@ public record ScenarioRunner(
         Scenario next = take(lane, waiting);
         while (next != null) {
             ScenarioClusterShape layout = next.layout;
-            if (layout == ScenarioClusterShape.EARLIER_RELEASE && !EarlierRelease.isInHistory()) {
-                results.add(
-                        skipped(next, "it needs a checkout with commit " + EarlierRelease.COMMIT + " in its history"));
+            Optional<EarlierRelease> missing = layout.release().filter(it -> !it.isInHistory());
+            if (missing.isPresent()) {
+                results.add(skipped(
+                        next, "it needs a checkout with commit " + missing.get().commit() + " in its history"));
                 next = take(lane, waiting);
                 continue;
             }
@@ -83,9 +85,7 @@ public record ScenarioRunner(
     private FaultCluster up(ScenarioClusterShape layout, Path folder) {
         ClusterShape shape = layout.shape(form).cqlOnly(cqlOnly);
         return new FaultCluster(
-                layout == ScenarioClusterShape.EARLIER_RELEASE
-                        ? EarlierRelease.up(dir, folder, shape)
-                        : LocalCluster.up(folder, shape),
+                layout.release().map(it -> it.up(dir, folder, shape)).orElseGet(() -> LocalCluster.up(folder, shape)),
                 shape);
     }
 
