@@ -17,4 +17,4 @@ The refusal of a coordinated read has no test of its own.
 
 **Cost.** A request whose coordinator stood still for over 4 s now fails, where it may have succeeded. One more reading of the clock for each statement.
 
-**Not covered.** A clock that stands still while its machine does, which the assumptions exclude. The repair's question of which versions another site holds takes answers for as long as an echo's timeout.
+**Not covered.** A clock that stands still while its machine does, which the assumptions exclude. The repair's question of which versions another site holds is the subject of [0730](0730-late-answers-passed-for-a-quorum-of-another-site.md).

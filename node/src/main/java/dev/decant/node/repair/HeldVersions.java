@@ -15,6 +15,7 @@ import java.util.IntSummaryStatistics;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The versions of this node's rows among some keys of a shard. They are on its disk, since a write enters the memtable only
@@ -58,6 +59,17 @@ record HeldVersions(ShardKeys keys, List<Stamp> stamps, long bytes, int largest)
             sizes.accept(cell.remaining());
         });
         return new HeldVersions(keys, stamps, sizes.getSum(), Math.max(1, sizes.getMax()));
+    }
+
+    /** Only to be asked about: the sizes stay as they are. */
+    HeldVersions without(Set<Long> hashes) {
+        return new HeldVersions(
+                keys.only(keys.hashes().stream()
+                        .filter(hash -> !hashes.contains(hash))
+                        .toList()),
+                stamps.stream().filter(it -> !hashes.contains(it.key().hash())).toList(),
+                bytes,
+                largest);
     }
 
     /** One for each hash. Equal on two nodes just when they hold the same versions of the same keys. */

@@ -1,12 +1,16 @@
 package dev.decant.node.repair;
 
+import com.google.common.collect.Streams;
 import dev.decant.node.replication.CrossSiteWrites;
 import dev.decant.node.replication.QuorumDeadline;
 import dev.decant.protocol.port.Unavailable;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -37,6 +41,11 @@ record RemoteReplicas(String site, List<InetAddressAndPort> alive, int quorum) {
     /** Gossip takes far longer to notice a node that has stopped. */
     private static final long ASK_THE_REST_AFTER_SECONDS = 2;
 
+    /** See {@link VersionQuery#ask}. */
+    interface Question {
+        CompletableFuture<Optional<List<List<Long>>>> ask(InetAddressAndPort replica, List<HeldVersions> shards);
+    }
+
     /** For each other site that is wanted. Fails if one has no quorum, so that a cut costs no reads. */
     static List<RemoteReplicas> of(Keyspace keyspace, Token token, Predicate<String> wanted) {
         NetworkTopologyStrategy strategy = (NetworkTopologyStrategy) keyspace.getReplicationStrategy();
@@ -64,8 +73,57 @@ record RemoteReplicas(String site, List<InetAddressAndPort> alive, int quorum) {
         return new Unavailable("too few replicas answer in " + site);
     }
 
+    /**
+     * For each shard, the hashes of the rows that a quorum here is not known to have.
+     *
+     * <p>Answers wait for the replicas' budgets, so they may lie further apart than a {@link QuorumDeadline} allows: one
+     * replica may have lost its disk, and caught up, before the other got the row. So after late answers a quorum is
+     * asked again. Whichever replica loses its disk from then on, another has the row to give it back.
+     */
+    CompletableFuture<List<SortedSet<Long>>> lacking(List<HeldVersions> shards, Question question) {
+        Dispatcher.RequestTime began = Dispatcher.RequestTime.forImmediateExecution();
+        return lackingInAny(shards, question)
+                .thenCompose(lacking -> quorum > 1 && QuorumDeadline.hasPassed(began)
+                        ? askAgain(shards, lacking, question)
+                        : CompletableFuture.completedFuture(lacking));
+    }
+
+    /** Not about the rows that will be sent anyway, for which the replicas have already paid. */
+    private CompletableFuture<List<SortedSet<Long>>> askAgain(
+            List<HeldVersions> shards, List<SortedSet<Long>> lacking, Question question) {
+        List<HeldVersions> shown = new ArrayList<>();
+        List<SortedSet<Long>> ofShown = new ArrayList<>();
+        for (int i = 0; i < shards.size(); i++) {
+            HeldVersions rest = shards.get(i).without(lacking.get(i));
+            if (!rest.stamps().isEmpty()) {
+                shown.add(rest);
+                ofShown.add(lacking.get(i));
+            }
+        }
+        return shown.isEmpty()
+                ? CompletableFuture.completedFuture(lacking)
+                : lackingInAny(shown, question).thenApply(more -> {
+                    Streams.forEachPair(ofShown.stream(), more.stream(), Collection::addAll);
+                    return lacking;
+                });
+    }
+
+    private CompletableFuture<List<SortedSet<Long>>> lackingInAny(List<HeldVersions> shards, Question question) {
+        return ask(replica -> question.ask(replica, shards)).thenApply(answers -> {
+            List<SortedSet<Long>> lacking = new ArrayList<>();
+            for (int i = 0; i < shards.size(); i++) {
+                SortedSet<Long> ofShard = new TreeSet<>();
+                for (List<List<Long>> answer : answers) {
+                    ofShard.addAll(answer.get(i));
+                }
+                lacking.add(ofShard);
+            }
+            return lacking;
+        });
+    }
+
     /** The answers of a quorum. */
-    <T> CompletableFuture<List<T>> ask(Function<InetAddressAndPort, CompletableFuture<Optional<T>>> question) {
+    private <T> CompletableFuture<List<T>> ask(Function<InetAddressAndPort, CompletableFuture<Optional<T>>> question) {
         List<InetAddressAndPort> replicas = new ArrayList<>(alive);
         Collections.shuffle(replicas);
         CompletableFuture<List<T>> enough = new CompletableFuture<>();

@@ -15,7 +15,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.apache.cassandra.db.Keyspace;
@@ -74,19 +73,16 @@ public final class RowPusher {
                 .forEach(held -> replicasOf(held.keys())
                         .forEach(replicas -> asked.computeIfAbsent(replicas, first -> new ArrayList<>())
                                 .add(held)));
-        Map<RemoteReplicas, CompletableFuture<List<List<List<Long>>>>> answers = new HashMap<>();
-        asked.forEach((replicas, some) -> answers.put(
-                replicas, replicas.ask(replica -> VersionQuery.ask(replica, keyspace.getName(), some, priority))));
+        RemoteReplicas.Question question =
+                (replica, some) -> VersionQuery.ask(replica, keyspace.getName(), some, priority);
+        Map<RemoteReplicas, CompletableFuture<List<SortedSet<Long>>>> answers = new HashMap<>();
+        asked.forEach((replicas, some) -> answers.put(replicas, replicas.lacking(some, question)));
         answers.forEach((replicas, answer) -> {
             List<HeldVersions> some = requireNonNull(asked.get(replicas));
-            List<List<List<Long>>> ofQuorum = RpcThreads.await(answer);
+            List<SortedSet<Long>> lacking = RpcThreads.await(answer);
             for (int i = 0; i < some.size(); i++) {
-                SortedSet<Long> lacking = new TreeSet<>();
-                for (List<List<Long>> ofReplica : ofQuorum) {
-                    lacking.addAll(ofReplica.get(i));
-                }
                 HeldVersions held = some.get(i);
-                Lists.partition(List.copyOf(lacking), Math.max(1, BYTES_PER_WRITE / held.largest()))
+                Lists.partition(List.copyOf(lacking.get(i)), Math.max(1, BYTES_PER_WRITE / held.largest()))
                         .forEach(hashes -> send(held.keys().only(hashes), replicas));
             }
         });
