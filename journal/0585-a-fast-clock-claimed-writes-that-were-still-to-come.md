@@ -12,4 +12,4 @@ The slowest clock of all was tried first. One server that is an hour behind then
 **Cost.** One read of the server registry in each round. The time is older by a heartbeat's age, up to a quarter of a lease.
 The heartbeat's bytes change, in a field that older movers already pass over.
 
-**What stays.** No process knows the true time. If most of a site's clocks are ahead together, or it has no server, its part is ahead by as much.
+**What stays.** No process knows the true time. If most of a site's clocks are ahead together, or it has no server, its part is ahead by as much. [0731](0731-a-whole-sites-clocks-claimed-writes-that-were-still-to-come.md) narrows that.

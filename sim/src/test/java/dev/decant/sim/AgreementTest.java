@@ -2,6 +2,7 @@ package dev.decant.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
@@ -14,7 +15,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,6 +52,78 @@ class AgreementTest {
         assertThat(agreedMicros()).isBetween(skewed, written);
         assertThat(ask(WEST, server -> server.repairs().agreementOf("east")).micros())
                 .isBetween(skewed, written);
+    }
+
+    /** As when a site's source of time is wrong. The others are idle, so their own parts go on in the cut. */
+    @ParameterizedTest(name = "with change logs: {0}")
+    @ValueSource(booleans = {true, false})
+    void aSiteWhoseClocksAreAllAheadClaimsNoWriteThatIsStillToCome(boolean hasLogs) {
+        deploy(hasLogs);
+        long skewed = trueMicros();
+        setAhead(site -> site == EAST);
+        world.runFor(Duration.ofMinutes(2));
+
+        world.store().replication().cutOff(EAST, true, true);
+        world.runFor(Duration.ofSeconds(30));
+        long written = trueMicros();
+        put("key");
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(isIn(WEST, "key")).isFalse();
+        assertThat(agreedMicros()).isBetween(skewed, written);
+        for (int site : List.of(EAST, WEST)) {
+            assertThat(ask(site, server -> server.repairs().agreementOf("east")).micros())
+                    .isBetween(skewed, written);
+        }
+    }
+
+    @Test
+    void aSiteWithoutMoversDoesNotHoldBackWhatIsSaidOfTheOthersWrites() {
+        deploy(true);
+        deployment.movers().stream()
+                .filter(mover -> mover.machine().site() == SOUTH)
+                .forEach(mover -> mover.machine().crash());
+
+        world.runFor(Duration.ofMinutes(3));
+
+        assertThat(ask(WEST, server -> server.repairs().agreementOf("east")).micros())
+                .isBetween(trueMicros() - 30_000_000, trueMicros());
+    }
+
+    @Test
+    void clocksThatAreAheadInEverySiteClaimNoWriteThatIsStillToCome() {
+        deploy(true);
+        long written = trueMicros() + Duration.ofMinutes(2).toNanos() / 1000;
+        setAhead(site -> true);
+        world.runFor(Duration.ofMinutes(2));
+
+        world.store().replication().cutOff(EAST, true, true);
+        put("key");
+
+        assertThat(isIn(WEST, "key")).isFalse();
+        assumeTrue(agreedMicros() <= written, "expected to fail: no server or mover knows the true time");
+    }
+
+    @Test
+    void aDeadSiteDoesNotKeepTheOthersApartWhereNoLogListsTheWrite() {
+        deploy(true);
+        world.store().ring("hot").setHealth(SOUTH, Ring.Health.DEAD);
+        world.store().replication().cutOff(EAST, true, true);
+        deployment.movers().forEach(mover -> mover.machine().crash());
+        put("key");
+        world.runFor(Duration.ofSeconds(30));
+        IntStream.range(0, 6).forEach(node -> world.store().ring("hot").logs().trim(EAST, node));
+        deployment.movers().forEach(mover -> mover.restart());
+        world.store().replication().loseHints();
+        world.store().replication().cutOff(EAST, false, false);
+
+        world.runFor(Duration.ofMinutes(5));
+
+        boolean hasCrossed = isIn(WEST, "key");
+        world.store().heal();
+        world.runFor(Duration.ofMinutes(2));
+        assertThat(List.of(WEST, SOUTH)).allMatch(site -> isIn(site, "key"));
+        assumeTrue(hasCrossed, "expected to fail: the full repair after a gap needs every site");
     }
 
     @ParameterizedTest(name = "dead servers: {0}")
@@ -110,6 +186,15 @@ class AgreementTest {
         deployment = new Deployment(world, new Deployment.Shape(2, 1, Duration.ofSeconds(10), Limits.STANDARD));
         ask(EAST, server -> server.tables().create("t", "hot", 4, Optional.empty(), "test"));
         world.runFor(Duration.ofMinutes(1));
+    }
+
+    private void setAhead(IntPredicate sites) {
+        Stream.concat(
+                        deployment.servers().stream().map(server -> server.machine()),
+                        deployment.movers().stream().map(mover -> mover.machine()))
+                .filter(machine -> sites.test(machine.site()))
+                .forEach(machine ->
+                        machine.clocks().stepWall(Duration.ofMinutes(10).toNanos()));
     }
 
     private long trueMicros() {

@@ -53,6 +53,7 @@ final class MetadataRepair implements RepairScheduler.Task {
         partitions.addAll(List.of(
                 RepairRequests.STATES,
                 RepairAdoption.REQUESTS,
+                SiteClock.PARTITION,
                 CatalogIndexes.BATCHES,
                 CatalogIndexes.DIRECTORY,
                 CatalogIndexes.MOVES));

@@ -46,7 +46,7 @@ public final class RepairScheduler {
             Ports ports, Settings settings, Catalog catalog, MoverMembership membership, BackgroundControl background) {
         Limits limits = settings.limits();
         this.context = new RepairContext(
-                ports, settings, catalog, membership, new SiteClock(ports, limits), new RepairCounts());
+                ports, settings, catalog, membership, new SiteClock(ports, settings), new RepairCounts());
         this.ports = ports;
         this.settings = settings;
         this.slow = new FullRepair(
@@ -63,7 +63,13 @@ public final class RepairScheduler {
     }
 
     public List<PeriodicTask> routines() {
-        return List.of(sharing, probing, requested.routine(), new RepairAdoption(context).routine());
+        PeriodicTask tellingTime = new PeriodicTask(
+                ports,
+                context.limits()::lately,
+                () -> context.membership().owns(SiteClock.PARTITION.name())
+                        ? context.clock().publish()
+                        : Async.done());
+        return List.of(sharing, probing, tellingTime, requested.routine(), new RepairAdoption(context).routine());
     }
 
     /** For after its routines have been stopped. */

@@ -77,8 +77,12 @@ final class SiteBySiteRepair {
         });
     }
 
+    /** Times can go back, so they decide only between two logs. */
     private static Progress later(Progress own, Progress ofAll) {
-        return own.agreedMicros() > ofAll.agreedMicros()
+        boolean isOwn = own.cursor().log() == ofAll.cursor().log()
+                ? own.cursor().position() > ofAll.cursor().position()
+                : own.agreedMicros() > ofAll.agreedMicros();
+        return isOwn
                 ? own
                 : new Progress(
                         ofAll.gap().map(Gap::followed).orElse(ofAll.cursor()),

@@ -1,37 +1,79 @@
 package dev.decant.mover.repair;
 
-import dev.decant.protocol.ProtocolLimits;
+import dev.decant.mover.config.Settings;
+import dev.decant.protocol.lease.HeartbeatTable;
 import dev.decant.protocol.lease.ServerRegistry;
 import dev.decant.protocol.lease.ServerRegistry.Server;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.MetadataReads;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
  * The time for which a repair may speak. A mover whose clock is ahead would claim writes that are still to come, so it takes
- * a time that half of the clocks in its site have passed too, its own and the servers'. A few that are slow hold nothing back.
+ * a time that its own clock has passed, and in every site half of the clocks: the servers' and one mover's. A few that are slow
+ * hold nothing back. A whole site that is slow does, but so does its own part of the agreement.
  */
 final class SiteClock {
+    /** By site, a time that half of its clocks have passed, in the form of a {@link RepairWatermark}. */
+    static final MetadataPartition PARTITION = MetadataPartition.everywhere("site-clocks");
+
     private final Ports ports;
+    private final Settings settings;
     private final ServerRegistry registry;
+    private final HeartbeatTable sites;
     private long passedMicros;
 
-    SiteClock(Ports ports, ProtocolLimits limits) {
+    SiteClock(Ports ports, Settings settings) {
         this.ports = ports;
-        this.registry = new ServerRegistry(ports, limits);
+        this.settings = settings;
+        this.registry = new ServerRegistry(ports, settings.limits());
+        this.sites = new HeartbeatTable(ports, settings.limits(), PARTITION);
     }
 
     /** Never fails: a time that had passed before still has. Zero if none is known. */
     CompletableFuture<Long> passedMicros() {
-        return registry.read()
-                .thenAccept(servers -> passedMicros = passedByHalf(ports.loop().wallMicros(), clocksOf(servers)))
+        return passedHere()
+                .thenCombine(passedElsewhere(), Math::min)
+                .thenAccept(
+                        passed -> passedMicros = Math.min(passed, ports.loop().wallMicros()))
                 .handle((read, failure) -> passedMicros);
     }
 
-    private static long passedByHalf(long own, List<Long> others) {
-        List<Long> all = Stream.concat(Stream.of(own), others.stream()).sorted().toList();
-        return Math.min(own, all.get(others.size() / 2));
+    /** Tells the other sites. */
+    CompletableFuture<Void> publish() {
+        return MetadataReads.line(ports, PARTITION, settings.site())
+                .thenCompose(last -> passedHere()
+                        .thenCompose(passed -> sites.write(
+                                settings.site(),
+                                last.map(MetadataRow::stamp).orElse(0L) + 1,
+                                new RepairWatermark(passed, Optional.empty()).toBytes())));
+    }
+
+    private CompletableFuture<Long> passedHere() {
+        return registry.read().thenApply(servers -> {
+            List<Long> others = clocksOf(servers);
+            return Stream.concat(Stream.of(ports.loop().wallMicros()), others.stream())
+                    .sorted()
+                    .toList()
+                    .get(others.size() / 2);
+        });
+    }
+
+    /** The clocks of a site that is cut off go on. One that has never told its time runs an older version, and bounds nothing. */
+    private CompletableFuture<Long> passedElsewhere() {
+        return sites.read()
+                .thenApply(all -> all.stream()
+                        .filter(it -> !it.row().key().equals(settings.site())
+                                && settings.sites().contains(it.row().key()))
+                        .mapToLong(it -> RepairWatermark.of(it.row()).micros()
+                                + it.still().toNanos() / 1000)
+                        .min()
+                        .orElse(Long.MAX_VALUE));
     }
 
     /** A dead server's last heartbeat may have been minutes old when it was first read, so it counts only where none is alive. */
