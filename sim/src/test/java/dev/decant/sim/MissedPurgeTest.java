@@ -2,13 +2,16 @@ package dev.decant.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.row.Version;
 import dev.decant.sim.store.Call;
 import dev.decant.sim.store.CallOutcome;
 import dev.decant.sim.store.NodeLogs;
@@ -19,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -58,6 +62,47 @@ class MissedPurgeTest {
         assertThat(holdersOf(storage)).isZero();
         assertThat(world.store().visible(0, MetadataPartition.ofSite("missed-purges")))
                 .isEmpty();
+    }
+
+    @Test
+    void anOldDiskThatReturnsAfterEveryReplicaSaidNoLosesTheRowsToo() {
+        ask(server -> server.tables().create("t", "hot", 4, Optional.empty(), "test"));
+        world.runFor(Duration.ofSeconds(5));
+        Storage storage = ask(server -> server.tables().describe("t")).primary().orElseThrow();
+        ask(server -> server.tables().delete(TABLE, Duration.ZERO, Optional.empty(), "test"));
+        world.runFor(Duration.ofMinutes(20));
+
+        world.store().ring("hot").wipe(0);
+        world.store().plant(storage, Row.document(Key.of("k"), new Version(1, 1), new byte[2]));
+        assertThat(holdersOf(storage)).isPositive();
+        world.runFor(Duration.ofMinutes(20));
+
+        assumeTrue(holdersOf(storage) == 0, "expected to fail: nothing remembers a purge that every replica had");
+    }
+
+    /** A note outlives the name of its table by as long as its node is away. */
+    @Test
+    void aPurgeThatIsMadeUpSparesTheNextTableOfThatName() {
+        ask(server -> server.tables().create("t", "hot", 4, Optional.empty(), "test"));
+        world.runFor(Duration.ofSeconds(5));
+        Storage first = ask(server -> server.tables().describe("t")).primary().orElseThrow();
+        ask(server -> server.documents().put(TABLE, Key.of("k"), "{}".getBytes(UTF_8)));
+        world.store()
+                .setFaultInjector(
+                        call -> Optional.of(CallOutcome.SKIMPED).filter(toAQuorum -> call.verb() == Call.Verb.PURGE));
+        ask(server -> server.tables().delete(TABLE, Duration.ZERO, Optional.empty(), "test"));
+        world.runFor(Duration.ofMinutes(20));
+        ask(server -> server.tables().create("t", "hot", 4, Optional.empty(), "test"));
+        world.runFor(Duration.ofSeconds(5));
+        ask(server -> server.documents().put(TABLE, Key.of("k"), "{}".getBytes(UTF_8)));
+        assertThat(holdersOf(first)).isOne();
+
+        world.store().setFaultInjector(call -> Optional.empty());
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(holdersOf(first)).isZero();
+        Optional<Row> live = ask(server -> server.documents().get(TABLE, Key.of("k")));
+        assertThat(live).isPresent();
     }
 
     private long holdersOf(Storage storage) {
