@@ -10,6 +10,7 @@ The row was then on one replica of that site, and behind the cursors.
 The second answers may be as late as they like. By the first, the row is on a replica that did not lose its disk, and one that loses its own after the second gets the row back from there.
 
 **Test.** `RemoteReplicasTest.aRowThatTwoReplicasShowedFarApartIsNotTakenToBeOnBoth`, which fails without the second question.
+The change log's 21 tests on real nodes passed in a build that asked again two times in three.
 
 **Cost.** One more question after a slow one. It leaves out the rows that will be sent, so a site that is being caught up does not pay for them twice. No message changes.
 
