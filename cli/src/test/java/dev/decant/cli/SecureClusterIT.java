@@ -13,6 +13,7 @@ import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceProcess;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
@@ -201,8 +202,13 @@ class SecureClusterIT {
         }
         assertThat(Files.size(cluster.log(node.name())) - logged).isLessThan(200_000);
 
-        try (SSLSocket silent = connect(node.address(), Ring.CQL_PORT)) {
+        ClusterProcess server = cluster.process("us-east-server-1");
+        try (Socket withoutHello = new Socket(
+                        server.address(),
+                        listeningPorts(server.pid()).iterator().next());
+                SSLSocket silent = connect(node.address(), Ring.CQL_PORT)) {
             assertThat(bytesUntilClosed(silent)).isZero();
+            assertThat(bytesUntilClosed(withoutHello)).isZero();
         }
         decant("table create after-strangers --placement hot --shards 1");
     }
@@ -225,16 +231,43 @@ class SecureClusterIT {
             }
         }
 
+        assertNodeHasFewerThan(
+                250,
+                "InboundConnectionInitiator\\$Handler|NoSpamLogStatement|\\.EpollSocketChannel|\\.NioSocketChannel");
+    }
+
+    /** Cassandra has an account of bytes in flight for each address, and closes it only where it gives them back. */
+    @Test
+    void aLoginThatBreaksOffKeepsNoneOfTheClientsRoom() throws IOException {
+        String plain = "050000010100000016" + "0001" + text("CQL_VERSION") + text("3.0.0");
+        String unknownCompression =
+                "050000010100000028" + "0002" + text("CQL_VERSION") + text("3.0.0") + text("compression") + text("zip");
+        for (int i = 1; i <= 200; i++) {
+            try (Socket below = new Socket(node.address(), Ring.CQL_PORT, InetAddress.getByName("127.255.0." + i), 0)) {
+                below.setTcpNoDelay(true);
+                below.setSoLinger(true, 0);
+                Socket socket = trusting.getSocketFactory().createSocket(below, node.address(), Ring.CQL_PORT, false);
+                socket.getOutputStream().write(HexFormat.of().parseHex("050000010500000000"));
+                assertThat(socket.getInputStream().read()).isNotNegative();
+                socket.getOutputStream().write(HexFormat.of().parseHex(i % 2 == 0 ? plain : unknownCompression));
+                if (i % 2 != 0) {
+                    below.shutdownOutput();
+                    bytesUntilClosed(socket);
+                }
+            }
+        }
+        assertNodeHasFewerThan(30, "ClientResourceLimits\\$Allocator");
+    }
+
+    private static void assertNodeHasFewerThan(int objects, String classes) throws IOException {
         String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
         Process histogram = new ProcessBuilder(jcmd, String.valueOf(node.pid()), "GC.class_histogram").start();
         assertThat(histogram.inputReader().lines())
-                .filteredOn(
-                        line -> line.matches(
-                                ".*(InboundConnectionInitiator\\$Handler|NoSpamLogStatement|\\.EpollSocketChannel|\\.NioSocketChannel)"))
+                .filteredOn(line -> line.matches(".*(" + classes + ")"))
                 .isNotEmpty()
                 .allSatisfy(line -> assertThat(Integer.parseInt(line.strip().split("\\s+")[1]))
                         .as(line)
-                        .isLessThan(250));
+                        .isLessThan(objects));
     }
 
     /** After its first, each handshake is a key update that asks for an answer. */

@@ -1,11 +1,17 @@
 package dev.decant.node.internals;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.util.AttributeKey;
+import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.apache.cassandra.net.FrameDecoderCrc;
+import org.apache.cassandra.transport.CBUtil;
 import org.apache.cassandra.transport.ServerConnection;
+import org.apache.cassandra.transport.messages.StartupMessage;
 import org.apache.cassandra.utils.FBUtilities;
 
 /** How far Cassandra has got with a connection that it accepted, by the names of the handlers that it gave it. */
@@ -20,15 +26,26 @@ public final class Pipelines {
         return channel.pipeline().get("initialHandler") != null;
     }
 
-    /** The first sees the bytes after TLS and before Cassandra, and the second every error before Cassandra reports it. */
-    public static void addAroundCql(Channel channel, ChannelHandler bytes, ChannelHandler errors) {
-        channel.pipeline().addBefore("envelopeEncoder", null, bytes).addBefore("exceptionHandler", null, errors);
+    /** The first two see the bytes between TLS and Cassandra, and the last every error before Cassandra reports it. */
+    public static void addAroundCql(Channel channel, ChannelHandler in, ChannelHandler out, ChannelHandler errors) {
+        channel.pipeline()
+                .addBefore("envelopeEncoder", null, in)
+                .addBefore("envelopeEncoder", null, out)
+                .addBefore("exceptionHandler", null, errors);
     }
 
     /** On a ring without a password, a client has as soon as it has sent STARTUP. */
     public static boolean hasLoggedIn(Channel channel) {
         return channel.attr(CONNECTION).get() instanceof ServerConnection connection
                 && connection.getClientState().getUser() != null;
+    }
+
+    /** What the body of a STARTUP asks for, read as Cassandra reads it. Throws if it is malformed. */
+    public static Stream<String> compressionsIn(ByteBuf startup) {
+        return CBUtil.readStringMap(startup).entrySet().stream()
+                .filter(option ->
+                        option.getKey().toUpperCase(Locale.getDefault()).equals(StartupMessage.COMPRESSION))
+                .map(Map.Entry::getValue);
     }
 
     public static boolean expectsFrames(Channel channel) {

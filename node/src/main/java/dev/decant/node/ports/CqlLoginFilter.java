@@ -5,9 +5,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.ArrayDeque;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.zip.CRC32;
 
@@ -19,8 +23,11 @@ final class CqlLoginFilter extends ByteToMessageDecoder {
     private static final int MOST_MESSAGES = 8;
     private static final int MOST_BODY_BYTES = 4 << 10;
 
-    /** STARTUP, OPTIONS and AUTH_RESPONSE. */
-    private static final Set<Byte> OPCODES = Set.of((byte) 0x01, (byte) 0x05, (byte) 0x0f);
+    private static final byte STARTUP = 0x01;
+    private static final int FIRST_FRAMED_VERSION = 5;
+
+    /** And OPTIONS and AUTH_RESPONSE. */
+    private static final Set<Byte> OPCODES = Set.of(STARTUP, (byte) 0x05, (byte) 0x0f);
 
     /** A message begins with its version, flags, stream (2), opcode and length (4). */
     private static final int HEADER = 9;
@@ -45,7 +52,7 @@ final class CqlLoginFilter extends ByteToMessageDecoder {
 
     static void addTo(Channel channel) {
         CqlLoginFilter filter = new CqlLoginFilter();
-        Pipelines.addAroundCql(channel, filter, filter.new Errors());
+        Pipelines.addAroundCql(channel, filter, new Answers(), filter.new Errors());
     }
 
     /** One message at a time, since what Cassandra makes of it decides how the next is framed. */
@@ -54,6 +61,7 @@ final class CqlLoginFilter extends ByteToMessageDecoder {
         Channel channel = context.channel();
         if (Pipelines.hasLoggedIn(channel)) {
             context.pipeline().remove(Errors.class);
+            context.pipeline().remove(Answers.class);
             context.pipeline().remove(this);
             return;
         }
@@ -74,7 +82,7 @@ final class CqlLoginFilter extends ByteToMessageDecoder {
         if (isAllowed && in.readableBytes() < whole) {
             return;
         }
-        if (!isAllowed || (isFramed && !isIntact(in.slice(in.readerIndex(), whole)))) {
+        if (!isAllowed || !isSound(in.slice(in.readerIndex(), whole), isFramed)) {
             in.skipBytes(in.readableBytes());
             StrangerLimits.hangUp(channel);
         } else {
@@ -89,6 +97,21 @@ final class CqlLoginFilter extends ByteToMessageDecoder {
         return !Pipelines.inflatesFrames(channel) && in.getUnsignedMediumLE(in.readerIndex()) == SELF_CONTAINED + bytes;
     }
 
+    private static boolean isSound(ByteBuf whole, boolean isFramed) {
+        return isFramed ? isIntact(whole) : !startsFramesThatCannotBeRead(whole);
+    }
+
+    /** Cassandra would fail halfway through such a STARTUP: see {@link Answers}. */
+    private static boolean startsFramesThatCannotBeRead(ByteBuf message) {
+        try {
+            return message.getByte(0) == FIRST_FRAMED_VERSION
+                    && message.getByte(OPCODE_AT) == STARTUP
+                    && !Pipelines.compressionsIn(message.skipBytes(HEADER)).allMatch("lz4"::equalsIgnoreCase);
+        } catch (RuntimeException malformed) {
+            return true;
+        }
+    }
+
     /** By the protocol's two checksums. A wrong one would be an error that Cassandra logs by itself: see {@link Errors}. */
     private static boolean isIntact(ByteBuf frame) {
         int ofHeader = CRC24_START;
@@ -101,6 +124,28 @@ final class CqlLoginFilter extends ByteToMessageDecoder {
         ofPayload.update(HexFormat.of().parseHex(CRC32_START));
         ofPayload.update(frame.nioBuffer(FRAME_HEADER, end - FRAME_HEADER));
         return frame.getUnsignedMediumLE(3) == ofHeader && frame.getUnsignedIntLE(end) == ofPayload.getValue();
+    }
+
+    /**
+     * Cassandra counts a STARTUP among the bytes that all clients may have in flight, and takes it off only once its
+     * answer has been sent and frames have begun. So it is told that each answer was sent, even to a peer that has gone.
+     */
+    private static final class Answers extends ChannelOutboundHandlerAdapter {
+        private final Queue<ChannelPromise> unflushed = new ArrayDeque<>(2);
+
+        @Override
+        public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
+            context.write(bytes);
+            unflushed.add(promise);
+        }
+
+        @Override
+        public void flush(ChannelHandlerContext context) {
+            context.flush();
+            while (!unflushed.isEmpty()) {
+                unflushed.remove().trySuccess();
+            }
+        }
     }
 
     /**
