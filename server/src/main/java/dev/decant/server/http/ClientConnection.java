@@ -10,9 +10,11 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** One client's socket: one exchange at a time, in order. What cannot be handled yet is left in the socket. */
 final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final int MOST_ANSWERS_TO_A_STRANGER = 32;
+    private static final Duration SILENCE_IN_A_HANDSHAKE = Duration.ofSeconds(10);
 
     private final HttpListener listener;
     private final Channel channel;
@@ -38,6 +41,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private boolean isStranger;
     private long strangerSince;
     private int answersToStranger;
+    private long lastTurnAt;
 
     ClientConnection(HttpListener listener, Channel channel, StrangerTurns turns) {
         this.listener = listener;
@@ -45,12 +49,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         this.address = ((InetSocketAddress) channel.remoteAddress()).getAddress();
         this.guard = new SocketGuard(this, turns);
         this.idleSince = listener.now();
+        this.lastTurnAt = idleSince;
     }
 
     void attach(Optional<SslContext> tls) {
         becomeStranger();
         channel.pipeline().addLast(guard);
-        tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
+        tls.ifPresent(context -> {
+            SslHandler handler = context.newHandler(channel.alloc());
+            // Netty's own limit would count the waits for a turn too: see hasLeftItsHandshake.
+            handler.setHandshakeTimeoutMillis(0);
+            channel.pipeline().addLast(handler);
+        });
         channel.pipeline().addLast(decoder, new HttpResponseEncoder(), this);
     }
 
@@ -75,6 +85,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         return isStranger;
     }
 
+    void hadATurn() {
+        lastTurnAt = listener.now();
+    }
+
     InetAddress address() {
         return address;
     }
@@ -87,7 +101,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     void readIfWanted() {
-        channel.config().setAutoRead(unread.isEmpty() && !guard.awaitsItsTurn());
+        channel.config().setAutoRead(unread.isEmpty() && guard.mayRead());
     }
 
     boolean wantsInput() {
@@ -204,9 +218,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         if (exchange != null && exchange.hasWaitedForClientSince(nanos)) {
             exchange.abandon();
             close();
-        } else if (isStranger && strangerSince - nanos < 0) {
+        } else if (isStranger && (strangerSince - nanos < 0 || hasLeftItsHandshake())) {
             evict();
         }
+    }
+
+    boolean isInHandshake() {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        return tls != null && !tls.handshakeFuture().isDone();
+    }
+
+    private boolean hasLeftItsHandshake() {
+        return isInHandshake()
+                && !guard.awaitsItsTurn()
+                && listener.now() - lastTurnAt > SILENCE_IN_A_HANDSHAKE.toNanos();
     }
 
     boolean isOpen() {

@@ -18,7 +18,7 @@ final class SocketGuard extends ChannelDuplexHandler {
     private final ClientConnection connection;
     private final StrangerTurns turns;
 
-    /** What one read brought, since no other is made while it waits. */
+    /** What one read brought, or two: see {@link #mayRead}. */
     private final Queue<Object> held = new ArrayDeque<>(1);
 
     private final Runnable turn = this::passOn;
@@ -27,6 +27,7 @@ final class SocketGuard extends ChannelDuplexHandler {
     private ChannelHandlerContext context;
 
     private int smallUnsent;
+    private boolean hasBegun;
 
     SocketGuard(ClientConnection connection, StrangerTurns turns) {
         this.connection = connection;
@@ -42,6 +43,11 @@ final class SocketGuard extends ChannelDuplexHandler {
         return !held.isEmpty();
     }
 
+    /** Behind a TLS hello that waits it reads once more, so that no handshake is computed for a peer that has gone. */
+    boolean mayRead() {
+        return held.isEmpty() || (held.size() == 1 && !hasBegun && connection.isInHandshake());
+    }
+
     /** Not by way of TLS, which would first wait for the peer to take its goodbye. */
     void hangUp() {
         context.close();
@@ -51,16 +57,25 @@ final class SocketGuard extends ChannelDuplexHandler {
     public void channelRead(ChannelHandlerContext current, Object bytes) {
         if (awaitsItsTurn() || (connection.isStranger() && turns.isResting())) {
             held.add(bytes);
-            turns.runLater(connection.address(), turn);
+            turns.runLater(connection.address(), hasBegun, turn);
             connection.readIfWanted();
         } else if (connection.isStranger()) {
-            turns.run(() -> current.fireChannelRead(bytes));
+            turns.run(() -> {
+                beginTurn();
+                current.fireChannelRead(bytes);
+            });
         } else {
             current.fireChannelRead(bytes);
         }
     }
 
+    private void beginTurn() {
+        hasBegun = true;
+        connection.hadATurn();
+    }
+
     private void passOn() {
+        beginTurn();
         while (!held.isEmpty()) {
             context.fireChannelRead(held.remove());
         }
@@ -71,7 +86,7 @@ final class SocketGuard extends ChannelDuplexHandler {
     /** During a handshake TLS asks for more by itself. */
     @Override
     public void read(ChannelHandlerContext current) {
-        if (!awaitsItsTurn()) {
+        if (mayRead()) {
             current.read();
         }
     }

@@ -17,9 +17,17 @@ final class StrangerTurns {
     /** A turn that seems longer was the process's pause. */
     private static final long LONGEST_REST_NANOS = Duration.ofMillis(20).toNanos();
 
+    /**
+     * A connection takes about so many more turns after its first, until it has shown its token. If each of them waited
+     * behind all newcomers, no connection of a burst would get there before the last had begun.
+     */
+    private static final int LATER_TURNS = 4;
+
     private final ProtocolLoop loop;
-    private final Strangers<Runnable> waiting = new Strangers<>();
+    private final Strangers<Runnable> newcomers = new Strangers<>();
+    private final Strangers<Runnable> begun = new Strangers<>();
     private long spentNanos;
+    private int laterTurnsInARow;
 
     StrangerTurns(ProtocolLoop loop) {
         this.loop = loop;
@@ -40,22 +48,32 @@ final class StrangerTurns {
         }
     }
 
-    void runLater(InetAddress from, Runnable work) {
-        waiting.add(from, work);
+    void runLater(InetAddress from, boolean hasBegun, Runnable work) {
+        (hasBegun ? begun : newcomers).add(from, work);
     }
 
     void forget(InetAddress from, Runnable work) {
-        waiting.remove(from, work);
+        newcomers.remove(from, work);
+        begun.remove(from, work);
     }
 
     private void nextTurn() {
         spentNanos = 0;
         while (!isResting()) {
-            Optional<Runnable> next = waiting.takeInTurn();
+            Optional<Runnable> next = takeNext();
             if (next.isEmpty()) {
                 return;
             }
             run(next.get());
         }
+    }
+
+    private Optional<Runnable> takeNext() {
+        if (newcomers.size() > 0 && (begun.size() == 0 || laterTurnsInARow >= LATER_TURNS)) {
+            laterTurnsInARow = 0;
+            return newcomers.takeInTurn();
+        }
+        laterTurnsInARow = Math.min(LATER_TURNS, laterTurnsInARow + 1);
+        return begun.takeInTurn();
     }
 }

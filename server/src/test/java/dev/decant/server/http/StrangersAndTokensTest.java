@@ -155,6 +155,20 @@ class StrangersAndTokensTest {
         String count = "GET /count HTTP/1.1\r\n" + TOKEN + "\r\n";
         RawClient client = connect();
         client.send(count).receive();
+
+        assertIsAnsweredAheadOfStrangers(client, count);
+    }
+
+    /** A handshake takes several turns. If each waited behind all newcomers, none of a burst would end in time. */
+    @Test
+    void aConnectionThatHasBegunDoesNotWaitBehindAllNewOnes() throws IOException {
+        RawClient client = connect();
+        client.send("GET /page HTTP/1.1\r\n\r\n").receive();
+
+        assertIsAnsweredAheadOfStrangers(client, "GET /count HTTP/1.1\r\n" + TOKEN + "\r\n");
+    }
+
+    private void assertIsAnsweredAheadOfStrangers(RawClient client, String count) throws IOException {
         List<RawClient> strangers = new ArrayList<>();
         while (strangers.size() < 200) {
             strangers.add(connect());
