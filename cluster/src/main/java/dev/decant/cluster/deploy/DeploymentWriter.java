@@ -46,7 +46,7 @@ final class DeploymentWriter {
         this.paths = file.paths();
         this.topology = file.topology();
         this.out = out.toAbsolutePath().normalize();
-        boolean wasRevoked = isFirstTokenTakenOut(this.out.resolve("hosts"));
+        boolean wasRevoked = isFirstTokenTakenOut(this.out);
         this.admitsFirstToken = requireNonNullElse(file.firstToken(), !wasRevoked);
         if (wasRevoked || !admitsFirstToken) {
             // So that no later mistake in the topology can bring that very token back.
@@ -55,14 +55,19 @@ final class DeploymentWriter {
         this.credentials = Credentials.keptIn(this.out.resolve("secrets"), !file.plaintext());
     }
 
-    /** By an earlier render, or by hand. */
-    private static boolean isFirstTokenTakenOut(Path hosts) throws IOException {
+    /** By an earlier render, or by hand, which may have left the field with another value. */
+    private static boolean isFirstTokenTakenOut(Path out) throws IOException {
+        Path hosts = out.resolve("hosts");
+        Path listed = out.resolve("cluster.json");
         if (!Files.isDirectory(hosts)) {
             return false;
         }
+        String admission = Files.exists(listed)
+                ? Credentials.sha256(ClusterFile.read(listed).token())
+                : ServiceFiles.FIRST_TOKEN_FIELD;
         try (Stream<Path> configs = Files.find(hosts, 3, (path, is) -> path.endsWith(ServiceFiles.CONFIG))) {
             for (Path config : configs.toList()) {
-                if (!Files.readString(config).contains(ServiceFiles.FIRST_TOKEN_FIELD)) {
+                if (!Files.readString(config).contains(admission)) {
                     return true;
                 }
             }

@@ -59,7 +59,7 @@ public record Credentials(String token, List<String> storageSecrets, Optional<Ce
         return Files.readString(file).strip();
     }
 
-    static String sha256(String secret) {
+    public static String sha256(String secret) {
         try {
             byte[] digest = MessageDigest.getInstance("SHA-256").digest(secret.getBytes(StandardCharsets.UTF_8));
             return HexFormat.of().formatHex(digest);
