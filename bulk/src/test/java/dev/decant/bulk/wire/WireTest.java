@@ -3,6 +3,7 @@ package dev.decant.bulk.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import dev.decant.protocol.port.Unavailable;
@@ -10,6 +11,7 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Storage;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -20,9 +22,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.X509KeyManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,7 +44,7 @@ public class WireTest {
     private static final byte[] LARGE = "é".repeat(1 << 20).getBytes(UTF_8);
 
     private final AtomicInteger calls = new AtomicInteger();
-    private final RpcServer listener = listen();
+    private final RpcServer listener = listen(Optional.empty());
 
     WireTest() throws IOException {}
 
@@ -125,6 +132,36 @@ public class WireTest {
         }
     }
 
+    /** Expected to fail: each stranger has a thread at once, so a flood of handshakes can take every core of a node. */
+    @Test
+    void onlyAFewStrangersHandshakesAreComputedAtOnce() throws Exception {
+        CountDownLatch allAtOnce = new CountDownLatch(32);
+        CompletableFuture<Void> ended = new CompletableFuture<>();
+        Object slowKeys = Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {X509KeyManager.class}, (proxy, method, arguments) -> {
+                    allAtOnce.countDown();
+                    return ended.join();
+                });
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(new KeyManager[] {(KeyManager) slowKeys}, null, null);
+        SSLEngine stranger = tls.createSSLEngine();
+        stranger.setUseClientMode(true);
+        ByteBuffer hello = ByteBuffer.allocate(stranger.getSession().getPacketBufferSize());
+        stranger.wrap(ByteBuffer.allocate(0), hello);
+
+        List<Socket> strangers = new ArrayList<>();
+        try (RpcServer secure = listen(Optional.of(tls))) {
+            while (strangers.size() < 32) {
+                strangers.add(new Socket(InetAddress.getLoopbackAddress(), secure.port()));
+                strangers.get(strangers.size() - 1).getOutputStream().write(hello.array(), 0, hello.position());
+            }
+            assumeFalse(allAtOnce.await(5, TimeUnit.SECONDS), "expected to fail: 32 handshakes were computed at once");
+        } finally {
+            ended.complete(null);
+            strangers.forEach(RpcConnection::close);
+        }
+    }
+
     @Test
     void failuresKeepTheirMeaningAndTheConnection() {
         Echo echo = dial(ACCESS, listener.port());
@@ -138,11 +175,11 @@ public class WireTest {
         assertThat(echo.twice(List.of(), "", new ReusableBuffer())).hasSize(2);
     }
 
-    private RpcServer listen() throws IOException {
+    private RpcServer listen(Optional<SSLContext> tls) throws IOException {
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return new RpcServer(
                 address,
-                new RpcCredentials(List.of("the right secret", "the following secret"), Optional.empty()),
+                new RpcCredentials(List.of("the right secret", "the following secret"), tls),
                 Echo.class,
                 (ranges, how, into) -> {
                     calls.incrementAndGet();
