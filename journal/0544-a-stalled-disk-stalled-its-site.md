@@ -12,6 +12,6 @@ The 10 s are counted in ticks of the node's own, so a pause is not taken for a s
 
 **Tests.** The case, in `lab/src/test/cases`: none of its 1,521 requests failed, and the node served again by itself. `DiskWatchdogTest`, and `WireTest.aStalledCallee…`.
 
-**Cost.** One more sync a second on each disk. If all the disks of a site stall for over 10 s, it now refuses reads as well as writes.
+**Cost.** One more sync a second on each disk. A site whose disks all stalled refused reads as well as writes, until [0751](0751-the-watchdog-silenced-a-whole-site.md).
 
 **Not covered.** In the first 10 s, and on a disk whose every sync takes between 4 and 10 s, a read that must repair that replica can time out. A disk that syncs but hangs on some reads is not noticed.

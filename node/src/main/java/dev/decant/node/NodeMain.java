@@ -91,11 +91,11 @@ public final class NodeMain {
             throw failure;
         }
 
-        DiskWatchdog.NODE.start();
+        List<InetAddressAndPort> neighbours = PeerRequests.resolve(config.neighbours());
+        DiskWatchdog.NODE.start(neighbours);
         Compactor compactor = new Compactor();
         compactor.start();
         StatusGossip status = new StatusGossip(config.members(), quarantine::size, compactor::pending);
-        List<InetAddressAndPort> neighbours = PeerRequests.resolve(config.neighbours());
         List<InetAddressAndPort> distant = PeerRequests.resolve(config.distant());
         // Before the catch-up, which may wait for a lost site until a mover fences that.
         BulkPort bulk = BulkPort.open(config.bulkPort(), config.secrets(), daemon.fence());

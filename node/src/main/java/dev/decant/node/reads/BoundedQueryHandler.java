@@ -78,7 +78,7 @@ public final class BoundedQueryHandler implements QueryHandler {
 
     /** Not for plain statements: by those a driver learns of the ring, and it may have only this node to ask. */
     private static void refuseIfStalled() {
-        if (DiskWatchdog.NODE.isStalled()) {
+        if (DiskWatchdog.NODE.isSilent()) {
             throw new OverloadedException("its disk has stalled");
         }
     }

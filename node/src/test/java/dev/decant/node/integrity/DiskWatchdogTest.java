@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.stream.IntStream;
+import org.apache.cassandra.locator.InetAddressAndPort;
 import org.junit.jupiter.api.Test;
 
 class DiskWatchdogTest {
@@ -31,6 +32,25 @@ class DiskWatchdogTest {
 
         watchdog.probe(() -> {});
         assertThat(watchdog.isStalled()).isFalse();
+    }
+
+    @Test
+    void aNodeIsSilentOnlyWhileAQuorumCanTakeItsPlace() throws IOException {
+        InetAddressAndPort one = InetAddressAndPort.getByName("127.0.0.2");
+        InetAddressAndPort other = InetAddressAndPort.getByName("127.0.0.3");
+        tick(DiskWatchdog.PATIENCE_TICKS);
+        assertThat(watchdog.isSilent()).as("alone in its site").isFalse();
+
+        watchdog.hear(one, /* isStalledToo= */ false);
+        watchdog.hear(other, /* isStalledToo= */ false);
+        assertThat(watchdog.isSilent()).isTrue();
+
+        watchdog.hear(other, /* isStalledToo= */ true);
+        assertThat(watchdog.isSilent()).isFalse();
+
+        watchdog.hear(other, /* isStalledToo= */ false);
+        watchdog.probe(() -> {});
+        assertThat(watchdog.isSilent()).isFalse();
     }
 
     private void tick(int times) {
