@@ -60,7 +60,7 @@ public final class NodeMain {
         Patches.install();
         DiskOwner owner = new DiskOwner(config.dataDir(), config.name());
         owner.refuseAnothersDisk();
-        DiskContinuityMarker marker = DiskContinuityMarker.of(config.dataDir(), config.runDir());
+        DiskContinuityMarker marker = DiskContinuityMarker.of(config.name(), config.dataDir(), config.runDir());
         CommitLogProgress progress = new CommitLogProgress(config.runDir());
         Inventory inventory = new Inventory(config.dataDir(), config.runDir());
         DiskCheck check = new DiskCheck(config.dataDir(), marker, progress, inventory, config.hasPeers());

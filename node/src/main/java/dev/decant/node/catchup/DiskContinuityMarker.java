@@ -25,7 +25,8 @@ import java.util.stream.Stream;
  *
  * <p>A node that has caught up writes the time a hundred times a second, both on its data disk and to a second file
  * elsewhere on the machine. An older copy of the disk has an older time than the second file. A reboot voids the second file,
- * since the whole machine may have been restored.
+ * since the whole machine may have been restored. Both files may also be put back together with no reboot, as volumes
+ * may, so the time is kept in the {@link MachineMemory} too.
  *
  * <p>Files that were restored, edited or deleted in place mostly have a change time later than the last beat, and that
  * condemns the disk too. It proves nothing, as it rests on the clock: the inventory and the checksums do that.
@@ -45,8 +46,16 @@ public final class DiskContinuityMarker implements AutoCloseable {
             if (!Files.isRegularFile(file) || Files.size(file) != BYTES) {
                 return Optional.empty();
             }
-            ByteBuffer in = ByteBuffer.wrap(Files.readAllBytes(file));
-            return Optional.of(new Beat(new UUID(in.getLong(), in.getLong()), in.getLong(), in.getLong()));
+            return Optional.of(read(ByteBuffer.wrap(Files.readAllBytes(file))));
+        }
+
+        static Beat read(ByteBuffer in) {
+            in.clear();
+            return new Beat(new UUID(in.getLong(), in.getLong()), in.getLong(), in.getLong());
+        }
+
+        boolean isAheadOf(Beat other) {
+            return boot.equals(other.boot) && nanos - other.nanos > 0;
         }
 
         void writeTo(ByteBuffer out) {
@@ -58,6 +67,7 @@ public final class DiskContinuityMarker implements AutoCloseable {
     private final Path dataDir;
     private final Path onDisk;
     private final Path offDisk;
+    private final ByteBuffer inMemory;
     private final UUID boot;
     private final InstantSource clock;
     private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor(task -> {
@@ -69,11 +79,8 @@ public final class DiskContinuityMarker implements AutoCloseable {
     /** It never goes back, or after the clock was set back the node's own files would seem changed since its last beat. */
     private volatile long wallMillis;
 
-    DiskContinuityMarker(Path dataDir, Path runDir, UUID boot) {
-        this(dataDir, runDir, boot, InstantSource.system());
-    }
-
-    DiskContinuityMarker(Path dataDir, Path runDir, UUID boot, InstantSource clock) {
+    DiskContinuityMarker(Path dataDir, Path runDir, ByteBuffer inMemory, UUID boot, InstantSource clock) {
+        this.inMemory = inMemory;
         this.clock = clock;
         this.dataDir = dataDir;
         this.onDisk = dataDir.resolve("pulse");
@@ -82,11 +89,12 @@ public final class DiskContinuityMarker implements AutoCloseable {
     }
 
     /** On a system that does not name its boots, every start is a new one. */
-    public static DiskContinuityMarker of(Path dataDir, Path runDir) throws IOException {
+    public static DiskContinuityMarker of(String node, Path dataDir, Path runDir) throws IOException {
         UUID boot = Files.exists(BOOT_ID)
                 ? UUID.fromString(Files.readString(BOOT_ID).trim())
                 : UUID.randomUUID();
-        return new DiskContinuityMarker(dataDir, runDir, boot);
+        ByteBuffer inMemory = MachineMemory.named(node + " " + runDir.toAbsolutePath(), Beat.BYTES);
+        return new DiskContinuityMarker(dataDir, runDir, inMemory, boot, InstantSource.system());
     }
 
     /** Call it before anything touches the disk. If the node dies before {@link #start}, the next verdict is no better. */
@@ -97,6 +105,7 @@ public final class DiskContinuityMarker implements AutoCloseable {
             markDamaged();
         }
         Files.deleteIfExists(offDisk);
+        now().writeTo(inMemory);
         return verdict;
     }
 
@@ -118,7 +127,8 @@ public final class DiskContinuityMarker implements AutoCloseable {
             return DiskState.UNPROVEN;
         }
         boolean current = kept.get().boot().equals(boot)
-                && kept.get().nanos() - last.get().nanos() >= 0;
+                && !last.get().isAheadOf(kept.get())
+                && !Beat.read(inMemory).isAheadOf(kept.get());
         return current ? DiskState.INTACT : DiskState.DAMAGED;
     }
 
@@ -147,6 +157,7 @@ public final class DiskContinuityMarker implements AutoCloseable {
             // The disk first, so that a kill between the two leaves it ahead of the second file and not behind.
             now.writeTo(kept);
             now.writeTo(offDiskCopy);
+            now.writeTo(inMemory);
         };
         now().writeTo(kept);
         // Were the file lost with the power, the disk would pass for an emptied one.

@@ -24,6 +24,7 @@ class DiskContinuityMarkerTest {
     @TempDir
     private Path elsewhere;
 
+    private ByteBuffer memory = ByteBuffer.allocate(32);
     private UUID boot = new UUID(0, 1);
     private Path commitLog;
 
@@ -55,7 +56,7 @@ class DiskContinuityMarkerTest {
     void aKillAfterTheClockWasSetBackIsNoDamage() throws Exception {
         runAndDie();
         InstantSource slow = InstantSource.offset(InstantSource.system(), Duration.ofHours(-1));
-        try (DiskContinuityMarker marker = new DiskContinuityMarker(data, run, boot, slow)) {
+        try (DiskContinuityMarker marker = new DiskContinuityMarker(data, run, memory, boot, slow)) {
             assertThat(marker.judge()).isEqualTo(DiskState.INTACT);
             marker.start();
         }
@@ -89,10 +90,34 @@ class DiskContinuityMarkerTest {
         runAndDie();
         // A later run on another disk moves the second file on, and leaves this disk's files and their times as they
         // were.
-        try (DiskContinuityMarker later = new DiskContinuityMarker(elsewhere, run, boot)) {
+        try (DiskContinuityMarker later = marker(elsewhere, run)) {
+            later.start();
+        }
+        memory = ByteBuffer.allocate(32);
+        assertThat(judge()).isEqualTo(DiskState.DAMAGED);
+    }
+
+    @Test
+    void soIsOneThatComesBackWithItsSecondFile(@TempDir Path laterRun) throws Exception {
+        runAndDie();
+        try (DiskContinuityMarker later = marker(elsewhere, laterRun)) {
             later.start();
         }
         assertThat(judge()).isEqualTo(DiskState.DAMAGED);
+    }
+
+    @Test
+    void evenIfTheRunBetweenTookWritesAndNeverCaughtUp(@TempDir Path laterRun) throws Exception {
+        runAndDie();
+        marker(elsewhere, laterRun).judge();
+        assertThat(judge()).isEqualTo(DiskState.DAMAGED);
+    }
+
+    @Test
+    void aDiskIsIntactThoughTheMemoryIsGone() throws Exception {
+        runAndDie();
+        memory = ByteBuffer.allocate(32);
+        assertThat(judge()).isEqualTo(DiskState.INTACT);
     }
 
     @Test
@@ -119,13 +144,17 @@ class DiskContinuityMarkerTest {
     }
 
     private void runAndDie() throws IOException, InterruptedException {
-        try (DiskContinuityMarker marker = new DiskContinuityMarker(data, run, boot)) {
+        try (DiskContinuityMarker marker = marker(data, run)) {
             marker.start();
         }
         Thread.sleep(3 * DiskContinuityMarker.SLACK_MILLIS);
     }
 
     private DiskState judge() throws IOException {
-        return new DiskContinuityMarker(data, run, boot).judge();
+        return marker(data, run).judge();
+    }
+
+    private DiskContinuityMarker marker(Path dataDir, Path runDir) {
+        return new DiskContinuityMarker(dataDir, runDir, memory, boot, InstantSource.system());
     }
 }

@@ -202,7 +202,7 @@ class DiskCheckTest {
     private DiskState check(DiskState judged, boolean hasPeers) throws IOException {
         return new DiskCheck(
                         disk,
-                        DiskContinuityMarker.of(disk, run),
+                        DiskContinuityMarker.of("node", disk, run),
                         new CommitLogProgress(run),
                         new Inventory(disk, run),
                         hasPeers)
