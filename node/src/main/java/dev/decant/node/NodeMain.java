@@ -12,6 +12,7 @@ import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.changes.ChangeLogFolder.History;
 import dev.decant.node.compaction.Compactor;
 import dev.decant.node.integrity.CommitLogProgress;
+import dev.decant.node.integrity.CommitLogReach;
 import dev.decant.node.integrity.DiskCheck;
 import dev.decant.node.integrity.DiskErrorHandler;
 import dev.decant.node.integrity.DiskOwner;
@@ -111,6 +112,7 @@ public final class NodeMain {
         new CatchUp(daemon.staleDiskDetector(), goOn, neighbours, distant, config.lease(), daemon.retiredSites())
                 .run(disk);
         progress.follow(CommitLog.instance);
+        CommitLogReach.follow(CommitLog.instance, config.dataDir());
         marker.start();
         daemon.staleDiskDetector().caughtUp();
         daemon.openToReplicas();

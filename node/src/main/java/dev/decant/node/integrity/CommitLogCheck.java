@@ -30,7 +30,7 @@ final class CommitLogCheck {
     static final Pattern NAME = Pattern.compile("CommitLog-\\d+-(\\d+)\\.log");
 
     /** A version, an id, the two bytes {@code {}} after their length, and a checksum. */
-    private static final int HEADER_BYTES = 20;
+    static final int HEADER_BYTES = 20;
 
     private static final int MARKER_BYTES = 8;
     /** Its size, a checksum of that, and after its bytes a checksum of both. */
@@ -46,19 +46,37 @@ final class CommitLogCheck {
 
     /** @param syncedBytes how far a segment, by its id, is known to have been synced */
     static Verdict of(Path segment, LongToIntFunction syncedBytes) throws IOException {
+        CommitLogCheck check = read(segment);
+        return check.verdict(syncedBytes.applyAsInt(check.id));
+    }
+
+    static boolean endsBefore(Path segment, CommitLogReach reach) throws IOException {
+        return idOf(segment) == reach.segment() && read(segment).wholeBytes() < reach.syncedBytes();
+    }
+
+    private static CommitLogCheck read(Path segment) throws IOException {
+        return new CommitLogCheck(ByteBuffer.wrap(Files.readAllBytes(segment)), idOf(segment));
+    }
+
+    private static long idOf(Path segment) {
         Matcher name = NAME.matcher(segment.getFileName().toString());
         if (!name.matches()) {
             throw new IllegalArgumentException("not a segment: " + segment);
         }
-        long id = Long.parseLong(name.group(1));
-        return new CommitLogCheck(ByteBuffer.wrap(Files.readAllBytes(segment)), id).verdict(syncedBytes.applyAsInt(id));
+        return Long.parseLong(name.group(1));
     }
 
-    private Verdict verdict(int syncedBytes) {
+    /** The end of the last whole section, or of the header if there is none. */
+    private int wholeBytes() {
         int position = HEADER_BYTES;
         while (hasHeader() && isWholeSection(position)) {
             position = log.getInt(position);
         }
+        return position;
+    }
+
+    private Verdict verdict(int syncedBytes) {
+        int position = wholeBytes();
         int last = log.limit() - MARKER_BYTES;
         if (IntStream.rangeClosed(hasHeader() ? position + 1 : position, last).anyMatch(this::isMarker)) {
             return Verdict.DAMAGED;

@@ -65,8 +65,11 @@ public final class DiskCheck {
     public DiskState run(DiskState judged) throws IOException {
         setAsideUnreadableHints();
         restoreBlankContents();
-        boolean damaged =
-                lacksFiles() || hasDamagedCommitLog(judged) || judged == DiskState.DAMAGED || hasDamagedSSTable();
+        boolean damaged = lacksFiles()
+                || hasDamagedCommitLog(judged)
+                || hasShortCommitLog()
+                || judged == DiskState.DAMAGED
+                || hasDamagedSSTable();
         if (damaged) {
             // First, so that a start which ends halfway is not taken for one that found nothing.
             marker.markDamaged();
@@ -130,6 +133,17 @@ public final class DiskCheck {
                     || (verdict == CommitLogCheck.Verdict.TORN && judged == DiskState.INTACT)) {
                 requirePeers(segment + " is damaged");
                 LOG.error("{} is damaged: what cannot be replayed will come from other nodes", segment);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasShortCommitLog() throws IOException {
+        Optional<CommitLogReach> reach = CommitLogReach.read(dataDir);
+        for (Path segment : segments()) {
+            if (reach.isPresent() && CommitLogCheck.endsBefore(segment, reach.get())) {
+                LOG.error("{} has lost writes that it had synced", segment);
                 return true;
             }
         }

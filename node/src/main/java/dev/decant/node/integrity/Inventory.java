@@ -58,7 +58,10 @@ public final class Inventory {
         for (int i = 0; i < stored.length; i++) {
             String change = stored[i].substring(Math.min(CHECKSUM_CHARS + 1, stored[i].length()));
             if (stored[i].equals(withChecksum(change))) {
+                long before = number;
                 apply(change);
+                // An older copy was put in its place while the node ran, and the node wrote on.
+                isWhole &= i == 0 || number == before + 1;
             } else if (i == 0 || i < stored.length - 1) {
                 // The first line was synced before the file had its name, and only the last can be torn.
                 isWhole = false;
@@ -106,6 +109,12 @@ public final class Inventory {
     }
 
     private void append(String change) throws IOException {
+        if (Files.notExists(file)) {
+            // This line alone would pass for the whole list.
+            apply(change);
+            replace(paths);
+            return;
+        }
         write(file, change, /* append= */ true);
         note(change);
         if (lines > MOST_LINES) {

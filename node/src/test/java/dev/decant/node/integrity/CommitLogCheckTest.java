@@ -65,6 +65,16 @@ class CommitLogCheckTest {
         }
     }
 
+    @Test
+    void aSegmentReachesToTheEndOfItsLastWholeSection() throws IOException {
+        Path file = Files.write(folder.resolve("CommitLog-8-5.log"), segment());
+        assertThat(CommitLogCheck.endsBefore(file, new CommitLogReach(5, END))).isFalse();
+        Files.write(file, Arrays.copyOf(segment(), END - 1));
+        assertThat(CommitLogCheck.endsBefore(file, new CommitLogReach(5, END))).isTrue();
+        assertThat(CommitLogCheck.endsBefore(file, new CommitLogReach(5, END - SECTION)))
+                .isFalse();
+    }
+
     /** The sectors of a write reach the disk in any order. Here they have eight bytes, and cut the marker in two. */
     @Test
     void whicheverSectorsOfTheLastSyncAreLostTheSegmentIsNotDamaged() throws IOException {

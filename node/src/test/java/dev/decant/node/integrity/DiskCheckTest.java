@@ -188,6 +188,38 @@ class DiskCheckTest {
     }
 
     @Test
+    void aCommitLogThatLacksWhatItHadSyncedIsDamagedAfterARebootToo() throws IOException {
+        sstable("system_schema", 1);
+        Files.write(Files.createDirectory(disk.resolve("commitlog")).resolve("CommitLog-8-5.log"), new byte[200]);
+        new CommitLogReach(4, 100).saveIn(disk);
+        assertThat(check(DiskState.UNPROVEN)).isEqualTo(DiskState.UNPROVEN);
+        new CommitLogReach(5, 100).saveIn(disk);
+        assertThat(check(DiskState.UNPROVEN)).isEqualTo(DiskState.DAMAGED);
+    }
+
+    @Test
+    void anInventoryThatIsDeletedUnderARunningNodeForgetsNothing() throws IOException {
+        Inventory running = new Inventory(disk, run);
+        running.replace(List.of("data/hot/table/da-1-bti-Data.db"));
+        Files.delete(disk.resolve("inventory"));
+        sstable("hot", 2);
+        running.add(List.of("data/hot/table/da-2-bti-Data.db"));
+        assertThat(check(DiskState.INTACT)).isEqualTo(DiskState.DAMAGED);
+    }
+
+    @Test
+    void norDoesOneThatIsPutBackUnderARunningNodePassForCurrent() throws IOException {
+        Inventory running = new Inventory(disk, run);
+        running.replace(List.of());
+        byte[] old = Files.readAllBytes(disk.resolve("inventory"));
+        running.add(List.of("data/hot/table/da-1-bti-Data.db"));
+        Files.write(disk.resolve("inventory"), old);
+        sstable("hot", 2);
+        running.add(List.of("data/hot/table/da-2-bti-Data.db"));
+        assertThat(check(DiskState.INTACT)).isEqualTo(DiskState.DAMAGED);
+    }
+
+    @Test
     void anotherNodesDiskIsRefused() throws IOException {
         new DiskOwner(disk, "hot-10.0.0.1").claim();
         new DiskOwner(disk, "hot-10.0.0.1").refuseAnothersDisk();
