@@ -10,5 +10,5 @@
 
 **Cost.** A start takes up to a second longer while a witness is out of reach.
 
-**What is left.** If no witness that knows better answers in that second, the node votes until one does. To wait for them would keep every restarted node down in a cut.
+**What is left** (but see 0761). If no witness that knows better answers in that second, the node votes until one does. To wait for them would keep every restarted node down in a cut.
 A machine that is resumed with its memory never starts at all, and is still not noticed.

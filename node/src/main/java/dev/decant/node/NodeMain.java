@@ -57,6 +57,8 @@ public final class NodeMain {
         // First: a second process would replay and delete the commit log that the first is writing.
         FolderLock.take(config.dataDir(), UNTIL_A_KILLED_RUN_IS_GONE);
         FolderLock.take(config.runDir(), UNTIL_A_KILLED_RUN_IS_GONE);
+        // Early, or it would delete an order that is given while the node starts.
+        OrderToGoOn goOn = new OrderToGoOn(config.runDir());
         VersionCheck.require(VersionCheck.cassandraVersion(), config.dataDir());
         Patches.install();
         DiskOwner owner = new DiskOwner(config.dataDir(), config.name());
@@ -107,7 +109,6 @@ public final class NodeMain {
         } else if (disk == DiskState.INTACT) {
             daemon.staleDiskDetector().askBriefly();
         }
-        OrderToGoOn goOn = new OrderToGoOn(config.runDir());
         daemon.fence().passOverSilentSitesIf(goOn::isGiven);
         new CatchUp(daemon.staleDiskDetector(), goOn, neighbours, distant, config.lease(), daemon.retiredSites())
                 .run(disk);

@@ -150,6 +150,9 @@ abstract class RestartCases extends SiteCases {
 
         start(a, b, c);
         awaitInLog(log, "waiting for the witnesses");
+        // Longer than the last release waited before it took silence for an answer.
+        cluster.awaitReadyFor(Duration.ofSeconds(20), a.name());
+        assertThat(List.of(a, b, c)).noneMatch(node -> cluster.isReady(node.name()));
         cluster.heal();
         assertEveryRowIsRead();
     }

@@ -1,6 +1,7 @@
 package dev.decant.sim.catchup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.sim.catchup.CatchUpSimulation.Evidence;
 import java.time.Duration;
@@ -30,6 +31,24 @@ class CatchUpSimulationTest {
     @EnumSource
     void withoutAnyOneRuleSomeQuorumDoes(Evidence hidden) {
         assertThat(violations(hidden).findFirst()).get().asString().contains("would answer without");
+    }
+
+    @Test
+    void aMachineThatIsResumedFromAnOldSnapshotCatchesUp() {
+        CatchUpSimulation world = new CatchUpSimulation(1, null);
+        SimulatedReplica resumed = world.replicas.get(0);
+        resumed.copyDisk();
+        world.replicas.forEach(replica -> replica.take(7));
+        resumed.putBackOldDiskAndMemory();
+        world.pass(Duration.ofMinutes(5));
+        assumeTrue(resumed.disk.get(7) || !resumed.answersReads(), "expected to fail: it votes without a write");
+    }
+
+    @Test
+    void twoOldDisksThatNoWitnessCanTellFromALossOfPowerLoseNoWrite() {
+        assumeTrue(
+                violations(Evidence.GENERATIONS).findFirst().isEmpty(),
+                "expected to fail: they catch up from their own site alone");
     }
 
     @Test

@@ -96,6 +96,12 @@ final class SimulatedReplica {
         replaceDisk((BitSet) oldDisk.clone(), Proof.UNPROVEN);
     }
 
+    /** A snapshot of the running machine is resumed, so no process starts. */
+    void putBackOldDiskAndMemory() {
+        disk = (BitSet) oldDisk.clone();
+        lacksWhatItHad = true;
+    }
+
     private void replaceDisk(BitSet next, Proof shown) {
         BitSet lost = disk;
         lost.andNot(next);
