@@ -146,12 +146,13 @@ abstract class RestartCases extends SiteCases {
         writeAndPutBack(snapshots(a, b));
         cluster.cut(a.site());
         store.reboot(c);
-        ProcessLogs log = logOf(a);
+        // Its copy is the later one. It may have seen the other get further, which then waits as a damaged node does.
+        ProcessLogs log = logOf(b);
 
         start(a, b, c);
         awaitInLog(log, "waiting for the witnesses");
         // Longer than the last release waited before it took silence for an answer.
-        cluster.awaitReadyFor(Duration.ofSeconds(20), a.name());
+        cluster.awaitReadyFor(Duration.ofSeconds(20), b.name());
         assertThat(List.of(a, b, c)).noneMatch(node -> cluster.isReady(node.name()));
         cluster.heal();
         assertEveryRowIsRead();
