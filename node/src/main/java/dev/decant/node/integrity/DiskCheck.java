@@ -65,8 +65,8 @@ public final class DiskCheck {
     public DiskState run(DiskState judged) throws IOException {
         setAsideUnreadableHints();
         restoreBlankContents();
-        boolean damaged = lacksFiles()
-                || hasDamagedCommitLog(judged)
+        boolean damaged = hasDamagedCommitLog(judged)
+                || lacksFiles()
                 || hasShortCommitLog()
                 || judged == DiskState.DAMAGED
                 || hasDamagedSSTable();
@@ -184,10 +184,10 @@ public final class DiskCheck {
                         .verify(sstable, bytes -> {});
                 sstable.verifyData(bytes -> true);
             });
-            if (fault.isPresent() && checksums.isPresent()) {
-                if (Files.exists(sstable.file(SSTableFiles.DATA))) {
-                    requirePeers(sstable + ": " + fault.get());
-                }
+            // Without its data it holds nothing that a ring's only node could wait for, or give up a keyspace for.
+            boolean matters = hasPeers || Files.exists(sstable.file(SSTableFiles.DATA));
+            if (fault.isPresent() && checksums.isPresent() && matters) {
+                requirePeers(sstable + ": " + fault.get());
                 quarantine.takeDamaged(sstable, fault.get());
             } else if (fault.isPresent()) {
                 // As in a copy of a running node.

@@ -178,6 +178,22 @@ class DiskCheckTest {
     }
 
     @Test
+    void aRingsOnlyNodeKeepsItsSchemaThoughOneOfItsFilesWasHalfDeleted() throws IOException {
+        SSTableFiles schema = sstable("system_schema", 1);
+        Files.delete(sstable("system_schema", 2).file("Data.db"));
+        assertThat(check(DiskState.DAMAGED, false)).isEqualTo(DiskState.DAMAGED);
+        assertThat(schema.file("Data.db")).exists();
+    }
+
+    @Test
+    void aFileThatIsGoneDoesNotMakeItReplayADamagedCommitLog() throws IOException {
+        Files.writeString(
+                Files.createDirectory(disk.resolve("commitlog")).resolve("CommitLog-8-1.log"), "garbage".repeat(10));
+        new Inventory(disk, run).replace(List.of("data/hot/table/da-1-bti-Data.db"));
+        assertThatThrownBy(() -> check(DiskState.INTACT, false)).hasMessageContaining("is damaged");
+    }
+
+    @Test
     void aRingsOnlyNodeDoesNotReplayItsCommitLogWithPartOfTheSchema() throws IOException {
         sstable("system_schema", 1);
         Files.createFile(Files.createDirectory(disk.resolve("commitlog")).resolve("CommitLog-8-1.log"));
