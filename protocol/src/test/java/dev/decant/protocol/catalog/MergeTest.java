@@ -4,6 +4,7 @@ import static dev.decant.protocol.catalog.Orders.*;
 import static dev.decant.protocol.catalog.Step.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class MergeTest {
@@ -45,6 +46,22 @@ class MergeTest {
     void anExpiryThatLostToARollbackDoesNotExpireThePrimary() {
         TableFacts facts = facts(exists, reached(first, EXPIRED), reached(backTo(created, 3, 2), PROMOTED));
         assertThat(facts.current().orElseThrow().hasExpired(target(created))).isFalse();
+    }
+
+    @Test
+    void aRestoresCreationThatLostARaceIsKeptUntilAnOrderRepeatsItsFloor() {
+        Fact restores = reached(created.withVersionFloor(7), MIRRORING);
+
+        assertThat(prunableOnceOver(creation(1, 1), restores)).isEmpty();
+        assertThat(prunableOnceOver(first.withVersionFloor(7), restores)).contains(first.rank());
+        assertThat(prunableOnceOver(deletion(1), restores)).isPresent();
+    }
+
+    private static Optional<OrderRank> prunableOnceOver(Order top, Fact below) {
+        return facts(below, reached(top, PURGED), confirmed(top, PURGED, "a"), confirmed(top, PURGED, "b"))
+                .incarnations()
+                .get(0)
+                .prunableBelow(SITES);
     }
 
     @Test
