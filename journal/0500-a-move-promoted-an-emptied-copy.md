@@ -1,4 +1,4 @@
-# 0500 A move promoted a copy that had lost its rows, and purged the whole one
+# A move promoted a copy that had lost its rows, and purged the whole one
 
 **How it showed.** A destination lost its disks after it was filled, and the move went on: 200 of 200 documents were gone. The same happened to a held move's mirror, and to the retained copy of a rollback.
 The cases are `destination-emptied-after-its-fill`, `two-bad-destination-disks-lose-the-table`, `two-destination-disks-after-the-fill`, `held-move-promotes-a-damaged-mirror` and `rollback-to-a-damaged-copy`.

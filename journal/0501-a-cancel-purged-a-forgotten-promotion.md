@@ -1,4 +1,4 @@
-# 0501 A cancel purged the writes of a promotion that was forgotten
+# A cancel purged the writes of a promotion that was forgotten
 
 **How it showed.** A site promoted a move during a cut, and wrote to the new storage alone. Then it was lost, or lost its catalog. A cancel purged that storage, and the acknowledged writes with it.
 The cases are `cancel-after-a-lost-site-purges-its-writes` and `lost-promotion-purges-acknowledged-writes`.

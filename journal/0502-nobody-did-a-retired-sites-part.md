@@ -1,4 +1,4 @@
-# 0502 Nobody did a retired site's part of a move
+# Nobody did a retired site's part of a move
 
 **How it showed.** Writes of a site that was then retired had reached every remaining site, and a move purged them.
 The cases are `retirement-mid-move-drops-replicated-writes`, `move-after-a-lost-site-drops-its-writes` and `nobody-finishes-a-lost-sites-copy`.

@@ -1,4 +1,4 @@
-# 0503 A move overtook a repair, which then said "done"
+# A move overtook a repair, which then said "done"
 
 **How it showed.** After a retirement, a repair should spread the retired site's writes that only some sites have. In `repair-done-falsely-after-retirement` a move was promoted meanwhile. The repair was done, and the sites still differed.
 

@@ -1,4 +1,4 @@
-# 0504 A lost registry hid a paused server from a move
+# A lost registry hid a paused server from a move
 
 **How it showed.** In `lost-registry-skips-a-paused-server` a site's catalog lost its disk while a server was paused, and was back within that server's lease. A whole move passed the server by. It woke, answered 404 from the purged copy, and acknowledged writes to it.
 

@@ -1,4 +1,4 @@
-# 0505 Two tests of stranded writes are strict again
+# Two tests of stranded writes are strict again
 
 [0495](0495-the-last-check-again.md) found two tests that no longer showed what they once had.
 

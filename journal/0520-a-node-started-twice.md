@@ -1,4 +1,4 @@
-# 0520 A node that was started twice
+# A node that was started twice
 
 **How it showed.** Case `node-started-twice`: each running node's command was given once more. The second process failed only at its port, by when it had replayed and deleted
 the commit log that the first was writing. Writes were acknowledged into the deleted file, and a kill lost all 200.

@@ -1,4 +1,4 @@
-# 0521 A disk that lacked files counted as intact
+# A disk that lacked files counted as intact
 
 **How it showed.** Cases `commit-log-deleted-while-running`, `sstable-deleted-while-running` and `clock-set-back-hides-damage`. A node lost its commit log or its SSTables, started as intact,
 and made a quorum with a replica that had missed the same writes. All 200 acknowledged documents were 404.

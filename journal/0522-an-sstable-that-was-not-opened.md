@@ -1,4 +1,4 @@
-# 0522 An SSTable that Cassandra failed to open was left out
+# An SSTable that Cassandra failed to open was left out
 
 **How it showed.** Case `unopened-sstable-is-skipped`: one `open` failed at a start. Cassandra logged "skipping table" and went on, the node counted as intact, and all 100 documents were 404.
 

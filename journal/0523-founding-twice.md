@@ -1,4 +1,4 @@
-# 0523 An emptied node believed `--founding`
+# An emptied node believed `--founding`
 
 **How it showed.** Case `founding-twice`: an emptied node was started with its first command line. It voted at once, and all 200 documents were 404.
 

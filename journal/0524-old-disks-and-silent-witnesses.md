@@ -1,4 +1,4 @@
-# 0524 A site on old disks answered while the others were silent
+# A site on old disks answered while the others were silent
 
 **How it showed.** Cases `old-volumes-mounted-in-a-lag` and `old-disks-and-reboot-in-a-lag`. All three nodes of a site came back on old disks while the sites lagged by 30 s. They caught up from each other,
 answered 404 for 200 documents that the other site had, and went on doing so after the lag.

@@ -1,4 +1,4 @@
-# 0525 An emptied node with a slow clock stayed down to its peers
+# An emptied node with a slow clock stayed down to its peers
 
 **How it showed.** Case `empty-disk-and-slow-clock`: a node came back empty, with its clock half an hour behind. It caught up, but the others took it for dead, and a neighbour that rebooted waited for it for ever.
 

@@ -1,4 +1,4 @@
-# 0526 A catch-up needed as much room again as the node held
+# A catch-up needed as much room again as the node held
 
 **How it showed.** Case `catch-up-needs-a-second-disk`: a node that was 60% full missed 200 tiny writes and rebooted. Every pull ran out of room, and the node never returned.
 

@@ -1,4 +1,4 @@
-# 0527 A catch-up spent minutes writing Cassandra's repair history
+# A catch-up spent minutes writing Cassandra's repair history
 
 **How it showed.** In 0495, two bad disks in the farthest site took five minutes to mend. All four stack dumps were in `SystemDistributedKeyspace.startRepairs`. There is no case for it.
 

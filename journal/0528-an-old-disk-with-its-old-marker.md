@@ -1,4 +1,4 @@
-# 0528 An old disk that came back with its old marker
+# An old disk that came back with its old marker
 
 **How it showed.** By reading, and then in case `old-volume-and-run-folder`. A node's data and its `run.dir` are put back together with no reboot, as a container's volumes may be. The two agree, so the disk was intact.
 

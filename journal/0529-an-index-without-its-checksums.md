@@ -1,4 +1,4 @@
-# 0529 A filter or index whose checksums were lost was believed
+# A filter or index whose checksums were lost was believed
 
 **How it showed.** By reading. Checksums are not synced, so a loss of power can take them. Unless the disk was damaged, the node then took new ones from the files as it found them. So did a running node whose checksums were deleted.
 A filter that had changed meanwhile would say for good that rows are not there.

@@ -1,4 +1,4 @@
-# 0530 A kill after the clock was set back counted as damage
+# A kill after the clock was set back counted as damage
 
 **How it showed.** By reading. Once a node's clock had been set back, its own older files had change times later than its last beat. Every restart then found the disk damaged, until the clock had caught up.
 No answer was wrong, but each cost a catch-up, and two of them in a cut kept a site down.

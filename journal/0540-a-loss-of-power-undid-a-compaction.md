@@ -1,4 +1,4 @@
-# 0540 A loss of power undid a compaction
+# A loss of power undid a compaction
 
 **How it showed.** Case `power-loss-undoes-compaction`. A purge has all three replicas rewrite a shared file at once. If the site lost its power while they deleted the old file, on XFS,
 the 200 documents of a table that nobody had touched were gone from all three. On ext4 three sound disks counted as damaged.

@@ -1,4 +1,4 @@
-# 0541 A frozen coordinator counted late answers
+# A frozen coordinator counted late answers
 
 **How it showed.** By reading; [storage](../docs/storage.md) admitted the first half. It has no case on real processes.
 

@@ -1,4 +1,4 @@
-# 0542 A late answer could match a new request
+# A late answer could match a new request
 
 **How it showed.** By reading. It has no case on real processes.
 

@@ -1,4 +1,4 @@
-# 0543 A paused node blocked a load
+# A paused node blocked a load
 
 **How it showed.** Case `paused-node-blocks-a-load`: with one node of three paused, a move stood still, by the code for 10 minutes.
 

@@ -1,4 +1,4 @@
-# 0544 A stalled disk stalled its site
+# A stalled disk stalled its site
 
 **How it showed.** Case `stalled-disk`: while one disk of three stood still, half of the site's scans failed, a move of 20 rows did not end, and the node was listed as `up`.
 

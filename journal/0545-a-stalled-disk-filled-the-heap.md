@@ -1,4 +1,4 @@
-# 0545 A stalled disk filled the heap
+# A stalled disk filled the heap
 
 **How it showed.** Case `stalled-disk-ends-node`: under large writes, a node whose disk stood still for some seconds ended with `OutOfMemoryError`.
 

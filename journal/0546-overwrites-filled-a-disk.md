@@ -1,4 +1,4 @@
-# 0546 Overwrites filled a disk
+# Overwrites filled a disk
 
 **How it showed.** Case `overwrites-fill-disk`: a table that took a sixth of its node's disk was rewritten a few times, and the node ended on a full disk.
 

@@ -1,4 +1,4 @@
-# 0547 Moves to many shards ended nodes
+# Moves to many shards ended nodes
 
 **How it showed.** Case `many-shards-end-nodes`: 64 tiny tables were moved to 65,536 shards together, and nodes with heaps of 384 MiB ended with `OutOfMemoryError`.
 

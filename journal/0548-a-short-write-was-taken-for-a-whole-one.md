@@ -1,4 +1,4 @@
-# 0548 A short write was taken for a whole one
+# A short write was taken for a whole one
 
 **How it showed.** By reading how Cassandra meets errors on the commit log's disk, and then in a test on its real engine. It has no case on a cluster.
 

@@ -1,4 +1,4 @@
-# 0560 A fence that was half made, or made late
+# A fence that was half made, or made late
 
 **How it showed.** Three cases, each of which stopped sites that nobody had retired, for good.
 

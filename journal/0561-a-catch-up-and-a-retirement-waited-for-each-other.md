@@ -1,4 +1,4 @@
-# 0561 A catch-up and a retirement waited for each other
+# A catch-up and a retirement waited for each other
 
 **How it showed.** In `catch-up-waits-for-retired-site`, two emptied nodes waited for ever for a retired site's nodes to show their tokens. In `rebooted-builder-blocks-a-retirement`, a builder that was alone in its
 site waited for a lost site before it opened its CQL port, and the fence needed that port.

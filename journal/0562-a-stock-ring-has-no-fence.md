@@ -1,4 +1,4 @@
-# 0562 A stock ring has no fence
+# A stock ring has no fence
 
 **How it showed.** In `stock-ring-has-no-fence`, two sides on stock Cassandra retired each other, and after the healing each heard the other's notice and stopped for good.
 In `stock-ring-cannot-retire-a-site`, Cassandra refused the `ALTER KEYSPACE`, and the site stayed `retiring` for ever.

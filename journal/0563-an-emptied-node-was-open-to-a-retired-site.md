@@ -1,4 +1,4 @@
-# 0563 An emptied node was open to a retired site
+# An emptied node was open to a retired site
 
 **How it showed.** The runbook admitted it, "for its first seconds". The case `emptied-node-hears-a-retired-site` holds that window open by pausing the one node that still has the fence.
 All 50 writes that the retired site took meanwhile were then readable in the emptied node's site.

@@ -1,4 +1,4 @@
-# 0564 No more storage after a retirement
+# No more storage after a retirement
 
 **How it showed.** In `no-new-placement-after-retirement`, `placement add` was refused once a node had never heard of the retired site. In `no-new-ring-after-retirement`, no topology could add a ring without hosts there.
 Each render also undid the runbook's edit of `distant`.

@@ -1,4 +1,4 @@
-# 0565 A wait that counted a retired site
+# A wait that counted a retired site
 
 **How it showed.** Case `wait-never-ends-after-retirement`: `move watch` and `--wait` went on until the old copy expired, though every remaining site had promoted the move.
 

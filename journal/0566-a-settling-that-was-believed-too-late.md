@@ -1,4 +1,4 @@
-# 0566 A settling that was believed too late
+# A settling that was believed too late
 
 **How it showed.** By reading, and then in a unit test. It was not seen on a cluster.
 

@@ -1,4 +1,4 @@
-# 0567 A clock that refused a retirement
+# A clock that refused a retirement
 
 **How it showed.** By reading, and then in a test on the simulator's clocks. A retirement is refused while a site that remains is silent. A site whose clock was over 30 s behind always counted as silent.
 One whose clock was an hour ahead counted as heard for an hour after it was cut off, so an order that cannot be undone was taken.

@@ -1,4 +1,4 @@
-# 0580 A simulated read outlived a replaced node
+# A simulated read outlived a replaced node
 
 **How it showed.** Seed 71001529 failed on correct code: a row was read, and a later read could take it back. The case is `simulated-read-outlives-a-replaced-node`.
 

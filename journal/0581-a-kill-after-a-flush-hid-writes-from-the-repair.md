@@ -1,4 +1,4 @@
-# 0581 A kill after a flush hid writes from the repair
+# A kill after a flush hid writes from the repair
 
 **How it showed.** `kill-after-flush`: 100 of 100 acknowledged writes were 404 in the other site, while the sites were said to agree.
 

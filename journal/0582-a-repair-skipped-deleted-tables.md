@@ -1,4 +1,4 @@
-# 0582 A repair skipped deleted tables
+# A repair skipped deleted tables
 
 **How it showed.** `repair-skips-deleted-table`: after a repair was done, the export of a table that had been deleted in a cut exited 0 with none of its 300 documents.
 

@@ -1,4 +1,4 @@
-# 0583 Requested repairs share their reading
+# Requested repairs share their reading
 
 **How it showed.** In seeds 307994, 309890, 314038 and 72000845, a requested repair missed its 4 minutes behind 76 to 143 others.
 

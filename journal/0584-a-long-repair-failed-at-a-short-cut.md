@@ -1,4 +1,4 @@
-# 0584 A long repair failed at a short cut
+# A long repair failed at a short cut
 
 **How it showed.** `long-repair-fails-at-a-short-cut`: a repair that had made steady progress for 70 minutes failed at a cut of 30 s.
 

@@ -1,4 +1,4 @@
-# 0585 A fast clock claimed writes that were still to come
+# A fast clock claimed writes that were still to come
 
 **How it showed.** Read in the code, and then shown in the simulator: with the movers' clocks 10 minutes ahead, "sites agree up to" and `replicatedUpTo` were later than a write that a cut had stranded.
 

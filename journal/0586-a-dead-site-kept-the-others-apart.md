@@ -1,4 +1,4 @@
-# 0586 A dead site kept the others apart
+# A dead site kept the others apart
 
 **How it showed.** `a-dead-site-stops-repair-between-the-others`: while a third site was dead, two healthy sites never got each other's writes of a short cut.
 

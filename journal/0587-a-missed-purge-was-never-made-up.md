@@ -1,4 +1,4 @@
-# 0587 A missed purge was never made up
+# A missed purge was never made up
 
 **How it showed.** `missed-purge-is-never-made-up`: a node that was down for longer than hints are kept held a purged copy for good.
 

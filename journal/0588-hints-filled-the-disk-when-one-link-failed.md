@@ -1,4 +1,4 @@
-# 0588 Hints filled the disk when one link failed
+# Hints filled the disk when one link failed
 
 **How it showed.** `cut-between-two-sites-fills-the-disks`: with only the link between two sites down, a node kept every write as a hint, until its disk was full and it ended.
 

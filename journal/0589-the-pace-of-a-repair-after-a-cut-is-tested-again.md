@@ -1,4 +1,4 @@
-# 0589 The pace of a repair after a cut is tested again
+# The pace of a repair after a cut is tested again
 
 **How it showed.** [Journal 0495](0495-the-last-check-again.md) judged the successor of `theRepairAfterACutBeginsWithNoBurst` weaker: it bounds the keys on offer, where the old test bounded a rate.
 

@@ -1,4 +1,4 @@
-# 0600 The builders take no tables
+# The builders take no tables
 
 **How it showed.** Case `plans-put-tables-on-builders`: `plan rebalance` and `plan drain` proposed the placement `builder`, the emptiest hot one, and `apply` took that.
 The tables then had one copy in a site, and lost acknowledged writes when a builder got a new disk during a cut.

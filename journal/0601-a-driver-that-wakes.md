@@ -1,4 +1,4 @@
-# 0601 A driver that wakes
+# A driver that wakes
 
 **How it showed.** Case `cancelled-batch-moves-tables`: a mover that was paused in mid-round woke after its batch had ended as cancelled, and moved 384 tables.
 Case `woken-mover-loses-track-of-batch`: it took a batch back, and never told the moves that another mover had ordered of a resume or a cancel.

@@ -1,4 +1,4 @@
-# 0602 A batch outlives its site
+# A batch outlives its site
 
 **How it showed.** Case `paused-batch-outlives-its-site`: a retired site's batch showed as cancelled, while its moves stayed paused for ever, or were promoted.
 Case `batch-lost-with-a-disk`: a site lost its catalog's disks, and its batch was `running` for ever.

@@ -1,4 +1,4 @@
-# 0603 Batches are settled after a cut
+# Batches are settled after a cut
 
 **How it showed.** Case `paused-batch-runs-on-in-other-sites`: a batch that was paused during a long cut stayed `running` in the other sites.
 

@@ -1,4 +1,4 @@
-# 0604 A batch is done when every site has promoted
+# A batch is done when every site has promoted
 
 **How it showed.** Case `batch-done-before-every-site`: `batch watch` exited 0 while a site that was cut off still used the old copy.
 

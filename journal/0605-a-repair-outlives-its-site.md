@@ -1,4 +1,4 @@
-# 0605 A requested repair outlives its site
+# A requested repair outlives its site
 
 **How it showed.** The second half of case `batch-lost-with-a-disk`: after a site had lost its catalog's disks, a repair that was requested there stayed `running` for ever. So did one of a retired site.
 

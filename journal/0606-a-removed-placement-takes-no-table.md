@@ -1,4 +1,4 @@
-# 0606 A removed placement takes no table
+# A removed placement takes no table
 
 **How it showed.** Case `removed-placement-takes-tables`: after `placement remove` had returned, another site's server created a table there, and took writes.
 

@@ -1,4 +1,4 @@
-# 0607 An ended hold stays ended
+# An ended hold stays ended
 
 **How it showed.** Case `ended-hold-returns-at-a-restart`: a hold was taken by a server whose clock was ahead. After it had ended, every mover that started took it up again in full.
 

@@ -1,4 +1,4 @@
-# 0608 Holds in the simulator, and tests of fairness
+# Holds in the simulator, and tests of fairness
 
 [0495](0495-the-last-check-again.md) found that no seed holds a site, and that four tests of fairness between tables had no successor.
 

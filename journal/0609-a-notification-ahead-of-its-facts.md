@@ -1,4 +1,4 @@
-# 0609 A notification ahead of its facts
+# A notification ahead of its facts
 
 **How it showed.** The story `a-held-move-loses-its-destination` failed with seed 2, once other changes had shifted its timing: a cancel took 18 s instead of 10, and clients failed meanwhile.
 

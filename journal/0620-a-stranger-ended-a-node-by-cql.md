@@ -1,4 +1,4 @@
-# 0620 A stranger ended a node by CQL
+# A stranger ended a node by CQL
 
 **How it showed.** `stranger-ends-node-by-cql`: without the password, a compressed message of 63 bytes that claims 2 GiB ended a storage node. So did OPTIONS whose
 answers were never read, and large messages that never end. By the code, bad handshakes on port 7000 each wrote a stack trace to the log, and 2,048 silent connections shut the bulk port.

@@ -1,4 +1,4 @@
-# 0621 Key updates ended a server
+# Key updates ended a server
 
 **How it showed.** `stranger-ends-server-by-key-updates`: one TLS connection without a token asked for key updates and never read. The server queued an answer to each, until its heap was full. Movers have the same listener.
 

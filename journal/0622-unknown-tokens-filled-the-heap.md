@@ -1,4 +1,4 @@
-# 0622 Unknown tokens filled the heap
+# Unknown tokens filled the heap
 
 **How it showed.** `stranger-ends-server-while-catalog-is-slow`: while the catalog paused for 3 s, requests with made-up tokens ended the server.
 

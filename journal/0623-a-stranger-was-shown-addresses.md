@@ -1,4 +1,4 @@
-# 0623 A stranger was shown addresses
+# A stranger was shown addresses
 
 **How it showed.** `stranger-is-shown-addresses`: with the catalog down, the 503 named a storage node's address, to a token with a prefix and to anybody who sent something shaped like a token.
 

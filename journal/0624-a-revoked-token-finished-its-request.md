@@ -1,4 +1,4 @@
-# 0624 A revoked token finished its request
+# A revoked token finished its request
 
 **How it showed.** `revoked-token-finishes-request`: a head was sent before the revocation and its body 45 s after, and the token issued itself a new one. A batch could likewise run on for two minutes.
 

@@ -1,4 +1,4 @@
-# 0625 A render revived the first token
+# A render revived the first token
 
 **How it showed.** `render-revives-first-token`: the first operator's token is revoked by taking it out of the configuration, and every `deploy render` or `rotate` put it back.
 

@@ -1,4 +1,4 @@
-# 0626 A put ignored what its headers asked
+# A put ignored what its headers asked
 
 **How it showed.** By hand, with no case: a PUT with `Content-Encoding`, a wrong `Content-Digest` or a merge-patch type was stored as a whole, plain document. With `Transfer-Encoding: gzip` its body ran as the next request.
 

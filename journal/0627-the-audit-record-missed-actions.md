@@ -1,4 +1,4 @@
-# 0627 The audit record missed actions
+# The audit record missed actions
 
 **How it showed.** `audit-misses-actions`, in four ways.
 

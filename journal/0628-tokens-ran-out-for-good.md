@@ -1,4 +1,4 @@
-# 0628 Tokens ran out for good
+# Tokens ran out for good
 
 **How it showed.** `tokens-run-out-for-good`: after 4,096 replacements no token could be issued, though none was valid.
 

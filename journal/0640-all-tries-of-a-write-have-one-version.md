@@ -1,4 +1,4 @@
-# 0640 All tries of a write have one version
+# All tries of a write have one version
 
 **How it showed.** `retried-put-undoes-later-put`: a server was paused with a put or delete in its socket. The client failed over, succeeded, and wrote
 the key again. The server woke and gave the first try a new version, which undid the later write. No call had failed.

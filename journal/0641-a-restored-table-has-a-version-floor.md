@@ -1,4 +1,4 @@
-# 0641 A restored table has a version floor
+# A restored table has a version floor
 
 **How it showed.** `restore-overwrites-live-write`: a backup was written through a clock that was ten minutes ahead. Puts and deletes during its restore
 were acknowledged with lower versions, and the backup's documents then replaced them.

@@ -1,4 +1,4 @@
-# 0642 Two texts with one version
+# Two texts with one version
 
 **How it showed.** `restore-same-version-other-text`: a restore op gave a key its present version with another text. It got 200 and was read, and a move then lost it.
 

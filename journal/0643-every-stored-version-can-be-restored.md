@@ -1,4 +1,4 @@
-# 0643 Every stored version can be restored
+# Every stored version can be restored
 
 **How it showed.** `greatest-version-spoils-backups`: a restore op gave the greatest version that was accepted, and a put went above it. Every later backup then failed in its restore, for all tables after that one.
 

@@ -1,4 +1,4 @@
-# 0644 A restore resumed in another site
+# A restore resumed in another site
 
 **How it showed.** `restore-resumed-in-another-site`: a restore's site was cut off and lost. Run again in another, it skipped the parts that only the lost site had, and exited 0.
 

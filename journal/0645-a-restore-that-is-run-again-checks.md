@@ -1,4 +1,4 @@
-# 0645 A restore that is run again checks
+# A restore that is run again checks
 
 **How it showed.** `restore-again-restores-nothing`: after a finished restore its table was emptied. The same command wrote nothing, said "Restored" and exited 0.
 

@@ -1,4 +1,4 @@
-# 0646 A restore notes a creation before it sends it
+# A restore notes a creation before it sends it
 
 **How it showed.** `restore-stopped-while-creating`: a restore that was killed between a table's creation and its note took that table for somebody else's, for good.
 

@@ -1,4 +1,4 @@
-# 0647 Refused only if nothing changed
+# Refused only if nothing changed
 
 **How it showed.** `restore-refused-after-changes`: a restore met a missing placement and exited 3, "nothing changed", after it had created other tables.
 

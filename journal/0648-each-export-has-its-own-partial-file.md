@@ -1,4 +1,4 @@
-# 0648 Each export has its own partial file
+# Each export has its own partial file
 
 **How it showed.** `two-exports-garble-the-file`: a second export to the same file cut the first one's short, which then exited 0 with documents missing.
 

@@ -1,4 +1,4 @@
-# 0649 A creation reports the shape that won
+# A creation reports the shape that won
 
 **How it showed.** `create-reports-wrong-shape`: two sites created one name with different shapes. Both commands exited 0, each naming its own.
 

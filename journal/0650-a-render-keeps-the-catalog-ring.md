@@ -1,4 +1,4 @@
-# 0650 A render keeps the catalog's ring
+# A render keeps the catalog's ring
 
 **How it showed.** `render-changes-the-catalog-ring`: `deploy render` took another `catalogRing`, and servers that were restarted on those files said that no table exists.
 

@@ -1,4 +1,4 @@
-# 0651 The command line expires an earlier move
+# The command line expires an earlier move
 
 **How it showed.** `cli-cannot-expire-earlier-move`: `move expire TABLE MOVE` refused a move that a later one had followed, so its old copy stayed on a full disk.
 

@@ -1,4 +1,4 @@
-# 0700 Attacking the carries
+# Attacking the carries
 
 A reviewer who wrote none of [0500](0500-a-move-promoted-an-emptied-copy.md) to [0505](0505-two-tests-of-stranded-writes.md) tried to break them.
 

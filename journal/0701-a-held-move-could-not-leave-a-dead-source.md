@@ -1,4 +1,4 @@
-# 0701 A held move could not leave a dead source
+# A held move could not leave a dead source
 
 **How it showed.** The source's ring died under a move that was held at `consistent`. Clients need both rings then, and on 555dafc a promotion freed them.
 Since [0500](0500-a-move-promoted-an-emptied-copy.md) it waited for the source without end, and every request to the table failed, though the target was whole.

@@ -1,4 +1,4 @@
-# 0702 A site mended its emptied mirror, and promoted without pushing it
+# A site mended its emptied mirror, and promoted without pushing it
 
 **How it showed.** The mirrors of two sites were emptied. One site mended its own and promoted, the other's servers switched, and acknowledged documents were 404 there until its own mover had carried.
 [0500](0500-a-move-promoted-an-emptied-copy.md) pushes for just that reason, but two other timings got past it.

@@ -1,4 +1,4 @@
-# 0703 A carry waited for the room that its own purge would make
+# A carry waited for the room that its own purge would make
 
 **How it showed.** A table was being resharded within a ring, and the ring ran out of room for moves. The move was cancelled, and rested at `dropped` for good with both copies on the disks. 555dafc purged the mirror.
 

@@ -1,4 +1,4 @@
-# 0704 The last carry ignored an operator's hold
+# The last carry ignored an operator's hold
 
 **How it showed.** A site that was held compared a whole table all the same, just before its purge.
 

@@ -1,4 +1,4 @@
-# 0705 An overtaken purge skipped its last carry
+# An overtaken purge skipped its last carry
 
 **How it showed.** By reading. The new primary loses its disks after every site has confirmed DROPPED, and an operator orders another move before the first site has carried once more. A hold keeps that window open.
 The later order then purged the old copy, the only whole one, without a look.

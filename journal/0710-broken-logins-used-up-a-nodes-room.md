@@ -1,4 +1,4 @@
-# 0710 Broken logins used up a node's room
+# Broken logins used up a node's room
 
 **How it showed.** A variant of `stranger-ends-node-by-cql`, after [0620](0620-a-stranger-ended-a-node-by-cql.md). Without the password, 1,200 connections sent a STARTUP of version 5 that named an unknown compression.
 A node of 384 MiB then counted 14 MiB of requests in flight, and never fewer. A PUT of 1 MiB got a 503, and so did the small one behind it, also 15 s after the flood. A STARTUP followed by a reset did the same, more slowly.

@@ -1,4 +1,4 @@
-# 0711 A burst of clients was turned away
+# A burst of clients was turned away
 
 **How it showed.** 1,000 clients with good tokens connected at once to a server with TLS, on a busy machine. Every one was reset. 555dafc served them all in 7 s, so the fix of [0621](0621-key-updates-ended-a-server.md) had brought this.
 

@@ -1,4 +1,4 @@
-# 0712 A replaced first token came back
+# A replaced first token came back
 
 **How it showed.** A variant of `render-revives-first-token`: `bootstrapTokenSha256` in the rendered files was set to null, or to the digest of another token. The next render put the old token back.
 

@@ -1,4 +1,4 @@
-# 0720 A retained table drops out of the directory
+# A retained table drops out of the directory
 
 **How it showed.** A variant of case `repair-skips-deleted-table`, in the simulator. A table was deleted with a long `retain`, and the next table of its name with none.
 A repair of all tables then said `done` and had not read the retained one, so a site that lacked its rows would have exported it empty. The repair of a gap goes by the same list.

@@ -1,4 +1,4 @@
-# 0721 A second order for one request
+# A second order for one request
 
 **How it showed.** In the simulator, as [0601](0601-a-driver-that-wakes.md) admitted. A batch's driver, with its clock ahead, was paused just before it wrote an order. Its successor moved the table.
 The late order outranked that move, and moved the table once more. A server that is paused while its client repeats a move's `Idempotency-Key` elsewhere writes the same kind of order.

@@ -1,4 +1,4 @@
-# 0722 A late pause under an expiry
+# A late pause under an expiry
 
 **How it showed.** In the simulator. A batch's pause landed on a move that the batch had let go of. The move stayed paused, and its old copy was never purged.
 

@@ -1,4 +1,4 @@
-# 0723 A retention that began anew with every move
+# A retention that began anew with every move
 
 **How it showed.** A variant of case `many-retained-moves-end-a-node`, in the simulator. One move of a chain was followed by the next before every site had confirmed its promotion.
 Its old copy stayed for as long as the chain went on, and no fact above it could be pruned.

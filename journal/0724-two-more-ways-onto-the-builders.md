@@ -1,4 +1,4 @@
-# 0724 Two more ways onto the builders
+# Two more ways onto the builders
 
 **How it showed.** Siblings of case `plans-put-tables-on-builders`. A rollback put a table back that had been drained off the builders, and a topology could keep the catalog there.
 

@@ -1,4 +1,4 @@
-# 0725 Keys that were taken and ignored
+# Keys that were taken and ignored
 
 **How it showed.** By reading, as siblings of case `delete-ignores-idempotency-key`. Pauses and resumes of moves and batches, holds, limits, and the adding and removing of placements took an `Idempotency-Key`.
 A late repeat of any of them undoes what an operator has asked for since.

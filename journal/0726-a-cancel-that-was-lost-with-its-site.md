@@ -1,4 +1,4 @@
-# 0726 A cancel that was lost with its site
+# A cancel that was lost with its site
 
 **How it showed.** A variant of case `paused-batch-outlives-its-site`, in the simulator. A batch's last report got out of its site, and the cancels of its moves did not.
 Once the site was retired the batch was `cancelled`, and its moves were still under way.

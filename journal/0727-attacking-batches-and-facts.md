@@ -1,4 +1,4 @@
-# 0727 Attacking batches and facts
+# Attacking batches and facts
 
 A reviewer who wrote none of it went through 0600 to 0609 and 0660 to 0667, and above all through the places where they meet.
 

@@ -1,4 +1,4 @@
-# 0730 Late answers passed for a quorum of another site
+# Late answers passed for a quorum of another site
 
 **How it showed.** By reading, as what [0541](0541-a-frozen-coordinator-counted-late-answers.md) left of X3. It has no case on real processes.
 

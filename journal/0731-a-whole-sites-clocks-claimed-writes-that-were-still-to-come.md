@@ -1,4 +1,4 @@
-# 0731 A whole site's clocks claimed writes that were still to come
+# A whole site's clocks claimed writes that were still to come
 
 **How it showed.** In the simulator, as what [0585](0585-a-fast-clock-claimed-writes-that-were-still-to-come.md) left of X12. With all of one site's servers and movers 10 minutes ahead,
 "sites agree up to" and that site's `replicatedUpTo` were later than a write that a cut had stranded. One wrong source of time does that to a site.

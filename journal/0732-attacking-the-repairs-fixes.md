@@ -1,4 +1,4 @@
-# 0732 Attacking the repair's fixes
+# Attacking the repair's fixes
 
 A reviewer who wrote none of it went through 0580 to 0589.
 

@@ -1,4 +1,4 @@
-# 0740 A batch wrote below its own get
+# A batch wrote below its own get
 
 **How it showed.** In a review of [0640](0640-all-tries-of-a-write-have-one-version.md). The Java client reserved all of a batch's writes before it sent any op. In a batch that gets a key
 and then puts it, the get could find a version that another client had written in between, and the put went below that. It was acknowledged and never read, although ops on one key apply in order.

@@ -1,4 +1,4 @@
-# 0741 A full batch no longer fitted
+# A full batch no longer fitted
 
 **How it showed.** In a review of [0640](0640-all-tries-of-a-write-have-one-version.md), which names it as a cost. A batch within 65,000 bytes of 16 MiB got `413` through the Java client, although the API takes it.
 

@@ -1,4 +1,4 @@
-# 0742 A repeated batch said that nothing changed
+# A repeated batch said that nothing changed
 
 **How it showed.** In a review of the client's retries. A batch's first try went unanswered, and in the second a write got a 4xx, such as `429` for an op that came too late.
 The client passed that on, which promises that nothing changed, although the first try may have stored the write. 555dafc did the same.

@@ -1,4 +1,4 @@
-# 0743 A lost race took the version floor
+# A lost race took the version floor
 
 **How it showed.** In a review of [0641](0641-a-restored-table-has-a-version-floor.md). Another site creates the same name with the same shape as a restore does, and its order ranks higher.
 The restore goes on, as the table is the same. Its own order is pruned as soon as its unused storage is purged, and the floor goes with it. The backup can then replace writes again.

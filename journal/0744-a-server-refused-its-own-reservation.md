@@ -1,4 +1,4 @@
-# 0744 A server refused its own reservation
+# A server refused its own reservation
 
 **How it showed.** In a review of [0640](0640-all-tries-of-a-write-have-one-version.md). After a site's catalog had lost its disks, a valid put through the Java client got `400 invalid-reservation`, however much later it came.
 

@@ -1,4 +1,4 @@
-# 0745 Attacking reservations, restores and the upgrade
+# Attacking reservations, restores and the upgrade
 
 By a reviewer who wrote none of [0640](0640-all-tries-of-a-write-have-one-version.md) to [0651](0651-the-command-line-expires-an-earlier-move.md).
 

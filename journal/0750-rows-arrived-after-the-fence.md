@@ -1,4 +1,4 @@
-# 0750 Rows arrived after the fence
+# Rows arrived after the fence
 
 **How it showed.** Case `pull-outlasts-a-retirement`. An emptied node was pulling from a site whose node paused in the middle of the stream. That site was retired, and the node woke.
 All the documents that were asked for, which only the retired site had, then arrived. Moves count on nothing arriving once every site has written FENCED.

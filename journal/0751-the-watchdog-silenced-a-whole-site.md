@@ -1,4 +1,4 @@
-# 0751 The watchdog silenced a whole site
+# The watchdog silenced a whole site
 
 **How it showed.** All three disks of a site's data ring were frozen at once, as on one storage array, with the catalog on other disks. Once [the watchdog](0544-a-stalled-disk-stalled-its-site.md) had noticed,
 20 of 20 reads were refused, though every node had the document at hand. By the code, so it was with two disks of three, and with a site's only node.

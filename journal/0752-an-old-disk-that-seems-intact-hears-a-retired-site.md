@@ -1,4 +1,4 @@
-# 0752 An old disk that seems intact hears a retired site
+# An old disk that seems intact hears a retired site
 
 **Open.**
 

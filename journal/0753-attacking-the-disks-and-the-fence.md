@@ -1,4 +1,4 @@
-# 0753 Attacking the disks and the fence
+# Attacking the disks and the fence
 
 A reviewer who wrote none of it went through 0540 to 0548 and 0560 to 0567.
 

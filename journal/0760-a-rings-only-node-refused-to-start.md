@@ -1,4 +1,4 @@
-# 0760 A ring's only node refused to start once a file was gone
+# A ring's only node refused to start once a file was gone
 
 **How it showed.** Cases `held-move-promotes-a-damaged-mirror` and `rollback-to-a-damaged-copy` never got to their point. Each deletes the SSTables of a ring's only node, and the node did not come back.
 All its other tables were down with it, and so was the move that would have filled the copy again.

@@ -1,4 +1,4 @@
-# 0761 Old volumes voted while no witness knew better
+# Old volumes voted while no witness knew better
 
 **How it showed.** A node's data and its `run.dir` are put back together with no reboot. The one neighbour that has seen the later disk is dead. The node waited a second (0528), voted beside a replica that had missed the same writes,
 and 200 acknowledged documents were 404. A rendered deployment keeps `run.dir` on a disk, so rolling back a file system is enough.

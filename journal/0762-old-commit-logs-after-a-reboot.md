@@ -1,4 +1,4 @@
-# 0762 Old commit logs passed for a loss of power
+# Old commit logs passed for a loss of power
 
 **How it showed.** Case `old-commit-logs-and-reboot`. Two replicas get older copies of their commit logs alone, and reboot. The same segments are there, so the inventory is content, and the disks' generations are current, so the witnesses are.
 The two caught up from their own site, and 200 acknowledged documents that the other site had were 404.

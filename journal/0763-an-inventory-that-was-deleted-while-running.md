@@ -1,4 +1,4 @@
-# 0763 An inventory that was deleted or put back under a running node passed for whole
+# An inventory that was deleted or put back under a running node passed for whole
 
 **How it showed.** By reading. The node's next change made a new file of one line, or added a line to the old copy. That line had a good checksum and the latest number, so the list counted as current.
 The files that it had forgotten could then go unnoticed, as before 0521.

@@ -1,4 +1,4 @@
-# 0764 Attacking the proof of a node's disk
+# Attacking the proof of a node's disk
 
 A reviewer who wrote none of 0520 to 0530 read them and their code, and tried variants of their cases.
 

@@ -169,3 +169,160 @@ A file is not rewritten when the code changes. So those before 0305 mostly **use
 - [0301](0301-back-doors-in-one-package.md) The back doors into Cassandra are in one package, and the rest is listed.
 - [0305](0305-layout-and-names.md) The protocol is a module of its own, and classes have plain names. It has the old and new names.
 - [0306](0306-a-command-that-starts-sooner.md) A command builds only its own verbs. It starts in half the time, which misses the aim.
+
+## The review of 555dafc
+
+A review found 81 failing cases. Each bug has a file: how it showed, its cause, its fix, its test and its cost.
+
+### Moves and purges
+
+- [0500](0500-a-move-promoted-an-emptied-copy.md) A move promoted a copy that had lost its rows, and purged the whole one.
+- [0501](0501-a-cancel-purged-a-forgotten-promotion.md) A cancel purged the writes of a promotion that was forgotten.
+- [0502](0502-nobody-did-a-retired-sites-part.md) Nobody did a retired site's part of a move.
+- [0503](0503-a-move-overtook-a-repair.md) A move overtook a repair, which then said "done".
+- [0504](0504-a-lost-registry-hid-a-server.md) A lost registry hid a paused server from a move.
+- [0505](0505-two-tests-of-stranded-writes.md) Two tests of stranded writes are strict again.
+
+### A node that returns
+
+- [0520](0520-a-node-started-twice.md) A node that was started twice.
+- [0521](0521-a-disk-that-lacks-files.md) A disk that lacked files counted as intact.
+- [0522](0522-an-sstable-that-was-not-opened.md) An SSTable that Cassandra failed to open was left out.
+- [0523](0523-founding-twice.md) An emptied node believed `--founding`.
+- [0524](0524-old-disks-and-silent-witnesses.md) A site on old disks answered while the others were silent.
+- [0525](0525-an-emptied-node-with-a-slow-clock.md) An emptied node with a slow clock stayed down to its peers.
+- [0526](0526-a-catch-up-that-needed-a-second-disk.md) A catch-up needed as much room again as the node held.
+- [0527](0527-a-catch-up-spent-in-repair-history.md) A catch-up spent minutes writing Cassandra's repair history.
+- [0528](0528-an-old-disk-with-its-old-marker.md) An old disk that came back with its old marker.
+- [0529](0529-an-index-without-its-checksums.md) A filter or index whose checksums were lost was believed.
+- [0530](0530-a-kill-after-the-clock-was-set-back.md) A kill after the clock was set back counted as damage.
+
+### Durability and disks
+
+- [0540](0540-a-loss-of-power-undid-a-compaction.md) A loss of power undid a compaction.
+- [0541](0541-a-frozen-coordinator-counted-late-answers.md) A frozen coordinator counted late answers.
+- [0542](0542-a-late-answer-could-match-a-new-request.md) A late answer could match a new request.
+- [0543](0543-a-paused-node-blocked-a-load.md) A paused node blocked a load.
+- [0544](0544-a-stalled-disk-stalled-its-site.md) A stalled disk stalled its site.
+- [0545](0545-a-stalled-disk-filled-the-heap.md) A stalled disk filled the heap.
+- [0546](0546-overwrites-filled-a-disk.md) Overwrites filled a disk.
+- [0547](0547-moves-to-many-shards-ended-nodes.md) Moves to many shards ended nodes.
+- [0548](0548-a-short-write-was-taken-for-a-whole-one.md) A short write was taken for a whole one.
+
+### Retiring a site
+
+- [0560](0560-a-fence-that-was-half-made-or-late.md) A fence that was half made, or made late.
+- [0561](0561-a-catch-up-and-a-retirement-waited-for-each-other.md) A catch-up and a retirement waited for each other.
+- [0562](0562-a-stock-ring-has-no-fence.md) A stock ring has no fence.
+- [0563](0563-an-emptied-node-was-open-to-a-retired-site.md) An emptied node was open to a retired site.
+- [0564](0564-no-more-storage-after-a-retirement.md) No more storage after a retirement.
+- [0565](0565-a-wait-that-counted-a-retired-site.md) A wait that counted a retired site.
+- [0566](0566-a-settling-that-was-believed-too-late.md) A settling that was believed too late.
+- [0567](0567-a-clock-that-refused-a-retirement.md) A clock that refused a retirement.
+
+### Repair and hints
+
+- [0580](0580-a-simulated-read-outlived-a-replaced-node.md) A simulated read outlived a replaced node.
+- [0581](0581-a-kill-after-a-flush-hid-writes-from-the-repair.md) A kill after a flush hid writes from the repair.
+- [0582](0582-a-repair-skipped-deleted-tables.md) A repair skipped deleted tables.
+- [0583](0583-requested-repairs-share-their-reading.md) Requested repairs share their reading.
+- [0584](0584-a-long-repair-failed-at-a-short-cut.md) A long repair failed at a short cut.
+- [0585](0585-a-fast-clock-claimed-writes-that-were-still-to-come.md) A fast clock claimed writes that were still to come.
+- [0586](0586-a-dead-site-kept-the-others-apart.md) A dead site kept the others apart.
+- [0587](0587-a-missed-purge-was-never-made-up.md) A missed purge was never made up.
+- [0588](0588-hints-filled-the-disk-when-one-link-failed.md) Hints filled the disk when one link failed.
+- [0589](0589-the-pace-of-a-repair-after-a-cut-is-tested-again.md) The pace of a repair after a cut is tested again.
+
+### Batches and placements
+
+- [0600](0600-the-builders-take-no-tables.md) The builders take no tables.
+- [0601](0601-a-driver-that-wakes.md) A driver that wakes.
+- [0602](0602-a-batch-outlives-its-site.md) A batch outlives its site.
+- [0603](0603-batches-are-settled-after-a-cut.md) Batches are settled after a cut.
+- [0604](0604-a-batch-is-done-in-every-site.md) A batch is done when every site has promoted.
+- [0605](0605-a-repair-outlives-its-site.md) A requested repair outlives its site.
+- [0606](0606-a-removed-placement-takes-no-table.md) A removed placement takes no table.
+- [0607](0607-an-ended-hold-stays-ended.md) An ended hold stays ended.
+- [0608](0608-holds-in-the-simulator-and-tests-of-fairness.md) Holds in the simulator, and tests of fairness.
+- [0609](0609-a-notification-ahead-of-its-facts.md) A notification ahead of its facts.
+
+### The server and its strangers
+
+- [0620](0620-a-stranger-ended-a-node-by-cql.md) A stranger ended a node by CQL.
+- [0621](0621-key-updates-ended-a-server.md) Key updates ended a server.
+- [0622](0622-unknown-tokens-filled-the-heap.md) Unknown tokens filled the heap.
+- [0623](0623-a-stranger-was-shown-addresses.md) A stranger was shown addresses.
+- [0624](0624-a-revoked-token-finished-its-request.md) A revoked token finished its request.
+- [0625](0625-a-render-revived-the-first-token.md) A render revived the first token.
+- [0626](0626-a-put-ignored-what-its-headers-asked.md) A put ignored what its headers asked.
+- [0627](0627-the-audit-record-missed-actions.md) The audit record missed actions.
+- [0628](0628-tokens-ran-out-for-good.md) Tokens ran out for good.
+
+### Retries, backups and commands
+
+- [0640](0640-all-tries-of-a-write-have-one-version.md) All tries of a write have one version.
+- [0641](0641-a-restored-table-has-a-version-floor.md) A restored table has a version floor.
+- [0642](0642-two-texts-with-one-version.md) Two texts with one version.
+- [0643](0643-every-stored-version-can-be-restored.md) Every stored version can be restored.
+- [0644](0644-a-restore-resumed-in-another-site.md) A restore resumed in another site.
+- [0645](0645-a-restore-that-is-run-again-checks.md) A restore that is run again checks.
+- [0646](0646-a-restore-notes-a-creation-before-it-sends-it.md) A restore notes a creation before it sends it.
+- [0647](0647-refused-only-if-nothing-changed.md) Refused only if nothing changed.
+- [0648](0648-each-export-has-its-own-partial-file.md) Each export has its own partial file.
+- [0649](0649-a-creation-reports-the-shape-that-won.md) A creation reports the shape that won.
+- [0650](0650-a-render-keeps-the-catalog-ring.md) A render keeps the catalog's ring.
+- [0651](0651-the-command-line-expires-an-earlier-move.md) The command line expires an earlier move.
+
+### Deleted tables and old copies
+
+- [0660](0660-a-repeated-deletion.md) A repeated deletion.
+- [0661](0661-a-creation-without-the-deletion-before-it.md) A creation without the deletion before it.
+- [0662](0662-a-purged-table-comes-back.md) A purged table comes back.
+- [0663](0663-a-late-cancel-of-a-cancel.md) A late cancel of a cancel.
+- [0664](0664-a-retention-that-was-cut-short.md) A retention that was cut short.
+- [0665](0665-chained-moves.md) Chained moves freed no copy.
+- [0666](0666-a-purge-that-waits.md) A purge that waits.
+- [0667](0667-a-replacement-that-surfaces-late.md) A replacement that surfaces late.
+
+### Attacks on the fixes, and what they found
+
+- [0700](0700-attacking-the-carries.md) Attacking the carries.
+- [0701](0701-a-held-move-could-not-leave-a-dead-source.md) A held move could not leave a dead source.
+- [0702](0702-a-mended-mirror-was-not-pushed.md) A site mended its emptied mirror, and promoted without pushing it.
+- [0703](0703-a-carry-waited-for-the-room-of-its-own-purge.md) A carry waited for the room that its own purge would make.
+- [0704](0704-the-last-carry-ignored-a-hold.md) The last carry ignored an operator's hold.
+- [0705](0705-an-overtaken-purge-skipped-its-last-carry.md) An overtaken purge skipped its last carry.
+- [0710](0710-broken-logins-used-up-a-nodes-room.md) Broken logins used up a node's room.
+- [0711](0711-a-burst-of-clients-was-turned-away.md) A burst of clients was turned away.
+- [0712](0712-a-replaced-first-token-came-back.md) A replaced first token came back.
+- [0713](0713-attacking-the-ports-and-tokens.md) Attacking the ports and tokens.
+- [0720](0720-a-retained-table-drops-out-of-the-directory.md) A retained table drops out of the directory.
+- [0721](0721-a-second-order-for-one-request.md) A second order for one request.
+- [0722](0722-a-late-pause-under-an-expiry.md) A late pause under an expiry.
+- [0723](0723-a-retention-that-began-anew-with-every-move.md) A retention that began anew with every move.
+- [0724](0724-two-more-ways-onto-the-builders.md) Two more ways onto the builders.
+- [0725](0725-keys-that-were-taken-and-ignored.md) Keys that were taken and ignored.
+- [0726](0726-a-cancel-that-was-lost-with-its-site.md) A cancel that was lost with its site.
+- [0727](0727-attacking-batches-and-facts.md) Attacking batches and facts.
+- [0730](0730-late-answers-passed-for-a-quorum-of-another-site.md) Late answers passed for a quorum of another site.
+- [0731](0731-a-whole-sites-clocks-claimed-writes-that-were-still-to-come.md) A whole site's clocks claimed writes that were still to come.
+- [0732](0732-attacking-the-repairs-fixes.md) Attacking the repair's fixes.
+- [0740](0740-a-batch-wrote-below-its-own-get.md) A batch wrote below its own get.
+- [0741](0741-a-full-batch-no-longer-fitted.md) A full batch no longer fitted.
+- [0742](0742-a-repeated-batch-said-that-nothing-changed.md) A repeated batch said that nothing changed.
+- [0743](0743-a-lost-race-took-the-version-floor.md) A lost race took the version floor.
+- [0744](0744-a-server-refused-its-own-reservation.md) A server refused its own reservation.
+- [0745](0745-attacking-reservations-restores-and-the-upgrade.md) Attacking reservations, restores and the upgrade.
+- [0750](0750-rows-arrived-after-the-fence.md) Rows arrived after the fence.
+- [0751](0751-the-watchdog-silenced-a-whole-site.md) The watchdog silenced a whole site.
+- [0752](0752-an-old-disk-that-seems-intact-hears-a-retired-site.md) An old disk that seems intact hears a retired site.
+- [0753](0753-attacking-the-disks-and-the-fence.md) Attacking the disks and the fence.
+- [0760](0760-a-rings-only-node-refused-to-start.md) A ring's only node refused to start once a file was gone.
+- [0761](0761-old-volumes-that-no-witness-knows.md) Old volumes voted while no witness knew better.
+- [0762](0762-old-commit-logs-after-a-reboot.md) Old commit logs passed for a loss of power.
+- [0763](0763-an-inventory-that-was-deleted-while-running.md) An inventory that was deleted or put back under a running node passed for whole.
+- [0764](0764-attacking-the-proof-of-a-disk.md) Attacking the proof of a node's disk.
+
+### Costs and checks
+
+- [0680](0680-what-the-fixes-cost.md) What the fixes cost.
