@@ -38,4 +38,5 @@ These are left. None has a test.
 - **0750 does not wait for the end of the streams that it aborts.** One that has all its files already may add them just after the fence is confirmed. That rests on how Cassandra aborts a stream, whose source was not read for this.
 - **0703 says too little.** A carry's writes go to every replica, also to one that has lost nothing and is full. After two replicas are emptied, a carry within one ring can take room there that it has not asked for.
 - **0751 counts any two sound neighbours as stand-ins.** In a site of more than three nodes they need not hold the stalled node's shards, whose reads are then refused as before.
-- **`docs/promises.md`** calls X8 closed, though 0752 is open. And M9 has no exception for the promotion that every disk has lost, which the check now excuses.
+
+`docs/promises.md` called X8 closed though 0752 is open, and M9 did not say what its check now excuses. Both have been mended since.
