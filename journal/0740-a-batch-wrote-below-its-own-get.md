@@ -11,5 +11,6 @@ For the same reason the client threw an exception for a batch that restores a ke
 If a later stage fails, the call ends as unanswered, as something may have been stored.
 
 **Tests.** `DecantClientTest.aWriteIsReservedOnlyAfterTheGets…` and `aBatchIsNotRefusedOnceAPartOfItIsStored`.
+At first a client that makes only one attempt skipped the stages, though it too reserves beside a retried op. [0770](0770-a-review-of-the-changed-tests.md) found that, and `aWriteBesideARetriedOp…` shows it.
 
 **Cost.** Two more requests for each time that one key goes from a get to a write. Other batches are sent as before.

@@ -322,6 +322,7 @@ A review found 81 failing cases. Each bug has a file: how it showed, its cause, 
 - [0762](0762-old-commit-logs-after-a-reboot.md) Old commit logs passed for a loss of power.
 - [0763](0763-an-inventory-that-was-deleted-while-running.md) An inventory that was deleted or put back under a running node passed for whole.
 - [0764](0764-attacking-the-proof-of-a-disk.md) Attacking the proof of a node's disk.
+- [0770](0770-a-review-of-the-changed-tests.md) A review of the changed tests.
 
 ### Costs and checks
 

@@ -49,7 +49,7 @@ record Writes(Transport transport) {
 
     Call<List<Op.Result>> batch(List<Op> ops) {
         List<List<Integer>> stages = stagesOf(ops);
-        if (stages.size() < 2 || !transport.retries()) {
+        if (stages.size() < 2 || !(transport.retries() || isRetry(ops))) {
             return together(ops);
         }
         return () -> {
@@ -107,8 +107,12 @@ record Writes(Transport transport) {
         Call<List<Op.Result>> reserved = transport
                 .call(request(reserves, Effect.NONE), Reservations.class)
                 .flatMap(it -> sendReserved(ops, it.results().iterator()));
-        boolean isRetry = ops.stream().anyMatch(op -> op.reservation() != null);
-        return isRetry ? reserved : orElseOnce(reserved, send(ops, Effect.UNREPEATABLE));
+        return isRetry(ops) ? reserved : orElseOnce(reserved, send(ops, Effect.UNREPEATABLE));
+    }
+
+    /** Beside a write that has a reservation, every other needs one. */
+    private static boolean isRetry(List<Op> ops) {
+        return ops.stream().anyMatch(op -> op.reservation() != null);
     }
 
     /** What a server says that is of a release without reservations. */

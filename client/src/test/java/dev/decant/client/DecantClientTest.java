@@ -173,6 +173,23 @@ class DecantClientTest {
     }
 
     @Test
+    void aWriteBesideARetriedOpFollowsTheGetOfItsKeyThoughTheClientMakesOneAttempt() {
+        other.answers(200, results(found("1"), found("2"))).answers(200, results(found("3")));
+        List<Op> ops = List.of(Op.delete("t", "j").reserved("earlier"), Op.get("t", "k"), Op.put("t", "k", "{}"));
+
+        to(other.url())
+                .attempts(1)
+                .build()
+                .batch(ops)
+                .async()
+                .exceptionally(failure -> List.of())
+                .join();
+
+        assertThat(other.heard.get(0).body()).contains("earlier").doesNotContain("\"reserve\"", "put");
+        assertThat(other.heard.get(1).body()).contains("put");
+    }
+
+    @Test
     void aBatchIsNotRefusedOnceAPartOfItIsStored() {
         server.answers(200, results(found("1"), found("2"))).answers(401, problem("invalid-token"));
         List<Op> ops = List.of(Op.delete("t", "j"), Op.get("t", "k"), Op.delete("t", "k"));
