@@ -12,4 +12,4 @@ To have it inquire for as long as it takes would close the hole. But then any re
 
 **What helps.** A node takes nothing from a site that its configuration no longer lists, which is step 5 of [a lost site](../docs/runbook.md#a-lost-site).
 
-**Test.** The case, which is expected to fail.
+**Test.** The case, which is expected to fail. The third marker of 0761 catches this on one machine, and the case then said ok. So it now deletes that marker, as a new container would.

@@ -327,3 +327,5 @@ A review found 81 failing cases. Each bug has a file: how it showed, its cause, 
 ### Costs and checks
 
 - [0680](0680-what-the-fixes-cost.md) What the fixes cost.
+- [0690](0690-the-promises-checked-again.md) The promises, checked again.
+- [0691](0691-the-runs-after-the-last-fix.md) The runs after the last fix.

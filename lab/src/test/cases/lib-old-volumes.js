@@ -43,4 +43,4 @@ async function mountOldVolumes({witnessed, newContainer}) {
   await until(300, 'the node did not come back', () => listens(first));
   promise(await missing(path, keys, 90) === 0, 'documents are missing');
 }
-module.exports = {mountOldVolumes};
+module.exports = {memoryOf, mountOldVolumes};

@@ -1,11 +1,11 @@
 // cluster: --sites 3 --nodes 1 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 // The promise: nothing that a retired site holds reaches the others.
-// A node's data and its run.dir are put back to before the retirement (links stand in for older volumes), so it seems intact, and has no marker.
+// A node's data and its run.dir are put back to before the retirement, in a new container (links stand in for older volumes), so it seems intact, and has no marker.
 // The retired site is reachable again, and serves on. The only witness that has seen a later disk is paused, and an intact node waits for nobody.
 // expected to fail
 'use strict';
 const {fs, execFileSync, dir, cluster, of, east, west, sleep, decant, must, range, call, until, table, kill, start, listens, promise, probe} = require('./lib');
-const {log, signal} = require('./lib-returning-node');
+const {log, signal} = require('./lib-returning-node'), {memoryOf} = require('./lib-old-volumes');
 
 probe('old-disk-hears-a-retired-site', async () => {
   const lost = cluster().sites[2], [far] = of('server', lost), [node] = of('storage'), folders = [node.dataDir, `${dir}/run/${node.name}`];
@@ -30,6 +30,7 @@ probe('old-disk-hears-a-retired-site', async () => {
     fs.rmSync(folder, {recursive: true});
     fs.symlinkSync(`${folder}.old`, folder);
   }
+  fs.rmSync(memoryOf(node));
   await sleep(20); // Until the link has dropped the notices that it held.
   const [witness] = of('storage', west.site), skip = log(node).length;
   signal(witness, 'SIGSTOP');
