@@ -26,12 +26,14 @@ final class CqlMetadataStore implements MetadataStore {
             KeyspaceClient keyspace,
             WriteCoalescer writes,
             MetadataReadCoalescer here,
+            MetadataReadCoalescer most,
             MetadataReadCoalescer everywhere) {
         Table(KeyspaceClient keyspace, ProtocolLoop loop) {
             this(
                     keyspace,
                     new WriteCoalescer(keyspace, loop),
                     new MetadataReadCoalescer(keyspace, loop, ConsistencyLevel.LOCAL_QUORUM),
+                    new MetadataReadCoalescer(keyspace, loop, ConsistencyLevel.QUORUM),
                     new MetadataReadCoalescer(keyspace, loop, ConsistencyLevel.EACH_QUORUM));
         }
     }
@@ -88,6 +90,11 @@ final class CqlMetadataStore implements MetadataStore {
     @Override
     public CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit) {
         return tableOf(partition).everywhere().read(partition, from, limit);
+    }
+
+    @Override
+    public CompletableFuture<List<MetadataRow>> settleAmongMost(MetadataPartition partition, String from, int limit) {
+        return tableOf(partition).most().read(partition, from, limit);
     }
 
     private Table tableOf(MetadataPartition partition) {

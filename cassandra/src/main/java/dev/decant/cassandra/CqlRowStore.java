@@ -116,6 +116,11 @@ final class CqlRowStore implements RowStore {
     }
 
     @Override
+    public CompletableFuture<RowPage> settleAmongMost(Storage storage, HashRange range, int limit) {
+        return in(storage, table -> table.scans().page(storage, range, limit, ConsistencyLevel.QUORUM));
+    }
+
+    @Override
     public CompletableFuture<List<Row>> lookUp(ShardId shard, List<Long> hashes) {
         return lookUp(shard, hashes, ConsistencyLevel.LOCAL_QUORUM, loop.nanos())
                 .thenApply(CqlRowStore::rowsOf);

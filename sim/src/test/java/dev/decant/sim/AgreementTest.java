@@ -119,11 +119,10 @@ class AgreementTest {
 
         world.runFor(Duration.ofMinutes(5));
 
-        boolean hasCrossed = isIn(WEST, "key");
+        assertThat(isIn(WEST, "key")).isTrue();
         world.store().heal();
         world.runFor(Duration.ofMinutes(2));
         assertThat(List.of(WEST, SOUTH)).allMatch(site -> isIn(site, "key"));
-        assumeTrue(hasCrossed, "expected to fail: the full repair after a gap needs every site");
     }
 
     @ParameterizedTest(name = "dead servers: {0}")

@@ -51,6 +51,11 @@ public final class BatchingMetadataStore implements MetadataStore {
         return send(() -> metadata.settle(partition, from, limit));
     }
 
+    @Override
+    public CompletableFuture<List<MetadataRow>> settleAmongMost(MetadataPartition partition, String from, int limit) {
+        return send(() -> metadata.settleAmongMost(partition, from, limit));
+    }
+
     private <T> CompletableFuture<T> send(Supplier<CompletableFuture<T>> call) {
         if (nextBatch.isDone()) {
             Duration gather = batchingDelay.gather();

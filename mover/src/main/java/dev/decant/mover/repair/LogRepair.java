@@ -1,19 +1,15 @@
 package dev.decant.mover.repair;
 
-import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.changes.RepairCursors;
-import dev.decant.protocol.changes.RepairCursors.Gap;
 import dev.decant.protocol.changes.RepairCursors.Progress;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,9 +18,6 @@ import java.util.concurrent.CompletableFuture;
  * this site wrote to every other, and only then stores the cursors. It costs what was written.
  */
 final class LogRepair implements RepairScheduler.Task {
-    /** Nodes that lose their logs together come back one by one. They share a full repair, which starts over for each. */
-    private static final Duration SHARE_FULL_REPAIR = Duration.ofMinutes(10);
-
     /** A repair that has not caught up for so long has imports slowed. */
     private static final Duration BACKLOG_AFTER = Duration.ofSeconds(45);
 
@@ -37,9 +30,9 @@ final class LogRepair implements RepairScheduler.Task {
 
     private final FullRepair full;
     private final PeriodicTask rounds;
-    private final Set<String> fullRepairs = new HashSet<>();
 
     private LogFollower follower;
+    private GapRepair gaps;
     private long beganAt;
     private long caughtUpAt;
     private long workedAt;
@@ -52,8 +45,9 @@ final class LogRepair implements RepairScheduler.Task {
         this.placement = placement;
         this.nodes = nodes;
         this.cursors = new RepairCursors(ports, context.limits());
-        this.siteBySite = new SiteBySiteRepair(context, placement);
+        this.siteBySite = new SiteBySiteRepair(context, placement, full);
         this.follower = new LogFollower(context, placement, Optional.empty(), Map.of());
+        this.gaps = new GapRepair(context, placement, follower.logs(), full);
         this.caughtUpAt = ports.loop().nanos();
         this.workedAt = caughtUpAt;
         this.full = full;
@@ -76,7 +70,7 @@ final class LogRepair implements RepairScheduler.Task {
         return (follower.logs().isEmpty() ? resume() : Async.done())
                 .thenCompose(resumed -> follower.isDueToRead() ? readLogs() : Async.done())
                 .thenCompose(read -> {
-                    follower.logs().forEach(log -> log.gap().map(Gap::id).ifPresent(this::repairGap));
+                    gaps.start(rounds::isStarted, rounds::hurry);
                     return follower.push(rounds::isStarted);
                 })
                 .thenCompose(pushed -> serveSitesApartIfStuck())
@@ -89,12 +83,12 @@ final class LogRepair implements RepairScheduler.Task {
 
     /** Within the round, so that the two never push at once when a cut heals. */
     private CompletableFuture<?> serveSitesApartIfStuck() {
-        if (follower.failure().isEmpty()) {
+        boolean isGapHeldUp = gaps.isOpen() && context.absence().isSiteAway();
+        if (follower.failure().isEmpty() && !isGapHeldUp) {
             workedAt = ports.loop().nanos();
             siteBySite.forget();
         }
-        return ports.loop().nanos() - workedAt
-                        > 2 * context.limits().repairRound().toNanos()
+        return isGapHeldUp || context.absence().isLongAgo(workedAt)
                 ? siteBySite.round(follower.progress(Optional.empty()), rounds::isStarted)
                 : Async.done();
     }
@@ -122,51 +116,16 @@ final class LogRepair implements RepairScheduler.Task {
             Map<String, Progress> from = new TreeMap<>();
             nodes.forEach(node -> from.put(node, stored.getOrDefault(node, Progress.NONE)));
             follower = new LogFollower(context, placement, Optional.empty(), from);
+            gaps = new GapRepair(context, placement, follower.logs(), full);
         });
     }
 
     private CompletableFuture<Void> readLogs() {
         beganAt = ports.loop().nanos();
-        return follower.read(this::openGap);
-    }
-
-    private void openGap(NodeLogCursor broken) {
-        ports.events().record(Event.LOG_GAP_FOUND, "", placement + " on " + broken.node());
-        String id = OrderRank.newId(ports.loop());
-        long now = ports.loop().wallMicros();
-        for (NodeLogCursor log : follower.logs()) {
-            log.gap()
-                    .filter(gap -> Math.abs(now - gap.foundMicros()) < SHARE_FULL_REPAIR.toNanos() / 1000)
-                    .ifPresent(gap -> log.awaitFullRepair(id, gap.foundMicros()));
-        }
-        broken.awaitFullRepair(id, now);
-    }
-
-    /** Beside the rounds, so that new writes do not wait for it, and the log does not overflow meanwhile. */
-    private void repairGap(String id) {
-        if (!fullRepairs.add(id)) {
-            return;
-        }
-        context.counts().gapRepairs++;
-        List<String> broken = awaiting(id).stream().map(NodeLogCursor::node).toList();
-        full.ofNodes(
-                        id,
-                        placement,
-                        Optional.of(broken),
-                        () -> rounds.isStarted() && !awaiting(id).isEmpty())
-                .thenAccept(done -> {
-                    fullRepairs.remove(id);
-                    if (done) {
-                        awaiting(id).forEach(NodeLogCursor::closeGap);
-                        rounds.hurry();
-                    }
-                });
-    }
-
-    private List<NodeLogCursor> awaiting(String id) {
-        return follower.logs().stream()
-                .filter(log -> log.gap().filter(gap -> gap.id().equals(id)).isPresent())
-                .toList();
+        return follower.read(broken -> {
+            ports.events().record(Event.LOG_GAP_FOUND, "", placement + " on " + broken.node());
+            gaps.open(broken);
+        });
     }
 
     /** The site's agreement rests on all its nodes, also on those that other movers follow. */

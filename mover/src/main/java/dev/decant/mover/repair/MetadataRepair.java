@@ -1,9 +1,7 @@
 package dev.decant.mover.repair;
 
 import dev.decant.mover.catalog.CatalogIndexes;
-import dev.decant.mover.config.Limits;
 import dev.decant.protocol.port.MetadataPartition;
-import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
@@ -21,21 +19,21 @@ final class MetadataRepair implements RepairScheduler.Task {
     private static final Duration EVERY = Duration.ofMinutes(10);
     private static final int LINES_PER_PAGE = 256;
 
-    private final Ports ports;
+    private final Reach reach;
     private final Supplier<List<MetadataPartition>> further;
     private final Supplier<CompletableFuture<Void>> lastStep;
     private final PeriodicTask rounds;
     private boolean isSettled;
 
     MetadataRepair(
-            Ports ports,
-            Limits limits,
+            RepairContext context,
             Supplier<List<MetadataPartition>> further,
             Supplier<CompletableFuture<Void>> lastStep) {
-        this.ports = ports;
+        this.reach = context.reach();
         this.further = further;
         this.lastStep = lastStep;
-        this.rounds = new PeriodicTask(ports, () -> isSettled ? EVERY : limits.lately(), this::round);
+        this.rounds = new PeriodicTask(
+                context.ports(), () -> isSettled ? EVERY : context.limits().lately(), this::round);
     }
 
     @Override
@@ -63,7 +61,7 @@ final class MetadataRepair implements RepairScheduler.Task {
     }
 
     private CompletableFuture<Void> settle(MetadataPartition partition) {
-        MetadataReads.Pages pages = (from, limit) -> ports.metadata().settle(partition, from, limit);
-        return MetadataReads.walk(pages, "", LINES_PER_PAGE, page -> CompletableFuture.completedFuture(true));
+        return MetadataReads.walk(
+                reach.lines(partition), "", LINES_PER_PAGE, page -> CompletableFuture.completedFuture(true));
     }
 }

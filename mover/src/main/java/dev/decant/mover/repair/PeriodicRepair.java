@@ -27,9 +27,9 @@ final class PeriodicRepair implements RepairScheduler.Task {
                     row.value(), in -> new Run(row.stamp(), in.text(), in.flag(), in.number(), in.number()));
         }
 
-        MetadataRow toRow(String placement) {
+        MetadataRow toRow(String key) {
             return new MetadataRow(
-                    placement,
+                    key,
                     stamp,
                     RecordCodec.out()
                             .text(id)
@@ -43,6 +43,7 @@ final class PeriodicRepair implements RepairScheduler.Task {
     private final RepairContext context;
     private final Ports ports;
     private final String placement;
+    private final String key;
     private final boolean hasLogs;
     private final FullRepair slow;
     private final FullRepair urgent;
@@ -54,8 +55,9 @@ final class PeriodicRepair implements RepairScheduler.Task {
         this.ports = context.ports();
         this.placement = placement;
         this.hasLogs = hasLogs;
-        this.slow = slow;
-        this.urgent = urgent;
+        this.slow = slow.in(context);
+        this.urgent = urgent.in(context);
+        this.key = placement + context.reach().suffix();
         this.polls = new PeriodicTask(ports, context.limits()::openOrdersPoll, this::poll);
     }
 
@@ -71,7 +73,7 @@ final class PeriodicRepair implements RepairScheduler.Task {
     }
 
     private CompletableFuture<Void> poll() {
-        return MetadataReads.line(ports, PARTITION, placement).thenCompose(row -> {
+        return MetadataReads.line(ports, PARTITION, key).thenCompose(row -> {
             Run last = row.map(Run::of).orElse(new Run(0, "", false, 0, 1));
             if (last.endedMicros() == 0 && !yields(last)) {
                 return repair(last);
@@ -115,11 +117,13 @@ final class PeriodicRepair implements RepairScheduler.Task {
                 false,
                 run.beganMicros(),
                 ports.loop().wallMicros());
-        return (hasLogs ? Async.done() : agreement.publish(ports, context.settings(), placement))
+        return (hasLogs || context.reach().isStandIn()
+                        ? Async.done()
+                        : agreement.publish(ports, context.settings(), placement))
                 .thenCompose(published -> store(ended));
     }
 
     private CompletableFuture<Void> store(Run run) {
-        return ports.metadata().write(PARTITION, List.of(run.toRow(placement)));
+        return ports.metadata().write(PARTITION, List.of(run.toRow(key)));
     }
 }

@@ -11,6 +11,7 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,13 +41,20 @@ public final class RepairScheduler {
 
     private Supplier<List<MetadataPartition>> furtherPartitions = List::of;
     private Supplier<CompletableFuture<Void>> furtherWork = Async::done;
-    private boolean isCut;
+    private boolean isCutFromMost;
 
     public RepairScheduler(
             Ports ports, Settings settings, Catalog catalog, MoverMembership membership, BackgroundControl background) {
         Limits limits = settings.limits();
         this.context = new RepairContext(
-                ports, settings, catalog, membership, new SiteClock(ports, settings), new RepairCounts());
+                ports,
+                settings,
+                catalog,
+                membership,
+                new SiteClock(ports, settings),
+                new SiteAbsence(ports, settings),
+                new Reach.EverySite(ports, catalog),
+                new RepairCounts());
         this.ports = ports;
         this.settings = settings;
         this.slow = new FullRepair(
@@ -69,7 +77,9 @@ public final class RepairScheduler {
                 () -> context.membership().owns(SiteClock.PARTITION.name())
                         ? context.clock().publish()
                         : Async.done());
-        return List.of(sharing, probing, tellingTime, requested.routine(), new RepairAdoption(context).routine());
+        PeriodicTask listening = new PeriodicTask(ports, context.limits()::openOrdersPoll, context.absence()::listen);
+        return List.of(
+                sharing, probing, listening, tellingTime, requested.routine(), new RepairAdoption(context).routine());
     }
 
     /** For after its routines have been stopped. */
@@ -93,22 +103,42 @@ public final class RepairScheduler {
 
     /** Brings every site's part of the agreement to the others, and so also notices a cut. */
     private CompletableFuture<?> probe() {
-        return ports.metadata()
-                .settle(RepairWatermark.PARTITION, "", context.limits().partitionPageLines())
-                .whenComplete((rows, failure) -> {
-                    if (isCut && failure == null) {
-                        tasks.values().forEach(Task::afterCut);
+        return probe(context).thenCompose(hasSettled -> {
+            if (context.absence().noteProbe(hasSettled)) {
+                tasks.values().forEach(Task::afterCut);
+            }
+            return context.absence().isSiteAway() && !hasSettled
+                    ? probe(context.amongMost()).thenAccept(this::noteMost)
+                    : Async.done();
+        });
+    }
+
+    private CompletableFuture<Boolean> probe(RepairContext of) {
+        return of.reach()
+                .lines(RepairWatermark.PARTITION)
+                .apply("", context.limits().partitionPageLines())
+                .handle((rows, failure) -> {
+                    if (failure != null) {
+                        PeriodicTask.reportIfBug(ports, "", failure);
                     }
-                    isCut = failure != null;
+                    return failure == null;
                 });
+    }
+
+    /** A cut between the sites that remain can heal while another is still away. */
+    private void noteMost(boolean areReached) {
+        if (isCutFromMost && areReached) {
+            tasks.values().forEach(Task::afterCut);
+        }
+        isCutFromMost = !areReached;
     }
 
     private CompletableFuture<?> share() {
         Map<String, Supplier<Task>> all = new TreeMap<>();
-        all.put(
-                "sheets",
-                () -> new MetadataRepair(
-                        ports, context.limits(), () -> furtherPartitions.get(), () -> furtherWork.get()));
+        all.put("sheets", () -> new MetadataRepair(context, () -> furtherPartitions.get(), () -> furtherWork.get()));
+        if (context.absence().isSiteAway()) {
+            listStandIns(all);
+        }
         return Async.map(settings.placements().names(), placement -> list(placement, all))
                 .thenRun(() -> {
                     all.keySet()
@@ -125,6 +155,27 @@ public final class RepairScheduler {
                         }
                     });
                 });
+    }
+
+    /** Every site runs them, since each gives the others only what it has. A gap's are the {@link SiteBySiteRepair}'s. */
+    private void listStandIns(Map<String, Supplier<Task>> all) {
+        RepairContext amongMost = context.amongMost();
+        all.put("sheets among most", () -> new MetadataRepair(amongMost, () -> furtherPartitions.get(), Async::done));
+        List<RepairContext> standIns = new ArrayList<>(List.of(amongMost));
+        context.otherSites().forEach(site -> standIns.add(context.toOneSite(site)));
+        for (RepairContext standIn : standIns) {
+            String suffix = standIn.reach().suffix();
+            all.put("requests" + suffix, () -> new RequestStandIn(standIn, urgent));
+            for (String placement : settings.placements().names()) {
+                boolean hasLogs = ports.changeLog().covers(placement);
+                // Where it takes no rows, the one among most still mends each table's facts.
+                if (hasLogs || standIn.equals(amongMost)) {
+                    all.put(
+                            "all of " + placement + " " + hasLogs + suffix,
+                            () -> new PeriodicRepair(standIn, placement, hasLogs, slow, urgent));
+                }
+            }
+        }
     }
 
     private CompletableFuture<Void> list(String placement, Map<String, Supplier<Task>> all) {

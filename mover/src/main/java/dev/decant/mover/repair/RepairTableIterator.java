@@ -57,7 +57,7 @@ final class RepairTableIterator {
             Function<TableFacts, CompletableFuture<Void>> repair) {
         this.context = context;
         this.ports = context.ports();
-        this.id = id;
+        this.id = id + context.reach().suffix();
         this.wanted = wanted;
         this.repair = repair;
         this.advances = advances;
@@ -89,18 +89,18 @@ final class RepairTableIterator {
                         .limit(limit)
                         .map(name -> new MetadataRow(name, 0, new byte[0]))
                         .toList()))
-                .orElseGet(() -> ports.metadata().settle(CatalogIndexes.DIRECTORY, from, limit));
+                .orElseGet(() -> context.reach().lines(CatalogIndexes.DIRECTORY).apply(from, limit));
     }
 
     /** A page's facts are settled together, so that they share statements. A retry settles its table's again. */
     private CompletableFuture<Boolean> visit(List<MetadataRow> tables) {
         Map<String, CompletableFuture<TableFacts>> settled = new HashMap<>();
-        tables.forEach(table -> settled.put(table.key(), context.catalog().settle(table.key())));
+        tables.forEach(table -> settled.put(table.key(), context.reach().facts(table.key())));
         return Async.forEach(
                         tables,
                         TABLES_AT_ONCE,
                         table -> retry(() -> Optional.ofNullable(settled.remove(table.key()))
-                                .orElseGet(() -> context.catalog().settle(table.key()))
+                                .orElseGet(() -> context.reach().facts(table.key()))
                                 .thenCompose(repair)))
                 .thenCompose(repaired -> tables.size() < TABLES_PER_CHECKPOINT
                         ? Async.done()
@@ -141,6 +141,9 @@ final class RepairTableIterator {
         hasGivenUp |= wanted.getAsBoolean()
                 && ports.loop().nanos() - stuckSince
                         > context.limits().repairPatience().toNanos();
+        if (!context.reach().isStandIn() && wanted.getAsBoolean()) {
+            context.absence().noteFailuresSince(stuckSince);
+        }
         return Async.sleep(ports.loop(), context.limits().lately());
     }
 }

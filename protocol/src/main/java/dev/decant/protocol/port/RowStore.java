@@ -34,6 +34,12 @@ public interface RowStore {
     /** Like {@link #scan}, at a quorum of every site: what one site's quorum had, all have when it returns. */
     CompletableFuture<RowPage> settle(Storage storage, HashRange range, int limit);
 
+    /**
+     * Like {@link #scan}, at a majority of all sites' replicas, the nearest first. It needs no particular site, and promises
+     * nothing of any: it only mends those that it asks.
+     */
+    CompletableFuture<RowPage> settleAmongMost(Storage storage, HashRange range, int limit);
+
     /** The rows of a shard that have one of these hashes, in key order. If they are too large, the call fails. */
     CompletableFuture<List<Row>> lookUp(ShardId shard, List<Long> hashes);
 

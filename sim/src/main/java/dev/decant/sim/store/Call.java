@@ -15,6 +15,8 @@ public record Call(Machine caller, Verb verb, Object target, List<?> payload) {
         READ,
         SCAN,
         SETTLE,
+        /** A read at a majority of all replicas. */
+        MEND,
         WRITE,
         ERASE,
         PURGE,

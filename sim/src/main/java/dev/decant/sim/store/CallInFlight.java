@@ -32,7 +32,9 @@ final class CallInFlight<T> {
 
     /** The time between two steps of the call. Most calls take all their steps in one event, which is cheap. */
     long gap() {
-        long crossing = call.verb() == Call.Verb.SETTLE && store.sites > 1 ? ROUND_TRIP_NANOS / 2 : 0;
+        long crossing = (call.verb() == Call.Verb.SETTLE || call.verb() == Call.Verb.MEND) && store.sites > 1
+                ? ROUND_TRIP_NANOS / 2
+                : 0;
         return crossing
                 + (outcome == CallOutcome.RAGGED
                         ? 1 + store.random.nextLong(store.faultRates().stall().toNanos())

@@ -44,6 +44,11 @@ record SimulatedMetadataStore(StoreConnection session) implements MetadataStore 
         return read(Verb.SETTLE, partition, from, limit);
     }
 
+    @Override
+    public CompletableFuture<List<MetadataRow>> settleAmongMost(MetadataPartition partition, String from, int limit) {
+        return read(Verb.MEND, partition, from, limit);
+    }
+
     private CompletableFuture<List<MetadataRow>> read(Verb verb, MetadataPartition partition, String from, int limit) {
         return session.read(
                 new Call(session.machine, verb, partition.name()),

@@ -51,6 +51,11 @@ record SimulatedRowStore(StoreConnection session) implements RowStore {
     }
 
     @Override
+    public CompletableFuture<RowPage> settleAmongMost(Storage storage, HashRange range, int limit) {
+        return scan(Verb.MEND, storage, range, limit);
+    }
+
+    @Override
     public CompletableFuture<List<Row>> lookUp(ShardId shard, List<Long> hashes) {
         return lookUp(Verb.SCAN, shard, hashes);
     }

@@ -10,12 +10,14 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.sim.machine.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One process's connection to its site's storage nodes. It deals each call its {@link CallOutcome}, and plays it out. */
@@ -248,6 +250,9 @@ public final class StoreConnection {
 
     /** The replicas that a read asks, or none if a site that it needs is out of reach. */
     private int quorums(Call call, Ring ring, int home) {
+        if (call.verb() == Call.Verb.MEND) {
+            return majority(ring, home);
+        }
         double wander = store.faultRates().wander();
         int replicas = ring.quorum(site, store.random, wander);
         for (int other = 0; call.verb() == Call.Verb.SETTLE && other < store.sites; other++) {
@@ -259,6 +264,22 @@ public final class StoreConnection {
             }
         }
         return replicas;
+    }
+
+    /** The sites with the nearest numbers first. The last of them may give less than its quorum. */
+    private int majority(Ring ring, int home) {
+        List<Integer> replicas = IntStream.range(0, Replicas.PER_SITE * store.sites)
+                .filter(it -> (home & (1 << it)) != 0 && !ring.fences(site, it / Replicas.PER_SITE))
+                .boxed()
+                .toList();
+        int needed = replicas.size() / 2 + 1;
+        int asked = replicas.stream()
+                .filter(it -> it / Replicas.PER_SITE == site || reaches(ring, it / Replicas.PER_SITE))
+                .sorted(Comparator.comparingInt(it -> Math.abs(it / Replicas.PER_SITE - site)))
+                .limit(needed)
+                .mapToInt(it -> 1 << it)
+                .sum();
+        return Integer.bitCount(asked) == needed ? asked : 0;
     }
 
     boolean reaches(Ring ring, int other) {
