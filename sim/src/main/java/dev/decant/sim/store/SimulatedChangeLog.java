@@ -80,6 +80,9 @@ record SimulatedChangeLog(StoreConnection session) implements ChangeLog {
             String placement, Optional<String> onlySite, Map<ShardId, List<Long>> hashes, WorkPriority priority) {
         Map<Storage, List<ShardId>> shards = new LinkedHashMap<>();
         hashes.forEach((shard, ofShard) -> {
+            if (!session.store.knows(shard)) {
+                return;
+            }
             Storage storage = session.store.storageOf(shard);
             if (!covers(placement)
                     || ofShard.stream()
