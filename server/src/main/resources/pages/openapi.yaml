@@ -234,7 +234,7 @@ paths:
               properties:
                 placement: {type: string}
                 shards: {$ref: "#/components/schemas/Shards"}
-                versionFloor: {$ref: "#/components/schemas/Version", description: "For a restore: every put and delete goes above this version. With it, a table that is there gets `409`, unless the same `Idempotency-Key` created it."}
+                versionFloor: {$ref: "#/components/schemas/Version", description: "For a restore: every put and delete goes above this version. With it, a table that is there gets `409`, unless the same `Idempotency-Key` created it. Repeat the call until it shows a primary, and only then restore: it gets `409` if a racing creation came first."}
       responses:
         "200": {$ref: "#/components/responses/Table"}
         "202": {$ref: "#/components/responses/Table"}

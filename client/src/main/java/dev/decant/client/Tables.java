@@ -34,7 +34,8 @@ public final class Tables {
 
     /**
      * Creates a table in which every put and delete goes above the version, so that none is undone by {@link Op#restore}.
-     * A table that is there is refused, unless a call with the same key created it.
+     * A table that is there is refused, unless a call with the same key created it. Repeat the call until it shows a
+     * primary, and only then restore: it is refused if a racing creation came first.
      */
     public Call<Table> createForRestore(String name, Shape shape, String greatestVersion, String idempotencyKey) {
         record Creation(String placement, int shards, String versionFloor) {}

@@ -11,6 +11,7 @@ import dev.decant.cli.terminal.Units;
 import dev.decant.cli.verb.BackupFolder.Part;
 import dev.decant.cli.verb.BackupFolder.SavedTable;
 import dev.decant.cli.verb.RestoreLog.Progress;
+import dev.decant.client.Call;
 import dev.decant.client.DecantException.Refused;
 import dev.decant.client.DecantException.Unanswered;
 import dev.decant.client.Document;
@@ -177,7 +178,7 @@ public final class RestoreVerb implements Callable<Void> {
     /** The cluster knows: for a table that is there, only the key that created it is taken. */
     private boolean hasCreated(Progress attempt, SavedTable saved, Table table) {
         try {
-            return order(saved, attempt).id().equals(table.id());
+            return order(saved, attempt).execute().id().equals(table.id());
         } catch (Refused refused) {
             if (refused.status() != HTTP_CONFLICT) {
                 throw refused;
@@ -241,22 +242,24 @@ public final class RestoreVerb implements Callable<Void> {
         // Noted first, or a stop in between would leave a table that is refused as somebody else's.
         log.note(attempt);
         try {
-            return new Target(order(saved, attempt), attempt);
+            return new Target(order(saved, attempt).execute(), attempt);
         } catch (Refused refused) {
             // The creation of a run that was stopped may only just have arrived.
             return begunEarlier(saved).orElseThrow(() -> refused);
         }
     }
 
-    private Table order(SavedTable saved, Progress attempt) {
+    private Call<Table> order(SavedTable saved, Progress attempt) {
         return change.client()
                 .tables()
-                .createForRestore(nameOf(saved), shapeOf(saved), attempt.versionFloor(), attempt.creation())
-                .execute();
+                .createForRestore(nameOf(saved), shapeOf(saved), attempt.versionFloor(), attempt.creation());
     }
 
     private void fill(SavedTable saved, Target target, DocumentCounter tally) throws IOException {
-        Table table = TableVerbs.awaitReady(change, watch, target.table());
+        TableVerbs.awaitReady(change, watch, target.table());
+        // Refused if a racing creation came first, whose clients may have written below the version floor.
+        Table table = watch.until(
+                change.terminal(), order(saved, target.progress()), it -> it.primary() != null, TableVerbs::creation);
         if (table.move() == null) {
             TableVerbs.requireShape(table, shapeOf(saved));
         }

@@ -180,7 +180,7 @@ public final class TableVerbs {
                 .join();
     }
 
-    private static Reading creation(Table table) {
+    static Reading creation(Table table) {
         return table.primary() != null ? Reading.of("ready") : new Reading("creating", null, "every site must confirm");
     }
 

@@ -9,10 +9,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.decant.bulk.BulkNode;
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
+import dev.decant.operations.tables.MoveRequest;
+import dev.decant.operations.tables.TableCommands;
+import dev.decant.operations.tables.TableStatus;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
-import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Ports;
@@ -27,21 +29,25 @@ import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reservations among the servers of a site, on the simulator's store. */
 class DocumentWritesTest {
     private static final TableRef TABLE = TableRef.named("t");
+    private static final TableRef RESTORED = TableRef.of("restored", 1);
+    private static final long FLOOR = Version.GREATEST_MICROS / 8;
     private static final Key KEY = Key.of("k");
     private static final byte[] DOCUMENT = {'{', '}'};
 
@@ -113,37 +119,116 @@ class DocumentWritesTest {
         assumeTrue(versionOf(KEY).equals(later), "expected to fail: a server cannot tell such a try from a new write");
     }
 
-    @Test
-    void aRestoreWhoseCreationIsHeldUpDoesNotUndoAWriteToTheTableThatWonTheRace() {
-        Version written = put(two, world.await(reserve(two)));
-        Version saved = new Version(written.micros() + 1, 0);
-        OrderRank rank = OrderRank.of(1, 1, "f".repeat(24));
-        Order late = new Order(
-                rank,
-                Order.Kind.CREATION,
-                Optional.empty(),
-                Optional.of(rank.newStorage("hot", 1)),
-                Order.Terms.retaining(Duration.ZERO),
-                new Order.Origin("east", "test", 0, ""));
-        world.await(new Catalog(portsOf(fast), new Limits() {})
-                .record("t", List.of(new Fact.Reached(late.withVersionFloor(saved.micros()), Step.MIRRORING))));
+    /** The first server's clock is ahead, so its order outranks the other's. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRestoreWhoseCreationIsHeldUpIsKeptFromTheTableThatWonTheRace(int held) {
+        SimulatedProcess<ServerRole> restorer = deployment.servers().get(held);
+        SimulatedProcess<ServerRole> rival = deployment.servers().get(1 - held);
+        AtomicBoolean isFirst = new AtomicBoolean(true);
+        world.store().onWrite(call -> {
+            if (call.caller() == restorer.machine()
+                    && call.toString().contains("directory")
+                    && isFirst.getAndSet(false)) {
+                restorer.machine().pause(Duration.ofMinutes(2).toNanos());
+            }
+        });
+        CompletableFuture<TableStatus> ordered = createForRestore(restorer);
+        world.runUntil(() -> !restorer.machine().isRunning(), Duration.ofSeconds(1));
+        world.await(rival.ask(role -> role.tables().create(RESTORED.name(), "hot", 1, Optional.empty(), "test")));
+        world.runFor(Duration.ofMinutes(1));
+        Version written = world.await(rival.ask(role -> role.documents().put(RESTORED, KEY, DOCUMENT)));
+        assertThat(written.micros()).isLessThan(FLOOR);
+        assertThat(world.await(ordered).table()).isEqualTo(RESTORED);
 
-        world.await(two.documents().restore(TABLE, KEY, saved, DOCUMENT));
-
-        assumeTrue(versionOf(KEY).equals(written), "expected to fail: the write came before the version floor");
+        for (Runnable later : List.<Runnable>of(() -> {}, () -> world.runFor(Duration.ofMinutes(5)), this::move)) {
+            later.run();
+            assertThatThrownBy(() -> world.await(createForRestore(restorer))).hasMessageContaining("at the same time");
+        }
     }
 
     @Test
-    void nodesTellApartTwoTextsOfOneVersionAndChecksum() {
+    void aRestoreThatMetNoRivalMayBeginEvenAfterItsCreationIsPruned() {
+        assertThat(world.await(createForRestore(fast)).primary()).isEmpty();
+        world.runFor(Duration.ofMinutes(1));
+        assertThat(world.await(createForRestore(fast)).primary()).isPresent();
+        move();
+        assertThat(world.await(createForRestore(fast)).primary()).isPresent();
+    }
+
+    @Test
+    void aRestoreWaitsForAConfirmationThatThePromotionHasOvertaken() {
+        deployment.movers().forEach(mover -> mover.machine().crash());
+        world.await(createForRestore(fast));
+        Catalog catalog = new Catalog(portsOf(fast), new Limits() {});
+        Order creation = world.await(catalog.load(RESTORED.name()))
+                .orders()
+                .toList()
+                .get(0)
+                .order();
+        world.await(catalog.record(RESTORED.name(), List.of(new Fact.Reached(creation, Step.PROMOTED))));
+
+        assertThat(world.await(createForRestore(fast)).primary()).isEmpty();
+    }
+
+    @Test
+    void nodesTellApartTwoTextsThatWereCraftedToHaveOneVersionAndChecksum() {
+        Version version = new Version(1, 1);
+        List<Row> stored = new ArrayList<>();
+        world.store()
+                .onWrite(call ->
+                        call.payload().stream().filter(Row.class::isInstance).forEach(row -> stored.add((Row) row)));
+
+        world.await(
+                Async.map(textsOfOneChecksum(version), text -> two.documents().restore(TABLE, KEY, version, text)));
+
+        assertThat(stored.stream().map(DocumentWritesTest::stampOf).distinct()).hasSize(2);
+    }
+
+    @Test
+    void aRepeatedRestoreLeavesItsRowAsItIs() {
+        world.await(two.documents().restore(TABLE, KEY, new Version(1, 1), DOCUMENT));
+        Row first = world.await(two.documents().get(TABLE, KEY)).orElseThrow();
+        assertThat(first.document()).isEqualTo(ByteBuffer.wrap(DOCUMENT));
+
+        for (int repeats = 0; repeats < 20; repeats++) {
+            world.await(one.documents().restore(TABLE, KEY, new Version(1, 1), DOCUMENT));
+        }
+
+        assertThat(world.await(two.documents().get(TABLE, KEY))).contains(first);
+    }
+
+    private static List<byte[]> textsOfOneChecksum(Version version) {
         Random random = new Random(1);
-        Set<BulkNode.Stamp> stamps = new HashSet<>();
+        Map<BulkNode.Stamp, byte[]> seen = new HashMap<>();
+        while (true) {
+            byte[] text = ("{\"n\":\"" + HexFormat.of().toHexDigits(random.nextLong()) + "\"}").getBytes(UTF_8);
+            // So the two collide under any salt, as long as it is the same for both.
+            byte[] twin = seen.put(stampOf(Row.document(KEY, version, text)), text);
+            if (twin != null) {
+                return List.of(text, twin);
+            }
+        }
+    }
 
-        boolean allDiffer = IntStream.range(0, 500_000)
-                .mapToObj(n -> "{\"n\":\"" + HexFormat.of().toHexDigits(random.nextLong()) + "\"}")
-                .map(text -> Row.document(KEY, new Version(1, 1), text.getBytes(UTF_8)))
-                .allMatch(row -> stamps.add(BulkNode.Stamp.of(KEY, 1, ByteBuffer.wrap(row.cell()))));
+    private static BulkNode.Stamp stampOf(Row row) {
+        return BulkNode.Stamp.of(row.key(), row.micros(), ByteBuffer.wrap(row.cell()));
+    }
 
-        assumeTrue(allDiffer, "expected to fail: nodes compare only a row's version and CRC");
+    private static CompletableFuture<TableStatus> createForRestore(SimulatedProcess<ServerRole> server) {
+        return server.ask(role -> role.tables().create(RESTORED.name(), "hot", 1, FLOOR, Optional.of("key"), "test"))
+                .thenApply(TableCommands.Created::table);
+    }
+
+    /** Until its creations are pruned. */
+    private void move() {
+        MoveRequest request = new MoveRequest(
+                Optional.empty(), Optional.of(2), Order.Terms.retaining(Duration.ZERO), Optional.empty());
+        world.await(fast.ask(role -> role.moves().start(RESTORED, request, "test")));
+        world.runFor(Duration.ofMinutes(10));
+        assertThat(world.await(new Catalog(portsOf(fast), new Limits() {}).load(RESTORED.name()))
+                        .orders())
+                .hasSize(1);
     }
 
     private Version versionOf(Key key) {

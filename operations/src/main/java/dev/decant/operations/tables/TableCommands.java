@@ -4,6 +4,7 @@ import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.OrderState;
@@ -30,11 +31,13 @@ public final class TableCommands {
     public record Deleted(TableRef table, Order deletion) {}
 
     private final Ports ports;
+    private final Settings settings;
     private final TableCommandQueue commandQueue;
     private final StatusReporter statuses;
 
     public TableCommands(Ports ports, Settings settings, TableCommandQueue commandQueue) {
         this.ports = ports;
+        this.settings = settings;
         this.commandQueue = commandQueue;
         this.statuses = new StatusReporter(ports, settings);
     }
@@ -45,7 +48,10 @@ public final class TableCommands {
         return create(table, placement, shards, 0, idempotencyKey, by);
     }
 
-    /** @param versionFloor see {@link Order}. A table that is there cannot be given one, and is refused */
+    /**
+     * @param versionFloor see {@link Order}. A table that is there cannot be given one, and is refused. A restore may
+     *     begin only when a repeat of this call shows a primary, as no write can then be below the floor
+     */
     public CompletableFuture<Created> create(
             String table, String placement, int shards, long versionFloor, Optional<String> idempotencyKey, String by) {
         String key = TableCommandQueue.digest("creation", idempotencyKey);
@@ -155,7 +161,36 @@ public final class TableCommands {
                     "table-deleted",
                     "the table that this idempotency key created has been deleted; use a new key");
         }
-        return statuses.ofTable(facts).thenApply(it -> new Created(it, false));
+        return statuses.ofTable(facts)
+                .thenApply(
+                        it -> new Created(creation.order().versionFloor() == 0 ? it : forRestore(it, creation), false));
+    }
+
+    /**
+     * Creations that race make one table, and a rival may have taken writes before the floor was known. None has if this
+     * creation gave the table its first primary: every site then had the floor before any of its servers could write.
+     */
+    private TableStatus forRestore(TableStatus table, OrderState creation) {
+        if (table.primary().isEmpty()) {
+            return table;
+        }
+        List<Optional<Fact.Confirmed>> bySite = settings.sites().stream()
+                .map(site -> creation.confirmation(Step.MIRRORING, site))
+                .toList();
+        if (!creation.reached(Step.PROMOTED)
+                || bySite.stream()
+                        .flatMap(Optional::stream)
+                        .anyMatch(it -> !it.primary().isEmpty())) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.CONFLICT,
+                    "table-exists",
+                    "another call created table %s at the same time; restore under another name"
+                            .formatted(table.table().name()));
+        }
+        // The promotion may get here before a third site's confirmation.
+        return bySite.stream().allMatch(Optional::isPresent)
+                ? table
+                : new TableStatus(table.table(), Optional.empty(), table.storages(), table.move());
     }
 
     private CompletableFuture<Created> existing(TableFacts facts, String placement, int shards, long versionFloor) {

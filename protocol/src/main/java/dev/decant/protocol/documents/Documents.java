@@ -101,9 +101,13 @@ public final class Documents {
 
     /** Stores a document from a backup, with the version that it had. Like any copy of a row, it yields to a greater one. */
     public CompletableFuture<Version> restore(TableRef table, Key key, Version version, byte[] document) {
-        Row row = Row.document(key, version, document);
-        return guard.run(table, view -> checkRestore(view, row).thenApply(fits -> view.incarnation()))
-                .thenCompose(incarnation -> store(TableRef.of(table.name(), incarnation), row));
+        record Checked(TableRef table, Row row) {}
+        Row row = Row.restored(key, version, document, ports.loop().random().nextLong());
+        return guard.run(
+                        table,
+                        view -> checkRestore(view, row)
+                                .thenApply(it -> new Checked(TableRef.of(table.name(), view.incarnation()), it)))
+                .thenCompose(checked -> store(checked.table(), checked.row()));
     }
 
     /** The first documents of a range. The scan goes on at the page's end, on any server and in any later storage. */
@@ -150,19 +154,22 @@ public final class Documents {
         });
     }
 
-    private CompletableFuture<Void> checkRestore(TableView view, Row row) {
+    /** Gives the row to store: for a repeat the one that is there, so that another salt does not make it seem changed. */
+    private CompletableFuture<Row> checkRestore(TableView view, Row row) {
         if (row.micros() > Math.max(GREATEST_RESTORED_MICROS, view.versionFloor())) {
             throw new RequestRefused(
                     RequestRefused.Kind.INVALID, "invalid-version", "so great a version needs a table with that floor");
         }
-        return serving(view).newest(row.key()).thenAccept(newest -> {
-            if (newest.filter(it -> it.version().equals(row.version()) && !it.equals(row) && it.isIntact())
-                    .isPresent()) {
+        return serving(view).newest(row.key()).thenApply(newest -> {
+            Row same = newest.filter(it -> it.version().equals(row.version()) && it.isIntact())
+                    .orElse(row);
+            if (same.isDeletion() || !same.document().equals(row.document())) {
                 throw new RequestRefused(
                         RequestRefused.Kind.CONFLICT,
                         "version-taken",
                         "the key has this version with another text; to change the text, put it");
             }
+            return same;
         });
     }
 

@@ -21,9 +21,23 @@ public record Row(Key key, long micros, byte[] cell) {
     private static final int KIND_AT = 12;
     private static final byte DELETION = 0;
     private static final byte DOCUMENT = 1;
+    private static final byte SALTED_DOCUMENT = 3;
 
     public static Row document(Key key, Version version, byte[] document) {
         return seal(key, version, DOCUMENT, document);
+    }
+
+    /**
+     * For a version that the caller chose, and may give another text too. Nodes tell such rows apart by their checksums,
+     * so a random salt goes before the document: then nobody can craft two whose checksums are the same.
+     */
+    public static Row restored(Key key, Version version, byte[] document, long salt) {
+        ByteBuffer salted = ByteBuffer.allocate(Long.BYTES + document.length);
+        return seal(
+                key,
+                version,
+                SALTED_DOCUMENT,
+                salted.putLong(salt).put(document).array());
     }
 
     public static Row deletion(Key key, Version version) {
@@ -89,7 +103,7 @@ public record Row(Key key, long micros, byte[] cell) {
 
     /** Fails on a kind of cell that this release does not know. Such a row is copied as it is, but never shown. */
     public boolean isDeletion() {
-        if (cell[KIND_AT] != DELETION && cell[KIND_AT] != DOCUMENT) {
+        if (cell[KIND_AT] != DELETION && cell[KIND_AT] != DOCUMENT && cell[KIND_AT] != SALTED_DOCUMENT) {
             throw new UnknownCellKind(key, cell[KIND_AT]);
         }
         return cell[KIND_AT] == DELETION;
@@ -97,10 +111,11 @@ public record Row(Key key, long micros, byte[] cell) {
 
     /** The document's bytes, not copied. */
     public ByteBuffer document() {
-        return ByteBuffer.wrap(cell, HEADER_BYTES, cell.length - HEADER_BYTES).slice();
+        int start = HEADER_BYTES + (cell[KIND_AT] == SALTED_DOCUMENT ? Long.BYTES : 0);
+        return ByteBuffer.wrap(cell, start, cell.length - start).slice();
     }
 
-    /** Logical size: the key's characters and the document. */
+    /** Logical size: the key's characters and the document, with any salt. */
     public int bytes() {
         return key.text().length() + Math.max(0, cell.length - HEADER_BYTES);
     }

@@ -27,6 +27,9 @@ class RowTest {
                 .asHexString()
                 .isEqualTo("0102030405060708ADFA3C42017B7D");
         assertThat(Row.deletion(KEY, version).cell()).asHexString().isEqualTo("0102030405060708AEE51D0900");
+        assertThat(Row.restored(KEY, version, new byte[] {'{', '}'}, 9).cell())
+                .asHexString()
+                .isEqualTo("0102030405060708C8725B5C0300000000000000097B7D");
     }
 
     @Example

@@ -1,0 +1,165 @@
+package dev.decant.cli;
+
+import static dev.decant.cli.terminal.ExitCode.FAILED;
+import static dev.decant.cli.terminal.ExitCode.OK;
+import static dev.decant.cli.terminal.ExitCode.REFUSED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** How commands end when a server fails them at a chosen moment. Once one has changed something, it is not "refused". */
+@Timeout(120)
+class ExitCodesTest {
+    private static final String STORAGE = "{'id':'s','placement':'hot','shards':1}";
+    private static final String READY = "{'name':'t','id':'1','primary':" + STORAGE + "}";
+    private static final String CREATING = "{'name':'t','id':'1'}";
+    private static final String MOVE = "{'id':'m','table':'t','timeline':[],'progress':{},'state':";
+    private static final String RESERVED = "200 {'results':[{'status':200,'reservation':'r1'}]}";
+    private static final String REVOKED = "401 {'code':'token-invalid'}";
+    private static final String NO_TABLE = "404 {'code':'table-not-found'}";
+
+    private final Map<String, Queue<String>> script = new ConcurrentHashMap<>();
+    private final List<String> batches = new CopyOnWriteArrayList<>();
+    private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+
+    @TempDir
+    private Path folder;
+
+    ExitCodesTest() throws IOException {
+        server.createContext("/", this::answer);
+        server.start();
+    }
+
+    @AfterEach
+    void stop() {
+        server.stop(0);
+    }
+
+    @Test
+    void anImportIsRefusedOnlyUntilItHasWritten() throws IOException {
+        // Each line fills a batch, and one key keeps to one lane.
+        String line = "{\"key\":\"k\",\"doc\":{\"text\":\"" + "x".repeat(1 << 20) + "\"}}";
+        Path input = Files.write(folder.resolve("in"), List.of(line, line));
+        answers("GET /v1/tables/t", "200 " + READY);
+
+        answers("POST /v1/batch", REVOKED);
+        decant("doc import t " + input).exits(REFUSED);
+        answers("POST /v1/batch", RESERVED, "200 {'results':[{'status':200}]}", REVOKED);
+        decant("doc import t " + input).exits(FAILED);
+    }
+
+    @Test
+    void anImportSendsAFailedOpAgainAsTheSameWriteAndFailsIfThatIsRefused() throws IOException {
+        Path input = Files.writeString(folder.resolve("in"), "{\"key\":\"k\",\"doc\":{}}");
+        answers("GET /v1/tables/t", "200 " + READY);
+        answers(
+                "POST /v1/batch",
+                RESERVED,
+                "200 {'results':[{'status':503}]}",
+                "200 {'results':[{'status':404,'code':'table-not-found'}]}");
+
+        assertThat(decant("doc import t " + input).exits(FAILED).err()).contains("line 1");
+        assertThat(batches).hasSize(3);
+        assertThat(batches.get(2)).contains("r1").isEqualTo(batches.get(1));
+    }
+
+    @Test
+    void aWaitForAMoveFailsIfAnotherTakesOverOrItsTableGoes() {
+        answers("GET /v1/tables/t", "200 " + READY);
+        answers("POST /v1/tables/t/moves", "202 " + MOVE + "'queued'}");
+
+        for (String end : List.of("200 " + MOVE + "'superseded'}", NO_TABLE)) {
+            answers("GET /v1/tables/t/moves/m", end);
+            assertThat(decant("move start t --shards 2 --wait").exits(FAILED).err())
+                    .containsPattern("took over|table-not-found");
+        }
+    }
+
+    @Test
+    void aWaitForARepairEndsAsTheRepairDoes() {
+        answers("POST /v1/repairs", "202 {'id':'r'}");
+        answers("GET /v1/repairs/r", "200 {'state':'done'}", "200 {'state':'failed'}", REVOKED);
+
+        decant("repair start --wait").exits(OK);
+        assertThat(decant("repair start --wait").exits(FAILED).err()).contains("repair r failed");
+        assertThat(decant("repair start --wait").exits(FAILED).err()).contains("token-invalid");
+    }
+
+    @Test
+    void aWaitForABatchFailsUnlessEveryMoveIsPromoted() throws IOException {
+        Path plan = Files.writeString(folder.resolve("plan"), "t shards=2");
+        String batch = "{'name':'b','state':'done','moves':{'total':2,'promoted':1},'progress':{},'problems':[]}";
+        answers("POST /v1/batches", "202 " + batch);
+        answers("GET /v1/batches/b", "200 " + batch, REVOKED);
+
+        assertThat(decant("apply " + plan + " --wait").exits(FAILED).err()).contains("1 move not promoted");
+        assertThat(decant("apply " + plan + " --wait").exits(FAILED).err()).contains("token-invalid");
+    }
+
+    @Test
+    void aWaitForACreationFailsIfTheTableGoesOrTheTokenDoes() {
+        answers("PUT /v1/tables/t", "202 " + CREATING);
+        answers("GET /v1/tables/t", NO_TABLE, REVOKED);
+
+        assertThat(decant("table create t --placement hot").exits(FAILED).err()).contains("deleted meanwhile");
+        assertThat(decant("table create t --placement hot").exits(FAILED).err()).contains("token-invalid");
+    }
+
+    @Test
+    void aRestoreLeavesAloneATableThatARacingCreationMade() {
+        String document = "{'key':'k','version':'" + "0".repeat(31) + "1','doc':'{}'}";
+        answers("GET /v1/status", "200 {'site':'east'}");
+        answers("GET /v1/tables", "200 {'tables':[" + READY + "]}");
+        answers("GET /v1/tables/t/docs", "200 {'docs':[" + document + "]}", "200 {'docs':[]}");
+        decant("backup " + folder).exits(OK);
+        answers("GET /v1/tables/t", NO_TABLE, "200 " + READY);
+        answers("PUT /v1/tables/t", "202 " + CREATING, "200 " + CREATING, "409 {'code':'table-exists'}");
+        answers("POST /v1/batch", "200 {'results':[{'status':200}]}");
+
+        assertThat(decant("restore " + folder).exits(FAILED).err()).contains("table-exists");
+        assertThat(batches).isEmpty();
+    }
+
+    /** Each is a status and a body, with ' for ". They are given in order, and then the last is repeated. */
+    private void answers(String call, String... answers) {
+        script.put(call, new ConcurrentLinkedQueue<>(List.of(answers)));
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+        String path = exchange.getRequestURI().getPath();
+        String request = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+        if (path.equals("/v1/batch")) {
+            batches.add(request);
+        }
+        Queue<String> answers = script.get(exchange.getRequestMethod() + " " + path);
+        String[] answer = (answers.size() > 1 ? answers.remove() : answers.element()).split(" ", 2);
+        byte[] body = answer[1].replace('\'', '"').getBytes(UTF_8);
+        exchange.sendResponseHeaders(Integer.parseInt(answer[0]), body.length);
+        exchange.getResponseBody().write(body);
+        exchange.close();
+    }
+
+    private Run decant(String command) {
+        String url = "http://127.0.0.1:" + server.getAddress().getPort();
+        return Run.of(Stream.concat(Stream.of(command.split(" ")), Stream.of("--url", url, "--token", "secret"))
+                .toArray(String[]::new));
+    }
+}
