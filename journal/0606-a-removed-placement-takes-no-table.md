@@ -12,4 +12,4 @@ fetches every site's open orders, and counts again. If it finds anything it is r
 **Cost.** One read for each creation and move, shared among those that come together. A removal takes 2 s and one survey more.
 
 **What is left.** A server that is paused between that read and its write, for the whole of a removal, still places its order. The table then works as any other,
-and `placement list` shows the placement as `closed` with that table, until it is drained.
+and `placement list` shows the placement as `closed` with that table, until it is drained. [0900](0900-orders-for-closed-placements.md) has closed that since.

@@ -9,6 +9,7 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,6 +89,25 @@ public final class PlacementRegistry {
             });
         }
         return lastLook;
+    }
+
+    /** By a read that begins after this call. Every site is asked before a yes, as it may just have been added again. */
+    public CompletableFuture<Boolean> isClosedNow(String name) {
+        return lookAgain()
+                .thenCompose(looked -> isClosed(name) ? settle() : Async.done())
+                .thenApply(settled -> isClosed(name));
+    }
+
+    private boolean isClosed(String name) {
+        return known.containsKey(name) && known.get(name).closed();
+    }
+
+    /** The open placement that is most like a closed one: by its short name, or else by its profile. */
+    public Optional<String> standInFor(String closed) {
+        Placement model = known.getOrDefault(closed, new Placement(closed, false, true));
+        return resolve(model.shortName())
+                .or(() -> opened().min(Comparator.comparing(it -> it.cold() != model.cold()))
+                        .map(Placement::name));
     }
 
     /** What to tell an operator whose name does not {@link #resolve}. */

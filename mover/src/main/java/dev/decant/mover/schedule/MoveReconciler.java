@@ -45,6 +45,7 @@ public final class MoveReconciler {
     private final StepWatchdog watchdog;
     private final BackgroundControl background;
     private final BatchGate batches;
+    private final PlacementGate placements;
 
     public MoveReconciler(
             ProtocolLoop loop,
@@ -66,6 +67,7 @@ public final class MoveReconciler {
         this.watchdog = watchdog;
         this.background = background;
         this.batches = batches;
+        this.placements = new PlacementGate(loop, settings, catalogAccess, steps);
     }
 
     CompletableFuture<Optional<Duration>> take(TableJob job, AdmissionQueue admission, BooleanSupplier owned) {
@@ -76,6 +78,11 @@ public final class MoveReconciler {
             List<MoveTask> tasks = plan(job, facts).stream()
                     .filter(task -> !aside.contains(task.order().rank()))
                     .toList();
+            Optional<MoveTask> misled =
+                    tasks.stream().filter(PlacementGate::leadsToBuilders).findFirst();
+            if (misled.isPresent()) {
+                return work(job, misled.get(), owned, placements.divert(misled.get()));
+            }
             Optional<MoveTask> stray =
                     tasks.stream().filter(this::hasLostItsCancel).findFirst();
             if (stray.isPresent()) {
@@ -144,6 +151,10 @@ public final class MoveReconciler {
         if (task.action() instanceof NextAction.EndRetention ended) {
             return steps.endRetention(task, ended.ranks());
         }
+        if (task.order().kind() == Order.Kind.CREATION && task.step() == Step.MIRRORING) {
+            // A creation has no queue.
+            return placements.pass(task, () -> steps.confirm(task, task.step()));
+        }
         return task.action() instanceof NextAction.ExpireSpared
                 ? steps.expireSpared(task)
                 : steps.confirm(task, task.step());
@@ -195,7 +206,7 @@ public final class MoveReconciler {
                 .thenCompose(admitted -> {
                     job.setBusy(admitted);
                     if (admitted) {
-                        return work(job, task, owned, begin(task));
+                        return work(job, task, owned, placements.pass(task, () -> begin(task)));
                     }
                     if (othersPress) {
                         return act(job, task.facts(), others, owned);

@@ -69,6 +69,11 @@ public record OrderRank(String key) implements Comparable<OrderRank> {
         return new OrderRank(key.substring(0, ATTEMPT_AT) + HEX.toHexDigits(attempt, 4) + HEX.toHexDigits(tieBreak));
     }
 
+    /** As of an order that raced this one, and was given a millisecond later. Unlike {@link #justAbove}, it can make a storage. */
+    public OrderRank rival(ProtocolLoop loop) {
+        return of(incarnation(), number(), idAt(HexFormat.fromHexDigitsToLong(key, ID_AT, ID_AT + 11) + 1, loop));
+    }
+
     /** The operator's order that this one stands in for or follows up, or itself. */
     public OrderRank firstAttempt() {
         return new OrderRank(key.substring(0, ATTEMPT_AT) + FIRST_ATTEMPT);

@@ -2,7 +2,6 @@ package dev.decant.sim.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.config.Limits;
@@ -31,6 +30,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Which placements take tables, on the production roles in two simulated sites. */
 class PlacementTest {
@@ -60,7 +61,7 @@ class PlacementTest {
 
     @Test
     void aTableThatIsOnTheBuildersCanLeave() {
-        orderAsAnEarlierVersion(1, Optional.empty(), Step.MIRRORING);
+        orderAsAnEarlierVersion(1, Optional.empty(), Step.PROMOTED);
         assertThat(table("t").storages()).extracting(Storage::placement).containsExactly("builder");
 
         move(WEST, "t", "hot");
@@ -70,7 +71,7 @@ class PlacementTest {
 
     @Test
     void aMoveOffTheBuildersCanBeCancelledButNotRolledBack() {
-        orderAsAnEarlierVersion(1, Optional.empty(), Step.MIRRORING);
+        orderAsAnEarlierVersion(1, Optional.empty(), Step.PROMOTED);
         String held = move(WEST, "t", "cold", new Order.Terms(Duration.ZERO, true, 0, ""));
         ask(WEST, server -> server.moves().cancel("t", held, true, "test"));
         world.runFor(Duration.ofSeconds(15));
@@ -81,18 +82,41 @@ class PlacementTest {
                 .hasMessageContaining("builders");
     }
 
-    @Test
-    void aMoveToTheBuildersThatAnEarlierVersionOrderedIsStopped() {
+    @ParameterizedTest
+    @EnumSource(names = {"QUEUED", "CREATED", "MIRRORING", "COPIED", "CONSISTENT"})
+    void aMoveToTheBuildersThatAnEarlierVersionOrderedIsStopped(Step reached) {
         create(EAST, "t", "hot");
         world.runFor(Duration.ofSeconds(5));
-        orderAsAnEarlierVersion(2, table("t").primary(), Step.QUEUED);
+        orderAsAnEarlierVersion(2, table("t").primary(), reached);
         world.runFor(Duration.ofMinutes(1));
 
-        assumeTrue(table("t").primary().orElseThrow().placement().equals("hot"), "expected to fail: the move goes on");
+        assertThat(table("t").storages()).extracting(Storage::placement).containsExactly("hot");
+    }
+
+    @Test
+    void aCreationOnTheBuildersThatAnEarlierVersionOrderedGoesElsewhere() {
+        orderAsAnEarlierVersion(1, Optional.empty(), Step.MIRRORING);
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(table("t").storages())
+                .hasSize(1)
+                .noneMatch(it -> it.placement().equals("builder"));
     }
 
     @Test
     void aServerThatIsPausedThroughARemovalPutsNoTableThere() {
+        pauseThroughARemoval(server -> server.tables().create("t", "cold", 1, Optional.empty(), "test"));
+    }
+
+    @Test
+    void aServerThatIsPausedThroughARemovalMovesNoTableThere() {
+        create(EAST, "t", "hot");
+        MoveRequest request = new MoveRequest(Optional.of("cold"), Optional.empty(), BRIEFLY, Optional.empty());
+        pauseThroughARemoval(server -> server.moves().start(TableRef.named("t"), request, "test"));
+    }
+
+    /** The order is for the table t on cold. */
+    private <T> void pauseThroughARemoval(Function<ServerRole, CompletableFuture<T>> order) {
         world.runFor(Duration.ofSeconds(5));
         Machine west = deployment.serversOf(WEST).get(0).machine();
         world.store().setFaultInjector(call -> {
@@ -103,18 +127,18 @@ class PlacementTest {
             west.pause(Duration.ofHours(1).toNanos());
             return Optional.of(CallOutcome.HELD);
         });
-        deployment
-                .serversOf(WEST)
-                .get(0)
-                .ask(server -> server.tables().create("t", "cold", 1, Optional.empty(), "test"));
+        deployment.serversOf(WEST).get(0).ask(order);
         world.runUntil(() -> !west.isRunning(), Duration.ofSeconds(5));
         ask(EAST, server -> server.plans().remove("cold"));
         west.wake();
-        world.runFor(Duration.ofSeconds(30));
+        for (int look = 0; look < 600; look++) {
+            world.runFor(Duration.ofMillis(50));
+            assertThat(ask(WEST, server -> server.tables().list("", "", 1)).items())
+                    .flatMap(it -> it.primary().stream().map(Storage::placement).toList())
+                    .doesNotContain("cold");
+        }
 
-        assumeTrue(
-                ask(EAST, server -> server.tables().list("", "", 1)).items().isEmpty(),
-                "expected to fail: the table is made on the placement that was removed");
+        assertThat(table("t").storages()).extracting(Storage::placement).containsExactly("hot");
     }
 
     @Test
