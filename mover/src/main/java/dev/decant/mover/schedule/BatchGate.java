@@ -1,6 +1,7 @@
 package dev.decant.mover.schedule;
 
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderState;
 import java.util.concurrent.CompletableFuture;
 
 /** What a batch has to say about one of its moves. An order may land long after its batch has been cancelled, or has ended. */
@@ -14,6 +15,9 @@ public interface BatchGate {
     /** Whether operators have cancelled its batch, as lately heard. */
     boolean isCancelled(Order order);
 
-    /** Whether that batch has ended too, so that no driver will pass the cancel on any more. */
-    boolean isLeftBehind(Order order);
+    /** Whether its batch has ended, as lately heard, and yet it is not promoted, or has the batch's pause on it. */
+    boolean isLeftBehind(OrderState move);
+
+    /** Cancels a move that is left behind, or resumes it if it is promoted. */
+    CompletableFuture<Void> tidyUp(String table, OrderState move);
 }

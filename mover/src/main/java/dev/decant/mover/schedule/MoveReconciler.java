@@ -83,10 +83,16 @@ public final class MoveReconciler {
             if (misled.isPresent()) {
                 return work(job, misled.get(), owned, placements.divert(misled.get()));
             }
-            Optional<MoveTask> stray =
-                    tasks.stream().filter(this::hasLostItsCancel).findFirst();
+            Optional<MoveTask> stray = tasks.stream().filter(this::isLeftBehind).findFirst();
             if (stray.isPresent()) {
-                return work(job, stray.get(), owned, cancelAgain(stray.get()));
+                return work(job, stray.get(), owned, tidyUp(stray.get()));
+            }
+            for (MoveTask task : tasks) {
+                Optional<OrderState> overtaken = overtakenPromotion(task)
+                        .filter(it -> it.awaited(settings.sites()).contains(settings.site()));
+                if (overtaken.isPresent()) {
+                    return work(job, task, owned, steps.confirmOvertaken(task, overtaken.get()));
+                }
             }
             CompletableFuture<Optional<Duration>> rest =
                     !tasks.isEmpty() && tasks.get(0).action() instanceof NextAction.Admit
@@ -165,24 +171,32 @@ public final class MoveReconciler {
         return !task.incarnation().top().reached(Step.PROMOTED) && batches.isCancelled(task.order());
     }
 
-    /** A batch's last report may have got out of a site that was then retired, and the cancel of this move not. */
-    private boolean hasLostItsCancel(MoveTask task) {
-        return awaitsItsCancel(task)
-                && task.facts().isDriven(task.order().rank())
-                && batches.isLeftBehind(task.order())
+    /** A batch may have ended without its lines, or its last report got out of a retired site and this move's cancel not. */
+    private boolean isLeftBehind(MoveTask task) {
+        return task.facts().isDriven(task.order().rank())
+                && batches.isLeftBehind(task.incarnation().top())
                 && MoveStateMachine.of(settings).isHome(task.incarnation().top());
     }
 
-    /** Every site is asked first, as the batch's cancel has left a promoted move alone. */
-    private CompletableFuture<Void> cancelAgain(MoveTask task) {
+    /** Every site is asked first, as a batch's end leaves a promoted move where it is. */
+    private CompletableFuture<Void> tidyUp(MoveTask task) {
         return catalogAccess
                 .catalog()
                 .settle(task.table())
                 .thenCompose(facts -> facts.current()
                         .map(TableIncarnation::top)
-                        .filter(top -> top.rank().equals(task.order().rank()) && !top.reached(Step.PROMOTED))
-                        .map(top -> batches.admits(task.table(), task.order()).thenAccept(admitted -> {}))
+                        .filter(top -> top.rank().equals(task.order().rank()) && batches.isLeftBehind(top))
+                        .map(top -> batches.tidyUp(task.table(), top))
                         .orElse(Async.done()));
+    }
+
+    /** A batch's promotion that a later order followed before every site had confirmed it. The batch still waits for that. */
+    private Optional<OrderState> overtakenPromotion(MoveTask task) {
+        return task.incarnation().liveOrders().stream()
+                .findFirst()
+                .filter(it -> !it.order().terms().batch().isEmpty() && it.step() == Step.PROMOTED)
+                .filter(it -> task.order().rank().isAbove(it.rank())
+                        && !it.awaited(settings.sites()).isEmpty());
     }
 
     private boolean isHeldBack(MoveTask task) {
@@ -354,8 +368,11 @@ public final class MoveReconciler {
             }
             return backOff.plus(batchingDelay.step());
         }
-        if (task.action() instanceof NextAction.AwaitAdmission && job.isTimeToSend(limits.slowPoll())) {
-            // An order whose write failed may have landed anywhere but at its home.
+        if ((task.action() instanceof NextAction.AwaitAdmission
+                        || overtakenPromotion(task).isPresent())
+                && job.isTimeToSend(limits.slowPoll())) {
+            // An order whose write failed may have landed anywhere but at its home, and nobody sends an overtaken step
+            // again.
             Async.bestEffort(catalogAccess.catalog().settle(job.table()));
         }
         if (task.action() instanceof NextAction.AwaitRetention retention) {

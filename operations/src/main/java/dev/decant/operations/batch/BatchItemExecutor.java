@@ -108,7 +108,7 @@ final class BatchItemExecutor {
         });
     }
 
-    /** No site confirms an order once a later one has followed. That one's sweep tells as much: every server has looked again. */
+    /** A later order's sweep tells as much as every site's confirmation: every server has looked again. */
     private boolean isInEverySite(TableIncarnation table, OrderRank promoted) {
         return table.orders().stream()
                 .filter(it -> !promoted.isAbove(it.rank()))

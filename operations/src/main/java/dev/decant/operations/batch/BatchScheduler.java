@@ -1,23 +1,30 @@
 package dev.decant.operations.batch;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.decant.mover.catalog.BatchingDelay;
 import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.schedule.BatchGate;
 import dev.decant.operations.batch.BatchStore.Plan;
 import dev.decant.operations.batch.BatchStore.Turn;
+import dev.decant.operations.batch.MoveBatch.DesiredState;
 import dev.decant.operations.batch.MoveBatch.Header;
 import dev.decant.operations.tables.MoveCommands;
 import dev.decant.operations.tables.TableCommandQueue;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderState;
+import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -37,8 +44,10 @@ public final class BatchScheduler implements BatchGate {
     /** Every site's unfinished batches, by id, as last scanned. That finds those of a retired site, and of a lost list. */
     private final Map<String, MoveBatch> scanned = new TreeMap<>();
 
-    /** By name, as last scanned. */
-    private final Map<String, MoveBatch> cancelled = new HashMap<>();
+    /** Names, as last scanned. */
+    private final Set<String> cancelled = new HashSet<>();
+
+    private final Set<String> ended = new HashSet<>();
 
     /** @param catalogAccess of their own, as a mover does not hear the notifications that it sends itself */
     public BatchScheduler(
@@ -88,13 +97,27 @@ public final class BatchScheduler implements BatchGate {
 
     @Override
     public boolean isCancelled(Order order) {
-        return cancelled.containsKey(order.terms().batch());
+        return cancelled.contains(order.terms().batch());
     }
 
     @Override
-    public boolean isLeftBehind(Order order) {
-        MoveBatch batch = cancelled.get(order.terms().batch());
-        return batch != null && batch.hasEnded();
+    public boolean isLeftBehind(OrderState move) {
+        return ended.contains(move.order().terms().batch())
+                && (!move.reached(Step.PROMOTED)
+                        || (DesiredState.isPauseOfABatch(move.toggles()) && move.step() != Step.PURGED));
+    }
+
+    @Override
+    public CompletableFuture<Void> tidyUp(String table, OrderState move) {
+        if (move.reached(Step.PROMOTED)) {
+            return moves.resume(table, move.order().moveId()).thenAccept(resumed -> {});
+        }
+        return admits(table, move.order()).thenAccept(admitted -> {
+            // A rival plan of that name has come since the scan.
+            if (admitted) {
+                ended.remove(move.order().terms().batch());
+            }
+        });
     }
 
     private CompletableFuture<?> cancel(String table, Order order) {
@@ -112,10 +135,18 @@ public final class BatchScheduler implements BatchGate {
                     .filter(it -> !it.finished())
                     .forEach(it -> scanned.put(it.batch().header().id(), it.batch()));
             cancelled.clear();
+            ended.clear();
             plans.stream()
                     .map(Plan::batch)
-                    .filter(it -> it.desired().isCancel())
-                    .forEach(it -> cancelled.merge(it.header().name(), it, MoveBatch::plus));
+                    .collect(toMap(it -> it.header().name(), it -> it, MoveBatch::plus))
+                    .forEach((name, batch) -> {
+                        if (batch.desired().isCancel()) {
+                            cancelled.add(name);
+                        }
+                        if (batch.hasEnded()) {
+                            ended.add(name);
+                        }
+                    });
         });
     }
 

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.pacing.BackgroundLimits;
@@ -681,7 +680,7 @@ class BatchTest {
         State whilePaused = status(EAST).state();
         ask(EAST, server -> server.moves().resume("t0", later));
         await(() -> status(EAST).state() == State.DONE);
-        assumeTrue(whilePaused == State.DONE, "expected to fail: the batch waits for the later move");
+        assertThat(whilePaused).isEqualTo(State.DONE);
     }
 
     @Test
@@ -700,25 +699,24 @@ class BatchTest {
         await(() -> status(EAST).hasEnded());
         world.runFor(Duration.ofMinutes(1));
 
-        assumeTrue(pausedMoves() == 0, "expected to fail: nobody knows which tables the batch had");
+        assertThat(pausedMoves()).isZero();
+        assertThat(tablesOn("cold")).isZero();
     }
 
     @Test
+    void aHoldThatNoProcessOutlivedGoesOnThoughEveryClockJumps() {
+        restartEverythingAfterAHold(() -> deployment
+                .members()
+                .forEach(it ->
+                        it.machine().clocks().stepWall(Duration.ofMinutes(11).toNanos())));
+
+        assertThat(steps).contains("created").doesNotContain("mirroring");
+    }
+
+    /** No process can tell this run from the one above. */
+    @Test
     void aHoldThatNoProcessOutlivedStaysOver() {
-        start(1);
-        deployment
-                .serversOf(WEST)
-                .get(0)
-                .machine()
-                .clocks()
-                .stepWall(Duration.ofDays(1).toNanos());
-        ask(WEST, server -> server.background().hold(Duration.ofMinutes(10)));
-        deployment.members().forEach(it -> it.machine().crash());
-        world.runFor(Duration.ofMinutes(11));
-        deployment.members().forEach(SimulatedProcess::restart);
-        world.runFor(Duration.ofSeconds(15));
-        apply(EAST, allToCold());
-        world.runFor(Duration.ofMinutes(2));
+        restartEverythingAfterAHold(() -> world.runFor(Duration.ofMinutes(11)));
 
         boolean heldAgain = !steps.contains("mirroring");
         world.runFor(Duration.ofMinutes(8));
@@ -737,6 +735,24 @@ class BatchTest {
         pauseAt(driver, it -> it.target().toString().matches("(batch|facts#t|history).*") && ++made[0] == call);
         await(() -> !driver.isRunning());
         return driver;
+    }
+
+    /** The hold is of 10 minutes, by a clock that is a day ahead. */
+    private void restartEverythingAfterAHold(Runnable meanwhile) {
+        start(1);
+        deployment
+                .serversOf(WEST)
+                .get(0)
+                .machine()
+                .clocks()
+                .stepWall(Duration.ofDays(1).toNanos());
+        ask(WEST, server -> server.background().hold(Duration.ofMinutes(10)));
+        deployment.members().forEach(it -> it.machine().crash());
+        meanwhile.run();
+        deployment.members().forEach(SimulatedProcess::restart);
+        world.runFor(Duration.ofSeconds(15));
+        apply(EAST, allToCold());
+        world.runFor(Duration.ofMinutes(2));
     }
 
     /** Returns as the driver reads the items. */
