@@ -5,6 +5,7 @@ import dev.decant.lab.load.Load;
 import dev.decant.lab.load.MixedSizes;
 import dev.decant.lab.load.Operators;
 import dev.decant.lab.load.RequestMix;
+import dev.decant.lab.load.Stats;
 import dev.decant.lab.load.Traffic;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +22,7 @@ final class MixedSizeLoad implements AutoCloseable {
     private final Load load;
     private final Traffic traffic;
     private final Operators operators;
+    private Stats total = new Stats();
 
     MixedSizeLoad(ScenarioRun run, Scenario scenario) {
         this.run = run;
@@ -36,6 +38,13 @@ final class MixedSizeLoad implements AutoCloseable {
 
     Operators operators() {
         return operators;
+    }
+
+    /** The requests that have ended since the last sample. */
+    Stats sample() {
+        Stats sample = traffic.sample();
+        total = total.plus(sample);
+        return sample;
     }
 
     /** Once the faults have ended: the move finishes, every site has every write, and a repair gets through. */
@@ -55,7 +64,7 @@ final class MixedSizeLoad implements AutoCloseable {
         operators.close();
         traffic.close();
         run.note("mixed sizes: %d moves; %s; %s"
-                .formatted(operators.promoted(), run.expectKept(load), traffic.sample()));
+                .formatted(operators.promoted(), run.expectKept(load), total.plus(traffic.sample())));
         load.close();
     }
 }

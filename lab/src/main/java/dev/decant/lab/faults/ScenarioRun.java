@@ -270,11 +270,11 @@ public final class ScenarioRun {
         return Math.min(20 * ScenarioLength.CORES, form().of(200, 800));
     }
 
-    /** The requests that have ended since the last sample. */
+    /** The requests that have ended since the last sample. Those to the table of mixed sizes count only if they failed. */
     public Stats sample() {
         Stats sample = traffic.sample();
         total = total.plus(sample);
-        return sample;
+        return sample.plusFailuresOf(mixedSizes.sample());
     }
 
     /** Lets this many seconds pass, in the short or the long form. */

@@ -53,6 +53,13 @@ public final class Stats {
         return sum;
     }
 
+    /** Counts the other's failures among these, though neither its successes nor its latencies. */
+    public Stats plusFailuresOf(Stats other) {
+        Stats failures = new Stats();
+        other.groups.forEach((group, tally) -> failures.add(group, new Tally(new Histogram(3), tally.failures())));
+        return plus(failures);
+    }
+
     public Stats reads() {
         return only(group -> group.kind() == Kind.READ);
     }

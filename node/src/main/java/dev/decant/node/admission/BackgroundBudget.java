@@ -6,12 +6,13 @@ import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.WorkPriority;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * This node's one budget for all that is not a request: loads, digests, compaction, reclaiming, repair and hints. It is
@@ -22,7 +23,8 @@ import java.util.concurrent.atomic.LongAdder;
  */
 public final class BackgroundBudget {
     /** Static, since Cassandra makes some of its users by their class names. */
-    public static final BackgroundBudget NODE = new BackgroundBudget();
+    public static final BackgroundBudget NODE = new BackgroundBudget(
+            Runtime.getRuntime()::availableProcessors, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
 
     /** About a millisecond of work. */
     public static final int PIECE_BYTES = 256 << 10;
@@ -48,8 +50,8 @@ public final class BackgroundBudget {
     private static final Duration SAMPLE_EVERY = Duration.ofMillis(500);
     private static final double WEIGHT_OF_A_SAMPLE = 0.1;
 
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-
+    private final IntSupplier ownCores;
+    private final LongSupplier threadCpuNanos;
     private final WorkQueue queue = new WorkQueue();
     private final ThreadLocal<long[]> cpuPaidFor = ThreadLocal.withInitial(() -> new long[1]);
     private final AtomicLong spentNanos = new AtomicLong();
@@ -64,7 +66,11 @@ public final class BackgroundBudget {
     private double requests;
     private double network;
 
-    private BackgroundBudget() {}
+    /** @param cores those that the node was sized for. Nodes that share a machine must not each take it for their own */
+    public BackgroundBudget(IntSupplier cores, LongSupplier threadCpuNanos) {
+        this.threadCpuNanos = threadCpuNanos;
+        this.ownCores = cores;
+    }
 
     /** Until then, as while the node catches up, nothing waits. */
     public void start() {
@@ -86,7 +92,7 @@ public final class BackgroundBudget {
     /** @param otherNanos an estimate of what this work costs in other threads */
     public void admit(WorkPriority priority, long networkBytes, long otherNanos) {
         long[] paidFor = cpuPaidFor.get();
-        long cpu = THREADS.getCurrentThreadCpuTime();
+        long cpu = threadCpuNanos.getAsLong();
         long forNetwork = networkBytes * NETWORK_NANOS_PER_BYTE;
         long cost = cpu - paidFor[0] + forNetwork + otherNanos;
         paidFor[0] = cpu;
@@ -119,10 +125,10 @@ public final class BackgroundBudget {
         queue.holdFor(Duration.ZERO);
     }
 
-    private synchronized void sample() {
+    /** Sets the pace anew. After {@link #start} that happens by itself. */
+    public synchronized void sample() {
         CpuTicks now = CpuTicks.now();
-        // Those that it was sized for. Nodes that share a machine must not each take it for their own.
-        int cores = Runtime.getRuntime().availableProcessors();
+        int cores = ownCores.getAsInt();
         double machineNanos = (double) cores * (System.nanoTime() - sampledAt);
         sampledAt = System.nanoTime();
         double spent = spentNanos.getAndSet(0) / machineNanos;

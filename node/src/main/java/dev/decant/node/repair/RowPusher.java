@@ -25,26 +25,23 @@ import org.apache.cassandra.utils.ByteBufferUtil;
 /** Serves one call that brings this node's rows to the other sites. It asks where they differ, and sends only that. */
 public final class RowPusher {
     /** Of rows that one question is about, so that it is answered in time, and of rows that are on their way. */
-    private static final int BYTES_AT_ONCE = 2 << 20;
+    static final int BYTES_AT_ONCE = 2 << 20;
 
     /** A larger message takes Cassandra's slow path, with a thread and a sync of its own on each replica. */
     private static final int BYTES_PER_WRITE = 32 << 10;
-
-    /** The site that takes a row has paid for it in advance. This much more spaces the rows out. */
-    private static final long NANOS_PER_ROW = 50_000;
 
     private final RowTable table;
     private final Keyspace keyspace;
     private final Predicate<String> toSites;
     private final WorkPriority priority;
-    private final List<Runnable> writes = new ArrayList<>();
-    private long bytesOnTheirWay;
+    private final PacedWrites writes;
 
     public RowPusher(RowTable table, Predicate<String> toSites, WorkPriority priority) {
         this.table = table;
         this.keyspace = table.store().keyspace;
         this.toSites = toSites;
         this.priority = priority;
+        this.writes = new PacedWrites(BackgroundBudget.NODE, priority);
     }
 
     /** See {@link dev.decant.bulk.BulkNode#showRows}. */
@@ -62,7 +59,7 @@ public final class RowPusher {
             compareAndSend(some);
             pushed.addAll(some);
         }
-        awaitWrites();
+        writes.awaitAll();
         return stampsOf(pushed);
     }
 
@@ -103,18 +100,7 @@ public final class RowPusher {
         if (rows.isEmpty()) {
             return;
         }
-        BackgroundBudget.NODE.admit(priority, rows.dataSize(), rows.rowCount() * NANOS_PER_ROW);
-        writes.add(replicas.write(keyspace, new Mutation(rows)));
-        bytesOnTheirWay += rows.dataSize();
-        if (bytesOnTheirWay >= BYTES_AT_ONCE) {
-            awaitWrites();
-        }
-    }
-
-    private void awaitWrites() {
-        writes.forEach(Runnable::run);
-        writes.clear();
-        bytesOnTheirWay = 0;
+        writes.send(rows.rowCount(), rows.dataSize(), () -> replicas.write(keyspace, new Mutation(rows)));
     }
 
     private List<RemoteReplicas> replicasOf(ShardKeys shard) {

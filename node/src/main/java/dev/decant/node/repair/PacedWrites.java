@@ -1,0 +1,39 @@
+package dev.decant.node.repair;
+
+import dev.decant.node.admission.BackgroundBudget;
+import dev.decant.protocol.port.WorkPriority;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** One push's writes to other sites. They leave evenly within the budget, and only so many bytes are on their way. */
+final class PacedWrites {
+    /** The site that takes a row has paid for it in advance. This much more spaces the rows out. */
+    private static final long NANOS_PER_ROW = 50_000;
+
+    private final BackgroundBudget budget;
+    private final WorkPriority priority;
+    private final List<Runnable> unanswered = new ArrayList<>();
+    private long bytesOnTheirWay;
+
+    PacedWrites(BackgroundBudget budget, WorkPriority priority) {
+        this.budget = budget;
+        this.priority = priority;
+    }
+
+    /** @param write sends the rows, and gives what waits for the answer */
+    void send(int rows, int bytes, Supplier<Runnable> write) {
+        budget.admit(priority, bytes, rows * NANOS_PER_ROW);
+        unanswered.add(write.get());
+        bytesOnTheirWay += bytes;
+        if (bytesOnTheirWay >= RowPusher.BYTES_AT_ONCE) {
+            awaitAll();
+        }
+    }
+
+    void awaitAll() {
+        unanswered.forEach(Runnable::run);
+        unanswered.clear();
+        bytesOnTheirWay = 0;
+    }
+}
