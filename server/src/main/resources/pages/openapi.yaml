@@ -799,6 +799,7 @@ paths:
     get:
       tags: [Sites]
       operationId: listSites
+      parameters: [{$ref: "#/components/parameters/time"}]
       summary: List the sites, retired ones too
       x-role: reader
       responses:
@@ -812,6 +813,7 @@ paths:
     post:
       tags: [Sites]
       operationId: retireSites
+      parameters: [{$ref: "#/components/parameters/time"}]
       summary: Give sites up for good
       description: It cannot be undone, and what those sites acknowledged after their `replicatedUpTo` may be lost. It needs all the other sites, and is refused with `site-silent` if one has sent no news for 30 s, and with `ring-has-no-fence` while a ring of stock Cassandra is not fenced by hand. It may be repeated.
       x-role: operator
@@ -831,6 +833,7 @@ paths:
     get:
       tags: [Watching]
       operationId: getStatus
+      parameters: [{$ref: "#/components/parameters/time"}]
       summary: Show sites, placements and the last seconds' traffic
       description: A token with a prefix gets only the names of sites and placements, and the age of each site's news.
       x-role: reader
@@ -909,6 +912,7 @@ components:
     reservation: {name: reservation, in: query, description: "All tries with the same reservation and document are one write, with one version.", schema: {$ref: "#/components/schemas/Reservation"}}
     id: {name: id, in: path, required: true, schema: {type: string}}
     limit: {name: limit, in: query, description: "A page may be shorter, or empty.", schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    time: {name: Decant-Time, in: header, description: "The caller's clock, in milliseconds since 1970. `agreedUpTo` and `replicatedUpTo` then hold by that clock too, even if the cluster's clocks are ahead.", schema: {type: integer, format: int64, minimum: 0}}
     cursor: {name: cursor, in: query, description: From the page before., schema: {type: string}}
     prefix: {name: prefix, in: query, description: Only tables whose names begin with this., schema: {type: string}}
 

@@ -28,7 +28,11 @@ async function call(method, path, body, patienceMillis = TIMEOUT_MILLIS) {
   const response = await fetch(path, {
     method,
     body,
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`, "Content-Type": "application/json" },
+    headers: {
+      Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`,
+      "Content-Type": "application/json",
+      "Decant-Time": Date.now(),
+    },
     signal: AbortSignal.timeout(patienceMillis),
   });
   if (response.ok) return response.json();

@@ -43,6 +43,8 @@ final class HttpSender {
 
     private HttpRequest address(URI server, Request request) {
         var builder = HttpRequest.newBuilder(server.resolve(request.target())).header("Authorization", authorization);
+        // So that a time up to which the sites agree holds by this machine's clock too, whatever the cluster's show.
+        builder.header("Decant-Time", Long.toString(System.currentTimeMillis()));
         if (site.get() != null) {
             builder.header(SITE, site.get());
         }

@@ -8,8 +8,10 @@ import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.row.Key;
+import dev.decant.sim.machine.Machine;
 import dev.decant.sim.store.Ring;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How three sites come together, and what is said of it. */
@@ -29,7 +32,10 @@ class AgreementTest {
     private static final int SOUTH = 2;
     private static final TableRef TABLE = TableRef.named("t");
 
+    private static final Duration AHEAD = Duration.ofMinutes(10);
+
     private World world;
+    private Machine watch;
     private Deployment deployment;
 
     @ParameterizedTest(name = "with change logs: {0}")
@@ -60,7 +66,7 @@ class AgreementTest {
     void aSiteWhoseClocksAreAllAheadClaimsNoWriteThatIsStillToCome(boolean hasLogs) {
         deploy(hasLogs);
         long skewed = trueMicros();
-        setAhead(site -> site == EAST);
+        setAhead(site -> site == EAST, AHEAD);
         world.runFor(Duration.ofMinutes(2));
 
         world.store().replication().cutOff(EAST, true, true);
@@ -90,18 +96,67 @@ class AgreementTest {
                 .isBetween(trueMicros() - 30_000_000, trueMicros());
     }
 
+    /** The asker's is the only right clock, or the answering server's is right too. */
+    @ParameterizedTest(name = "with change logs: {0}, the server that answers is ahead: {1}")
+    @CsvSource({"true,true", "false,true", "true,false"})
+    void clocksThatAreAheadInEverySiteClaimNoWriteThatIsStillToComeByTheAskersClock(
+            boolean hasLogs, boolean isServerAhead) {
+        deploy(hasLogs, 3);
+        long skewed = watch.wallMicros();
+        setAhead(site -> true, AHEAD);
+        if (!isServerAhead) {
+            deployment.serversOf(WEST).get(0).machine().clocks().stepWall(-AHEAD.toNanos());
+        }
+        world.runFor(Duration.ofMinutes(2));
+        assertThat(agreedByWatch()).isBetween(watch.wallMicros() - 60_000_000, watch.wallMicros());
+
+        world.store().replication().cutOff(EAST, true, true);
+        long written = watch.wallMicros();
+        put("key");
+
+        for (int looks = 0; looks < 100; looks++) {
+            assertThat(isIn(WEST, "key")).isFalse();
+            assertThat(agreedByWatch()).isBetween(skewed, written);
+            assertThat(ask(WEST, server -> server.repairs().agreementOf("east", byWatch()))
+                            .micros())
+                    .isBetween(skewed, written);
+            world.runFor(Duration.ofMillis(700));
+        }
+    }
+
+    @Test
+    void clocksThatAreSetRightInACutLeaveNoClaimOfAWriteThatWasStillToCome() {
+        deploy(true);
+        setAhead(site -> true, AHEAD);
+        world.runFor(Duration.ofMinutes(2));
+        world.store().replication().cutOff(EAST, true, true);
+        long written = watch.wallMicros();
+        put("key");
+
+        setAhead(site -> true, AHEAD.negated());
+        for (int minutes = 1; minutes < AHEAD.toMinutes() - 1; minutes++) {
+            world.runFor(Duration.ofMinutes(1));
+            assertThat(agreedMicros()).as("after %d minutes", minutes).isLessThanOrEqualTo(written);
+        }
+
+        world.runFor(AHEAD);
+        assumeTrue(
+                agreedByWatch() <= written, "expected to fail: the time no longer shows that it was given too early");
+    }
+
+    /** No fix is possible: the same steps put right clocks that were slow. */
     @Test
     void clocksThatAreAheadInEverySiteClaimNoWriteThatIsStillToCome() {
         deploy(true);
         long written = trueMicros() + Duration.ofMinutes(2).toNanos() / 1000;
-        setAhead(site -> true);
+        setAhead(site -> true, AHEAD);
         world.runFor(Duration.ofMinutes(2));
 
         world.store().replication().cutOff(EAST, true, true);
         put("key");
 
         assertThat(isIn(WEST, "key")).isFalse();
-        assumeTrue(agreedMicros() <= written, "expected to fail: no server or mover knows the true time");
+        assumeTrue(agreedMicros() <= written, "expected to fail: no clock that is right takes part");
     }
 
     @Test
@@ -181,19 +236,33 @@ class AgreementTest {
     }
 
     private void deploy(boolean hasLogs) {
+        deploy(hasLogs, 2);
+    }
+
+    private void deploy(boolean hasLogs, int servers) {
         world = new World(1, List.of("east", "west", "south"), Map.of("hot", hasLogs));
-        deployment = new Deployment(world, new Deployment.Shape(2, 1, Duration.ofSeconds(10), Limits.STANDARD));
+        deployment = new Deployment(world, new Deployment.Shape(servers, 1, Duration.ofSeconds(10), Limits.STANDARD));
+        watch = world.boot("watch", "west");
         ask(EAST, server -> server.tables().create("t", "hot", 4, Optional.empty(), "test"));
         world.runFor(Duration.ofMinutes(1));
     }
 
-    private void setAhead(IntPredicate sites) {
+    private void setAhead(IntPredicate sites, Duration by) {
         Stream.concat(
                         deployment.servers().stream().map(server -> server.machine()),
                         deployment.movers().stream().map(mover -> mover.machine()))
                 .filter(machine -> sites.test(machine.site()))
-                .forEach(machine ->
-                        machine.clocks().stepWall(Duration.ofMinutes(10).toNanos()));
+                .forEach(machine -> machine.clocks().stepWall(by.toNanos()));
+    }
+
+    private Optional<Instant> byWatch() {
+        return Optional.of(Instant.ofEpochMilli(watch.wallMicros() / 1000));
+    }
+
+    private long agreedByWatch() {
+        return ask(WEST, server -> server.repairs().agreement(byWatch()))
+                .get("hot")
+                .micros();
     }
 
     private long trueMicros() {

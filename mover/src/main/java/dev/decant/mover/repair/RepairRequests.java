@@ -12,11 +12,13 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.RecordCodec;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Repairs as an operator meets them. A mover of the site where one was asked for carries it out. */
@@ -127,21 +129,43 @@ public final class RepairRequests {
                                 .exceptionally(cutOff -> here));
     }
 
-    /** By placement. */
+    /** By placement, and by the cluster's clocks. */
     public CompletableFuture<Map<String, RepairWatermark>> agreement() {
-        return RepairWatermark.load(ports, settings, settings.sites());
+        return agreement(Optional.empty());
+    }
+
+    /** @param askedAt what the asker's clock showed before it asked. The times then hold by that clock too */
+    public CompletableFuture<Map<String, RepairWatermark>> agreement(Optional<Instant> askedAt) {
+        return watermarks(settings.sites(), askedAt);
     }
 
     /** For one site's writes, in all placements. */
     public CompletableFuture<RepairWatermark> agreementOf(String site) {
-        return RepairWatermark.load(ports, settings, List.of(site))
-                .thenApply(all -> RepairWatermark.ofAll(all.values().stream()));
+        return agreementOf(site, Optional.empty());
+    }
+
+    public CompletableFuture<RepairWatermark> agreementOf(String site, Optional<Instant> askedAt) {
+        return watermarks(List.of(site), askedAt).thenApply(all -> RepairWatermark.ofAll(all.values().stream()));
+    }
+
+    private CompletableFuture<Map<String, RepairWatermark>> watermarks(List<String> sites, Optional<Instant> askedAt) {
+        // The clock last, or a time that was given in between would seem to be too late.
+        return RepairWatermark.load(ports, settings, sites)
+                .thenCompose(all -> SiteClock.latestMicros(ports, settings).thenApply(latest -> {
+                    long behind = askedAt.map(it -> Math.max(0, latest - 1000 * it.toEpochMilli()))
+                            .orElse(0L);
+                    Map<String, RepairWatermark> shown = new TreeMap<>();
+                    all.forEach((placement, parts) -> shown.put(
+                            placement, RepairWatermark.ofAll(parts.stream().map(it -> it.shown(latest, behind)))));
+                    return shown;
+                }));
     }
 
     /** Whether this site's writes, to any placement, are far ahead of their repair. */
     public CompletableFuture<Boolean> hasBacklog() {
         return RepairWatermark.load(ports, settings, List.of(settings.site()))
                 .thenApply(parts -> parts.values().stream()
+                        .flatMap(List::stream)
                         .flatMap(part -> part.waitingFor().stream())
                         .anyMatch(reason -> reason.contains(RepairWatermark.BACKLOG)));
     }

@@ -34,6 +34,14 @@ public record RepairWatermark(long micros, Optional<String> waitingFor) {
         return micros == 0 ? Optional.empty() : Optional.of(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
     }
 
+    /**
+     * As a clock would show it that is so far behind. A time that no repair could give now was given by clocks that have been
+     * set back since, and says nothing.
+     */
+    RepairWatermark shown(long latestMicros, long behindMicros) {
+        return new RepairWatermark(micros > latestMicros ? 0 : Math.max(0, micros - behindMicros), waitingFor);
+    }
+
     /** The earliest time, and the reason of the earliest part that gives one. */
     static RepairWatermark ofAll(Stream<RepairWatermark> parts) {
         List<RepairWatermark> sorted =
@@ -43,17 +51,20 @@ public record RepairWatermark(long micros, Optional<String> waitingFor) {
                 sorted.stream().flatMap(it -> it.waitingFor.stream()).findFirst());
     }
 
-    /** By placement, for the writes of these sites, as far as this site has heard from the others. */
-    static CompletableFuture<Map<String, RepairWatermark>> load(Ports ports, Settings settings, List<String> sites) {
+    /** By placement, the parts of these sites, as far as this site has heard from the others. */
+    static CompletableFuture<Map<String, List<RepairWatermark>>> load(
+            Ports ports, Settings settings, List<String> sites) {
         return MetadataReads.all(ports, PARTITION, settings.limits().partitionPageLines())
                 .thenApply(rows -> {
                     Map<String, RepairWatermark> parts = new HashMap<>();
                     rows.forEach(row -> parts.put(row.key(), of(row)));
-                    Map<String, RepairWatermark> all = new TreeMap<>();
+                    Map<String, List<RepairWatermark>> all = new TreeMap<>();
                     for (String placement : settings.placements().names()) {
                         all.put(
                                 placement,
-                                ofAll(sites.stream().map(site -> parts.getOrDefault(keyOf(placement, site), UNKNOWN))));
+                                sites.stream()
+                                        .map(site -> parts.getOrDefault(keyOf(placement, site), UNKNOWN))
+                                        .toList());
                     }
                     return all;
                 });

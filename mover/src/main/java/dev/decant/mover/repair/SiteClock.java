@@ -44,6 +44,18 @@ final class SiteClock {
                 .handle((read, failure) -> passedMicros);
     }
 
+    /**
+     * The latest time that a repair could give now. None gives a later one than this site publishes, and the server's own clock
+     * speaks for that should the site's movers be down.
+     */
+    static CompletableFuture<Long> latestMicros(Ports ports, Settings settings) {
+        long rowsAge = 2 * settings.limits().lately().toNanos() / 1000;
+        return MetadataReads.line(ports, PARTITION, settings.site())
+                .thenApply(row -> Math.max(
+                        row.map(it -> RepairWatermark.of(it).micros() + rowsAge).orElse(0L),
+                        ports.loop().wallMicros()));
+    }
+
     /** Tells the other sites. */
     CompletableFuture<Void> publish() {
         return MetadataReads.line(ports, PARTITION, settings.site())

@@ -17,6 +17,7 @@ import dev.decant.server.monitoring.SiteReports;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -43,12 +44,13 @@ public record SiteRoutes(
         routes.get(
                 "/v1/sites",
                 Role.READER,
-                call -> settings.siteRegistry().refresh().thenCompose(read -> list(200)));
+                call -> settings.siteRegistry().refresh().thenCompose(read -> list(200, call.sentAt())));
         routes.post("/v1/retirements", Role.OPERATOR, this::retire);
     }
 
     /** The order would wait safely, but it cannot be taken back, and would take effect whenever a cut heals. */
     private CompletableFuture<Reply> retire(ApiCall call) {
+        Optional<Instant> sentAt = call.sentAt();
         List<String> leaving = call.body(WantedRetirement.class).sites();
         List<String> remaining = settings.sites().stream()
                 .filter(it -> !it.equals(settings.site()) && !leaving.contains(it))
@@ -67,12 +69,12 @@ public record SiteRoutes(
                     }
                     return settings.siteRegistry().retire(leaving);
                 })
-                .thenCompose(ordered -> list(202));
+                .thenCompose(ordered -> list(202, sentAt));
     }
 
-    private CompletableFuture<Reply> list(int status) {
+    private CompletableFuture<Reply> list(int status, Optional<Instant> askedAt) {
         SiteFacts facts = settings.siteRegistry().facts();
-        return Async.map(facts.all(), site -> repairs.agreementOf(site).thenApply(it -> show(facts, site, it)))
+        return Async.map(facts.all(), site -> repairs.agreementOf(site, askedAt).thenApply(it -> show(facts, site, it)))
                 .thenApply(sites -> Reply.json(status, new SiteList(facts.site(), sites, facts.awaited())));
     }
 

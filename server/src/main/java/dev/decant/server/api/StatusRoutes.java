@@ -79,7 +79,7 @@ public record StatusRoutes(
     private CompletableFuture<Reply> status(ApiCall call) {
         return nodes.look()
                 .thenCompose(this::sites)
-                .thenCombine(repairs.agreement(), this::summarize)
+                .thenCombine(repairs.agreement(call.sentAt()), this::summarize)
                 .thenApply(status -> Reply.json(200, call.grant().coversAllTables() ? status : status.outline()));
     }
 

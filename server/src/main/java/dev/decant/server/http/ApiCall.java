@@ -7,6 +7,7 @@ import dev.decant.server.access.Role;
 import dev.decant.server.json.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +86,17 @@ public final class ApiCall {
 
     public Optional<String> idempotencyKey() {
         return header(IDEMPOTENCY_KEY).filter(key -> !key.isEmpty());
+    }
+
+    /** What the caller's clock showed when it sent the request, if it says. */
+    public Optional<Instant> sentAt() {
+        return header("Decant-Time").map(text -> {
+            if (!text.matches("[0-9]{1,15}")) {
+                throw Problem.invalid(
+                        "invalid-time", "Decant-Time must be the milliseconds since 1970, as a whole number");
+            }
+            return Instant.ofEpochMilli(Long.parseLong(text));
+        });
     }
 
     public byte[] body() {
