@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
@@ -48,7 +49,7 @@ public final class RpcServer implements AutoCloseable {
     private final Optional<SSLContext> tls;
     private final ServerSocket server;
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
-    private final Strangers<Session> strangers = new Strangers<>();
+    private final StrangerGate strangers = new StrangerGate(MOST_STRANGERS);
     private final ScheduledExecutorService keepAlive =
             Executors.newSingleThreadScheduledExecutor(RpcThreads.named("bulk-keep-alive"));
 
@@ -96,9 +97,9 @@ public final class RpcServer implements AutoCloseable {
                 Session session = new Session(server.accept());
                 if (sessions.size() - strangers.size() < MAX_CONNECTIONS) {
                     sessions.add(session);
-                    strangers.add(session.socket.getInetAddress(), session);
-                    strangers.takeBeyond(MOST_STRANGERS).ifPresent(Session::close);
-                    RpcThreads.named("bulk-call").newThread(session::serve).start();
+                    session.visit.awaitAdmission(() -> RpcThreads.named("bulk-call")
+                            .newThread(session::serve)
+                            .start());
                 } else {
                     session.close();
                 }
@@ -117,6 +118,8 @@ public final class RpcServer implements AutoCloseable {
 
     private final class Session {
         private final Socket socket;
+        private final StrangerGate.Visit visit;
+        private final Semaphore woken = new Semaphore(0);
         private final ReusableBuffer buffer = new ReusableBuffer();
 
         @SuppressWarnings("NullAway.Init") // serve() sets it before anything is sent
@@ -127,12 +130,13 @@ public final class RpcServer implements AutoCloseable {
 
         Session(Socket socket) {
             this.socket = socket;
+            this.visit = strangers.visit(socket.getInetAddress(), this::close);
         }
 
         void serve() {
             try {
-                connection = new RpcConnection(secured(), RpcConnection.End.CALLEE, secrets);
-                strangers.remove(socket.getInetAddress(), this);
+                connection = authenticate();
+                visit.authenticated();
                 setWorking(false);
                 while (true) {
                     ByteBuffer header = connection.receiveValues();
@@ -155,8 +159,12 @@ public final class RpcServer implements AutoCloseable {
         }
 
         /** TLS lies on top, so that closing the socket below waits for no peer and no lock. */
-        private Socket secured() throws IOException {
-            return tls.isEmpty() ? socket : tls.get().getSocketFactory().createSocket(socket, null, true);
+        private RpcConnection authenticate() throws IOException {
+            try (StrangerInput input = new StrangerInput(socket.getInputStream(), visit, woken)) {
+                Socket secured =
+                        tls.isEmpty() ? socket : tls.get().getSocketFactory().createSocket(socket, input, true);
+                return new RpcConnection(secured, RpcConnection.End.CALLEE, secrets);
+            }
         }
 
         private void answer(Method method, Object[] arguments) throws IOException, ReflectiveOperationException {
@@ -223,8 +231,9 @@ public final class RpcServer implements AutoCloseable {
 
         void close() {
             sessions.remove(this);
-            strangers.remove(socket.getInetAddress(), this);
+            visit.leave();
             RpcConnection.close(socket);
+            woken.release();
         }
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * A port's connections that have yet to authenticate, by the address that they come from. When there are too many, the
@@ -43,15 +44,26 @@ public final class Strangers<C> {
     }
 
     /** Takes out the oldest of one address after another. */
-    public synchronized Optional<C> takeInTurn() {
+    public Optional<C> takeInTurn() {
+        return takeInTurn(ofAddress -> ofAddress.iterator().next());
+    }
+
+    /** Takes out the newest of one address after another. */
+    Optional<C> takeNewestInTurn() {
+        return takeInTurn(ofAddress ->
+                ofAddress.stream().skip(ofAddress.size() - 1L).findFirst().orElseThrow());
+    }
+
+    private synchronized Optional<C> takeInTurn(Function<Set<C>, C> choice) {
         return byAddress.entrySet().stream().findFirst().map(first -> {
             InetAddress from = first.getKey();
-            C oldest = takeOldest(first);
+            C chosen = choice.apply(first.getValue());
+            remove(from, chosen);
             Set<C> rest = byAddress.remove(from);
             if (rest != null) {
                 byAddress.put(from, rest);
             }
-            return oldest;
+            return chosen;
         });
     }
 

@@ -3,7 +3,6 @@ package dev.decant.bulk.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import dev.decant.protocol.port.Unavailable;
@@ -132,7 +131,6 @@ public class WireTest {
         }
     }
 
-    /** Expected to fail: each stranger has a thread at once, so a flood of handshakes can take every core of a node. */
     @Test
     void onlyAFewStrangersHandshakesAreComputedAtOnce() throws Exception {
         CountDownLatch allAtOnce = new CountDownLatch(32);
@@ -155,7 +153,8 @@ public class WireTest {
                 strangers.add(new Socket(InetAddress.getLoopbackAddress(), secure.port()));
                 strangers.get(strangers.size() - 1).getOutputStream().write(hello.array(), 0, hello.position());
             }
-            assumeFalse(allAtOnce.await(5, TimeUnit.SECONDS), "expected to fail: 32 handshakes were computed at once");
+            assertThat(allAtOnce.await(5, TimeUnit.SECONDS)).isFalse();
+            assertThat(allAtOnce.getCount()).isLessThan(32);
         } finally {
             ended.complete(null);
             strangers.forEach(RpcConnection::close);

@@ -70,11 +70,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             isStranger = true;
             strangerSince = listener.now();
             answersToStranger = 0;
-            listener.strangers().add(address, this);
+            listener.strangers().add(address, guard.hasBegun(), this);
         }
     }
 
-    void endStranger() {
+    void showedAGoodToken() {
+        if (isStranger) {
+            listener.strangers().authenticatedFrom(address);
+            endStranger();
+        }
+    }
+
+    private void endStranger() {
         if (isStranger) {
             isStranger = false;
             listener.strangers().remove(address, this);
@@ -85,7 +92,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         return isStranger;
     }
 
-    void hadATurn() {
+    void hadATurn(boolean isFirst) {
+        if (isFirst && isStranger) {
+            listener.strangers().add(address, true, this);
+        }
         lastTurnAt = listener.now();
     }
 
@@ -95,9 +105,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     /** A stranger is told to close well before it is closed on, which could cross a request on its way. */
     boolean mayStayAfterAnswer() {
-        return !isStranger
-                || (++answersToStranger < MOST_ANSWERS_TO_A_STRANGER
-                        && listener.now() - strangerSince < HttpListener.CLIENT_PATIENCE.toNanos() / 2);
+        return isStranger
+                ? ++answersToStranger < MOST_ANSWERS_TO_A_STRANGER
+                        && listener.now() - strangerSince < HttpListener.CLIENT_PATIENCE.toNanos() / 2
+                : !listener.isCrowded();
     }
 
     void readIfWanted() {
@@ -185,13 +196,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     /** To make room, so at once. */
     void evict() {
-        dropUnread();
+        forget();
         guard.hangUp();
+    }
+
+    private void forget() {
+        dropUnread();
+        endStranger();
+        listener.closed(this);
     }
 
     private void dropUnread() {
         closing = true;
-        endStranger();
         listener.headsShrank(headHeap);
         headHeap = 0;
         unread.forEach(ReferenceCountUtil::release);
@@ -200,8 +216,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        dropUnread();
-        listener.closed(this);
+        forget();
         if (exchange != null) {
             exchange.abandon();
         }
@@ -255,7 +270,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     /** Closing it loses no work. */
     boolean isExpendable(long stuckSince) {
-        return !closing && (exchange == null || exchange.isExpendable(stuckSince));
+        return !closing && (exchange == null ? idleSince - stuckSince < 0 : exchange.isExpendable(stuckSince));
     }
 
     long idleSince() {

@@ -105,7 +105,7 @@ final class HttpExchange {
         firstCheck = check;
         return check.thenCompose(found -> {
             grant = requireValid(found);
-            connection.endStranger();
+            connection.showedAGoodToken();
             table = listener.authorizer().authorize(grant, this);
             route.requireRoomFor(length, target);
             return share.enter(grant, route.lane(), length)

@@ -1,6 +1,6 @@
 package dev.decant.server.http;
 
-import dev.decant.bulk.wire.Strangers;
+import dev.decant.bulk.wire.StrangerRoom;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.monitoring.RequestMetrics;
 import io.netty.bootstrap.ServerBootstrap;
@@ -32,8 +32,10 @@ public final class HttpListener {
     /** The JDK keeps some 50 KiB for a handshake that never ends, and anybody can begin one. */
     private static final int HEAP_PER_TLS_CONNECTION = 128 << 10;
 
-    /** Strangers may fill room that is free. Once it is full they keep only a quarter, since every client begins as one. */
-    private static final int STRANGERS_SHARE = 4;
+    /** Strangers may fill room that is free. Once it is full they keep only a part, since every client begins as one. */
+    private static final int STRANGERS_SHARE_OF_CONNECTIONS = 8;
+
+    private static final int STRANGERS_SHARE_OF_HEADS = 4;
 
     private static final Duration PATIENCE_WHEN_FULL = Duration.ofSeconds(1);
     private static final Duration SWEEP_EVERY = Duration.ofSeconds(5);
@@ -48,10 +50,11 @@ public final class HttpListener {
     private final RequestMetrics traffic;
     private final RequestAdmission capacity;
     private final Set<ClientConnection> connections = new HashSet<>();
-    private final Strangers<ClientConnection> strangers = new Strangers<>();
+    private final StrangerRoom<ClientConnection> strangers = new StrangerRoom<>();
     private final StrangerTurns turns;
     private final String run;
     private final long heapBytes;
+    private int mostConnections;
     private long headHeap;
     private long requests;
     private long lastRequestAt;
@@ -66,7 +69,7 @@ public final class HttpListener {
         this.loop = authorizer.loop();
         this.lastRequestAt = loop.nanos();
         this.strangerLoggedAt = loop.nanos() - LOG_STRANGERS_EVERY.toNanos();
-        this.turns = new StrangerTurns(loop);
+        this.turns = new StrangerTurns(loop, strangers::isKnown);
         this.routes = routes;
         this.authorizer = authorizer;
         this.traffic = traffic;
@@ -79,6 +82,8 @@ public final class HttpListener {
     /** Gives the address that it got. */
     public CompletableFuture<InetSocketAddress> listen(
             EventLoop thread, InetSocketAddress address, Optional<SslContext> tls) {
+        mostConnections = (int)
+                (tls.isPresent() ? Math.min(MOST_CONNECTIONS, heapBytes / HEAP_PER_TLS_CONNECTION) : MOST_CONNECTIONS);
         CompletableFuture<InetSocketAddress> bound = new CompletableFuture<>();
         var binding = new ServerBootstrap()
                 .group(thread)
@@ -107,9 +112,11 @@ public final class HttpListener {
     }
 
     private void accept(Channel channel, Optional<SslContext> tls) {
-        long most =
-                tls.isPresent() ? Math.min(MOST_CONNECTIONS, heapBytes / HEAP_PER_TLS_CONNECTION) : MOST_CONNECTIONS;
-        if (connections.size() >= most && !closeStrangerBeyond((int) most / STRANGERS_SHARE) && !closeLongestIdle()) {
+        if (spareForClients() <= 0) {
+            closeLongestIdle();
+        }
+        if (connections.size() >= mostConnections
+                && !closeStrangerBeyond(mostConnections / STRANGERS_SHARE_OF_CONNECTIONS / 2)) {
             channel.close();
             return;
         }
@@ -126,15 +133,27 @@ public final class HttpListener {
 
     /**
      * Idle connections have no timeout, which could cross a request on its way. They go only to make room, as do those
-     * whose request has been refused, needs no token or is stuck: so no token can take them all.
+     * whose request has been refused, needs no token or is stuck: so no token can take them all. One that was answered
+     * just now is about to be used again, so it stays: see {@link #isCrowded}.
      */
-    private boolean closeLongestIdle() {
+    private void closeLongestIdle() {
         long since = now() - PATIENCE_WHEN_FULL.toNanos();
-        Optional<ClientConnection> longest = connections.stream()
-                .filter(connection -> connection.isExpendable(since))
-                .min(Comparator.comparingLong(ClientConnection::idleSince));
-        longest.ifPresent(ClientConnection::evict);
-        return longest.isPresent();
+        connections.stream()
+                .filter(connection -> !connection.isStranger() && connection.isExpendable(since))
+                .min(Comparator.comparingLong(ClientConnection::idleSince))
+                .ifPresent(ClientConnection::evict);
+    }
+
+    /** Clients have taken some of the strangers' share. Each answer then says that its connection closes, which is safe. */
+    boolean isCrowded() {
+        return spareForClients() < 0;
+    }
+
+    private int spareForClients() {
+        return mostConnections
+                - mostConnections / STRANGERS_SHARE_OF_CONNECTIONS
+                - connections.size()
+                + strangers.size();
     }
 
     /** Ordinary heads fit on every connection at once, so those that go are far from ordinary. */
@@ -147,7 +166,9 @@ public final class HttpListener {
                     .mapToLong(ClientConnection::headHeap)
                     .sum();
             Collections.max(
-                            ofStrangers > room / STRANGERS_SHARE ? strangers.ofBusiestAddress() : connections,
+                            ofStrangers > room / STRANGERS_SHARE_OF_HEADS
+                                    ? strangers.begunOfBusiestAddress()
+                                    : connections,
                             Comparator.comparingInt(ClientConnection::headHeap))
                     .evict();
         }
@@ -219,7 +240,7 @@ public final class HttpListener {
         return isDue;
     }
 
-    Strangers<ClientConnection> strangers() {
+    StrangerRoom<ClientConnection> strangers() {
         return strangers;
     }
 

@@ -39,6 +39,10 @@ final class SocketGuard extends ChannelDuplexHandler {
         context = added;
     }
 
+    boolean hasBegun() {
+        return hasBegun;
+    }
+
     boolean awaitsItsTurn() {
         return !held.isEmpty();
     }
@@ -70,8 +74,8 @@ final class SocketGuard extends ChannelDuplexHandler {
     }
 
     private void beginTurn() {
+        connection.hadATurn(!hasBegun);
         hasBegun = true;
-        connection.hadATurn();
     }
 
     private void passOn() {

@@ -1,15 +1,18 @@
 package dev.decant.server.http;
 
+import dev.decant.bulk.wire.StrangerQueue;
 import dev.decant.bulk.wire.Strangers;
 import dev.decant.protocol.port.ProtocolLoop;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Shares the loop between connections that have shown no token and all else. A handshake costs milliseconds, and a
  * thousand in a row would hold up every client, and the lease. So after each short turn strangers rest as long again,
- * and what they send meanwhile waits, one address after another.
+ * and what they send meanwhile waits, one address after another. Addresses that have shown a token before get every
+ * other turn.
  */
 final class StrangerTurns {
     private static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
@@ -17,19 +20,15 @@ final class StrangerTurns {
     /** A turn that seems longer was the process's pause. */
     private static final long LONGEST_REST_NANOS = Duration.ofMillis(20).toNanos();
 
-    /**
-     * A connection takes about so many more turns after its first, until it has shown its token. If each of them waited
-     * behind all newcomers, no connection of a burst would get there before the last had begun.
-     */
-    private static final int LATER_TURNS = 4;
-
     private final ProtocolLoop loop;
-    private final Strangers<Runnable> newcomers = new Strangers<>();
-    private final Strangers<Runnable> begun = new Strangers<>();
+    private final Predicate<InetAddress> isKnown;
+    private final StrangerQueue<Runnable> known = new StrangerQueue<>(Strangers::takeInTurn);
+    private final StrangerQueue<Runnable> unknown = new StrangerQueue<>(Strangers::takeInTurn);
+    private boolean knownGoFirst;
     private long spentNanos;
-    private int laterTurnsInARow;
 
-    StrangerTurns(ProtocolLoop loop) {
+    StrangerTurns(ProtocolLoop loop, Predicate<InetAddress> isKnown) {
+        this.isKnown = isKnown;
         this.loop = loop;
     }
 
@@ -49,31 +48,25 @@ final class StrangerTurns {
     }
 
     void runLater(InetAddress from, boolean hasBegun, Runnable work) {
-        (hasBegun ? begun : newcomers).add(from, work);
+        (isKnown.test(from) ? known : unknown).add(from, hasBegun, work);
     }
 
     void forget(InetAddress from, Runnable work) {
-        newcomers.remove(from, work);
-        begun.remove(from, work);
+        known.remove(from, work);
+        unknown.remove(from, work);
     }
 
     private void nextTurn() {
         spentNanos = 0;
         while (!isResting()) {
-            Optional<Runnable> next = takeNext();
+            knownGoFirst = !knownGoFirst;
+            Optional<Runnable> next = knownGoFirst
+                    ? known.take().or(unknown::take)
+                    : unknown.take().or(known::take);
             if (next.isEmpty()) {
                 return;
             }
             run(next.get());
         }
-    }
-
-    private Optional<Runnable> takeNext() {
-        if (newcomers.size() > 0 && (begun.size() == 0 || laterTurnsInARow >= LATER_TURNS)) {
-            laterTurnsInARow = 0;
-            return newcomers.takeInTurn();
-        }
-        laterTurnsInARow = Math.min(LATER_TURNS, laterTurnsInARow + 1);
-        return begun.takeInTurn();
     }
 }

@@ -15,11 +15,15 @@ import java.util.TreeMap;
 final class RawClient implements AutoCloseable {
     record Response(int status, Map<String, String> headers, String body) {}
 
-    private final Socket socket = new Socket();
+    private final Socket socket;
     private final InputStream in;
 
     RawClient(InetSocketAddress address) throws IOException {
-        socket.connect(address);
+        this(new Socket(address.getAddress(), address.getPort()));
+    }
+
+    RawClient(Socket connected) throws IOException {
+        socket = connected;
         socket.setSoTimeout(60_000);
         in = new BufferedInputStream(socket.getInputStream());
     }

@@ -18,10 +18,18 @@ import dev.decant.server.access.Tokens;
 import dev.decant.server.monitoring.RequestMetrics;
 import dev.decant.server.port.NettyLoop;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,12 +39,18 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.LoggerFactory;
 
 /** The HTTP layer on a real socket, before a connection has shown a good token and after its token has gone bad. */
@@ -45,6 +59,7 @@ class StrangersAndTokensTest {
     private static final String TOKEN = "Authorization: Bearer secret\r\n";
     private static final String UNKNOWN = "Authorization: Bearer decant_" + "a".repeat(43) + "\r\n";
     private static final int HEAP_BYTES = 8 << 20;
+    private static final int ROOM_WITH_TLS = 64;
 
     private final NettyLoop loop = new NettyLoop(Clock.systemUTC());
     private final Catalog catalog = new Catalog();
@@ -52,20 +67,30 @@ class StrangersAndTokensTest {
     private final AuditLog audit = new AuditLog(loop, catalog);
     private final AtomicInteger actions = new AtomicInteger();
     private final AtomicInteger costly = new AtomicInteger();
-    private final InetSocketAddress address = new HttpListener(
-                    new Routes(List.of(this::addRoutes)),
-                    new Authorizer(loop, "here", "one", tokens, audit),
-                    new RequestMetrics(new SimpleMeterRegistry()),
-                    HEAP_BYTES)
-            .listen(loop.netty(), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty())
-            .join();
+    private final Semaphore waiting = new Semaphore(0);
+    private final CompletableFuture<Void> later = new CompletableFuture<>();
+    private final InetSocketAddress address = listen(Optional.empty());
     private final List<RawClient> clients = new ArrayList<>();
+
+    private InetSocketAddress listen(Optional<SslContext> tls) {
+        return new HttpListener(
+                        new Routes(List.of(this::addRoutes)),
+                        new Authorizer(loop, "here", "one", tokens, audit),
+                        new RequestMetrics(new SimpleMeterRegistry()),
+                        HEAP_BYTES)
+                .listen(loop.netty(), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls)
+                .join();
+    }
 
     private void addRoutes(Routes routes) {
         routes.put("/write", Role.WRITER, call -> completedFuture(Reply.json(200, actions.incrementAndGet())));
         routes.post("/act", Role.OPERATOR, call -> completedFuture(Reply.json(200, actions.incrementAndGet())))
                 .withQuery("retain");
         routes.get("/count", Role.READER, call -> completedFuture(Reply.json(200, costly.get())));
+        routes.get("/later", Role.READER, call -> {
+            waiting.release();
+            return later.thenApply(now -> Reply.json(200, "later"));
+        });
         routes.getWithoutToken("/page", call -> completedFuture(Reply.json(200, "page")));
         // As long as a handshake takes.
         routes.getWithoutToken("/costly", call -> {
@@ -168,11 +193,98 @@ class StrangersAndTokensTest {
         assertIsAnsweredAheadOfStrangers(client, "GET /count HTTP/1.1\r\n" + TOKEN + "\r\n");
     }
 
+    @Test
+    void aNewConnectionOfAKnownAddressDoesNotWaitBehindManyOtherAddresses() throws IOException {
+        String count = "GET /count HTTP/1.1\r\n" + TOKEN + "\r\n";
+        connect().send(count).receive();
+        List<RawClient> strangers = new ArrayList<>();
+        while (strangers.size() < 200) {
+            InetAddress from = InetAddress.getByName("127.255.0." + (strangers.size() + 1));
+            strangers.add(keep(new Socket(address.getAddress(), address.getPort(), from, 0)));
+        }
+
+        assertIsAnsweredAheadOf(strangers, connect(), count);
+    }
+
+    /** Its handshake is over, so it cannot know that a request that it sends next was never read. */
+    @Test
+    void aCrowdOfNewConnectionsDoesNotPushOutAClientThatIsAboutToShowItsToken(@TempDir Path dir) throws Exception {
+        SecurePort port = new SecurePort(dir);
+        RawClient client = port.connect();
+        for (int i = 0; i < 2 * ROOM_WITH_TLS; i++) {
+            keep(new Socket(port.at.getAddress(), port.at.getPort()));
+        }
+        port.connect();
+
+        assertThat(client.send("GET /count HTTP/1.1\r\n" + TOKEN + "\r\n")
+                        .receive()
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void clientsThatFillTheRoomAreToldToClose(@TempDir Path dir) throws Exception {
+        SecurePort port = new SecurePort(dir);
+        for (int i = 0; i < ROOM_WITH_TLS; i++) {
+            port.connect().send("GET /later HTTP/1.1\r\n" + TOKEN + "\r\n");
+            waiting.acquire();
+        }
+        loop.execute(() -> later.complete(null));
+
+        int told = 0;
+        for (RawClient client : clients) {
+            told += client.receive().headers().containsKey("Connection") ? 1 : 0;
+        }
+        assertThat(told).isPositive();
+    }
+
+    private final class SecurePort {
+        final InetSocketAddress at;
+        final SSLSocketFactory trusting;
+
+        SecurePort(Path dir) throws GeneralSecurityException, IOException, InterruptedException {
+            String password = "not-a-secret";
+            File keys = dir.resolve("keys.p12").toFile();
+            String keytool =
+                    Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+            new ProcessBuilder(
+                            keytool,
+                            "-genkeypair",
+                            "-keyalg",
+                            "EC",
+                            "-dname",
+                            "CN=one",
+                            "-keystore",
+                            keys.getPath(),
+                            "-storepass",
+                            password)
+                    .start()
+                    .waitFor();
+            KeyManagerFactory own = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+            own.init(KeyStore.getInstance(keys, password.toCharArray()), password.toCharArray());
+            at = listen(Optional.of(SslContextBuilder.forServer(own).build()));
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+            trusting = context.getSocketFactory();
+        }
+
+        RawClient connect() throws IOException {
+            SSLSocket socket = (SSLSocket) trusting.createSocket(at.getAddress(), at.getPort());
+            socket.setTcpNoDelay(true);
+            socket.startHandshake();
+            return keep(socket);
+        }
+    }
+
     private void assertIsAnsweredAheadOfStrangers(RawClient client, String count) throws IOException {
         List<RawClient> strangers = new ArrayList<>();
         while (strangers.size() < 200) {
             strangers.add(connect());
         }
+        assertIsAnsweredAheadOf(strangers, client, count);
+    }
+
+    private void assertIsAnsweredAheadOf(List<RawClient> strangers, RawClient client, String count) throws IOException {
         askWithoutToken();
 
         CompletableFuture<Void> allSent = new CompletableFuture<>();
@@ -226,7 +338,11 @@ class StrangersAndTokensTest {
     }
 
     private RawClient connect() throws IOException {
-        clients.add(new RawClient(address));
+        return keep(new Socket(address.getAddress(), address.getPort()));
+    }
+
+    private RawClient keep(Socket socket) throws IOException {
+        clients.add(new RawClient(socket));
         return clients.get(clients.size() - 1);
     }
 
