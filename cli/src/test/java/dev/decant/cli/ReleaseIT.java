@@ -56,6 +56,12 @@ class ReleaseIT {
         sh("decant move start t --placement cold --wait");
         assertThat(sh("decant doc get t key")).contains("{\"stars\":5}");
 
+        // The first token is taken out only on the host, and the files of the next render have it again.
+        String restart = " && etc/control stop server && etc/control start && etc/control wait";
+        sh("sed -i /bootstrapTokenSha256/d etc/*/config.json" + restart);
+        sh("decant deploy render trial.yaml --out rendered && cp -r rendered/hosts/" + host + "/. etc" + restart);
+        assertThat(sh("! decant doc get t key")).contains("revoked");
+
         assertThat(
                         sh(
                                 "sed -i 's/main: \\[/main: [127.0.0.9, /' trial.yaml; ! decant deploy render trial.yaml --out rendered"))

@@ -7,6 +7,7 @@ import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.server.access.FirstToken;
 import dev.decant.server.access.Tokens;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.monitoring.NodeGauges;
@@ -32,7 +33,7 @@ final class MoverProcess implements ProcessRole {
         Limits limits = components.settings().limits();
         role = new MoverRole(ports, components.settings(), components.store().fence());
         RepairMeters.register(role.repairCounts(), components.meters());
-        role.keepSettled(() -> List.of(Tokens.PARTITION));
+        role.keepSettled(() -> List.of(Tokens.PARTITION, FirstToken.PARTITION));
         role.afterSettling(components.authorizer().audit()::settle);
         sites = components.settings().siteRegistry();
         reports = components.reports();

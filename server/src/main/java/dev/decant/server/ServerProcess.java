@@ -11,6 +11,7 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.access.AuditLog;
+import dev.decant.server.access.FirstToken;
 import dev.decant.server.access.Tokens;
 import dev.decant.server.api.HealthRoutes;
 import dev.decant.server.http.Authorizer;
@@ -138,7 +139,10 @@ public final class ServerProcess {
                 config.lease(),
                 new PlacementRegistry(ports, Limits.STANDARD, keyspaces.configured()),
                 Limits.STANDARD);
-        Tokens tokens = new Tokens(loop, store.metadata(), new SecureRandom(), config.bootstrapTokenSha256());
+        FirstToken firstToken = new FirstToken(
+                loop, store.metadata(), config.site() + "/" + config.name(), config.bootstrapTokenSha256());
+        Tokens tokens = new Tokens(
+                loop, store.metadata(), new SecureRandom(), config.bootstrapTokenSha256(), firstToken::stands);
         Authorizer authorizer =
                 new Authorizer(loop, config.site(), config.name(), tokens, new AuditLog(loop, store.metadata()));
         SiteReports reports = new SiteReports(
@@ -150,6 +154,7 @@ public final class ServerProcess {
                 store,
                 keyspaces,
                 authorizer,
+                firstToken,
                 reports,
                 new NodeMonitor(ports, bulk, config.storage()),
                 meters);
@@ -161,6 +166,7 @@ public final class ServerProcess {
      */
     private CompletableFuture<Void> start(NettyLoop loop, Optional<SslContext> tls, CompletableFuture<?> signalled) {
         long began = loop.nanos();
+        components.firstToken().start();
         processRole.start();
         return Async.repeatWhile(
                         () -> !isReady() && !signalled.isDone() && loop.nanos() - began < LONGEST_START.toNanos(),
@@ -178,7 +184,7 @@ public final class ServerProcess {
     }
 
     private boolean isReady() {
-        return !stopping && processRole.isReady();
+        return !stopping && components.firstToken().isChecked() && processRole.isReady();
     }
 
     /** The lease goes last, as the last requests need it. If storage is away it lapses by itself. */

@@ -3,6 +3,7 @@ package dev.decant.server;
 import dev.decant.cassandra.CassandraStore;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.port.Ports;
+import dev.decant.server.access.FirstToken;
 import dev.decant.server.http.Authorizer;
 import dev.decant.server.monitoring.NodeMonitor;
 import dev.decant.server.monitoring.SiteReports;
@@ -17,6 +18,7 @@ record SharedComponents(
         CassandraStore store,
         PlacementKeyspaces keyspaces,
         Authorizer authorizer,
+        FirstToken firstToken,
         SiteReports reports,
         NodeMonitor nodes,
         PrometheusMeterRegistry meters) {}

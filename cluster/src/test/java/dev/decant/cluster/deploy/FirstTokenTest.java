@@ -1,12 +1,10 @@
 package dev.decant.cluster.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -47,21 +45,6 @@ class FirstTokenTest {
             }
             assertThat(render("")).isEmpty();
         }
-    }
-
-    /** Expected to fail: a render sees only its own folder, and no host remembers that it stopped admitting the token. */
-    @Test
-    void takingItOutOnlyOnTheHostsRevokesItToo() throws IOException {
-        List<String> first = render("");
-        Path onItsHost = Files.copy(configs().get(0), dir.resolve("config.json"));
-        Files.writeString(onItsHost, Files.readString(onItsHost).replaceAll(".*bootstrapTokenSha256.*\n", ""));
-
-        render("");
-        Files.copy(configs().get(0), onItsHost, StandardCopyOption.REPLACE_EXISTING);
-
-        assumeFalse(
-                Files.readString(onItsHost).contains(first.get(0)),
-                "expected to fail: the files of a new render admit the first token again");
     }
 
     /** Gives the lines that admit a first token. */

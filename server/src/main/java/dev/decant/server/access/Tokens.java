@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,7 @@ public final class Tokens {
     private final ProtocolLoop loop;
     private final MetadataStore metadata;
     private final byte @Nullable [] bootstrapDigest;
+    private final BooleanSupplier bootstrapStands;
     private final MessageDigest sha256 = newSha256();
     private final RandomGenerator random;
 
@@ -78,11 +80,23 @@ public final class Tokens {
     private boolean packing;
     private Set<CompletableFuture<Void>> waiting = new LinkedHashSet<>();
 
+    /** With a first token that needs no word from the catalog. */
+    public Tokens(ProtocolLoop loop, MetadataStore metadata, RandomGenerator random, @Nullable String bootstrapSha256) {
+        this(loop, metadata, random, bootstrapSha256, () -> true);
+    }
+
     /**
      * @param random makes the secrets, so it is a secure one in all but tests
      * @param bootstrapSha256 may be null, once other operators' tokens exist
+     * @param bootstrapStands see {@link FirstToken#stands}
      */
-    public Tokens(ProtocolLoop loop, MetadataStore metadata, RandomGenerator random, @Nullable String bootstrapSha256) {
+    public Tokens(
+            ProtocolLoop loop,
+            MetadataStore metadata,
+            RandomGenerator random,
+            @Nullable String bootstrapSha256,
+            BooleanSupplier bootstrapStands) {
+        this.bootstrapStands = bootstrapStands;
         this.loop = loop;
         this.metadata = metadata;
         this.random = random;
@@ -105,7 +119,7 @@ public final class Tokens {
     public CompletableFuture<Optional<Grant>> check(String secret) {
         byte[] digest = sha256.digest(secret.getBytes(UTF_8));
         if (MessageDigest.isEqual(digest, bootstrapDigest)) {
-            return completedFuture(BOOTSTRAP);
+            return Async.call(() -> completedFuture(bootstrapStands.getAsBoolean() ? BOOTSTRAP : Optional.empty()));
         }
         String key = HexFormat.of().formatHex(digest);
         long age = loop.nanos() - readAt;
