@@ -34,6 +34,7 @@ final class MoverProcess implements ProcessRole {
         role = new MoverRole(ports, components.settings(), components.store().fence());
         RepairMeters.register(role.repairCounts(), components.meters());
         role.keepSettled(() -> List.of(Tokens.PARTITION, FirstToken.PARTITION));
+        role.whileUnsettled(components.authorizer().tokens()::resend);
         role.afterSettling(components.authorizer().audit()::settle);
         sites = components.settings().siteRegistry();
         reports = components.reports();

@@ -3,12 +3,15 @@ package dev.decant.lab.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.decant.mover.config.Limits;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
 import dev.decant.server.access.Tokens;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.store.Ring;
 import dev.decant.sim.store.Store;
@@ -76,6 +79,36 @@ class TokensTest {
         assertThat(new Grant("shop", Role.READER, "reviews:").show(failure))
                 .isEqualTo("ring hot: [address] no connection; storage node [address] did not answer [eu]");
         assertThat(ALICE.show(failure)).isEqualTo(failure);
+    }
+
+    @Test
+    void twoDeadSitesKeepNeitherARevocationNorANewTokenFromTheOthers() {
+        World four = new World(1, List.of("a", "b", "dead", "gone"), Map.of("hot", false));
+        List<Tokens> sites = four.sites().stream()
+                .map(site -> four.ports(four.boot("in-" + site, site), (event, subject, detail) -> {}))
+                .map(its -> new Tokens(its.loop(), its.metadata(), its.loop().random(), null))
+                .toList();
+        new Deployment(four, new Deployment.Shape(0, 1, Duration.ofSeconds(10), Limits.STANDARD))
+                .movers().stream().map(SimulatedProcess::role).limit(1).forEach(mover -> {
+                    mover.keepSettled(() -> List.of(PARTITION));
+                    mover.whileUnsettled(sites.get(0)::resend);
+                });
+        Optional<Duration> aDay = Optional.of(Duration.ofDays(1));
+        Tokens.Issued old = four.await(sites.get(0).issue(request("old", aDay), ALICE));
+
+        four.store().replication().cutOff(1, true, true);
+        four.store().replication().cutOff(2, true, true);
+        four.store().replication().cutOff(3, true, true);
+        Tokens.Issued next = four.await(sites.get(0).issue(request("next", Optional.empty()), ALICE));
+        four.await(sites.get(0).revoke(old.token().id()));
+        four.runFor(Duration.ofMinutes(1));
+        four.store().replication().loseHints();
+        four.store().replication().setCut(0, 1, false);
+        four.store().replication().setCut(1, 0, false);
+        four.runFor(Duration.ofMinutes(1));
+
+        assertThat(four.await(sites.get(1).check(old.secret()))).isEmpty();
+        assertThat(four.await(sites.get(1).check(next.secret()))).isPresent();
     }
 
     @Test

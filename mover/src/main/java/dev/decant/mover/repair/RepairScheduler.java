@@ -28,6 +28,8 @@ public final class RepairScheduler {
         void afterCut();
     }
 
+    private static final String METADATA = "sheets";
+
     private final RepairContext context;
     private final Ports ports;
     private final Settings settings;
@@ -41,6 +43,7 @@ public final class RepairScheduler {
 
     private Supplier<List<MetadataPartition>> furtherPartitions = List::of;
     private Supplier<CompletableFuture<Void>> furtherWork = Async::done;
+    private Supplier<CompletableFuture<Void>> workAmongFew = Async::done;
     private boolean isCutFromMost;
 
     public RepairScheduler(
@@ -101,6 +104,11 @@ public final class RepairScheduler {
         furtherWork = work;
     }
 
+    /** For what cannot wait. One mover of the site does it, every few seconds while most of the catalog is out of reach. */
+    public void whileUnsettled(Supplier<CompletableFuture<Void>> work) {
+        workAmongFew = work;
+    }
+
     /** Brings every site's part of the agreement to the others, and so also notices a cut. */
     private CompletableFuture<?> probe() {
         return probe(context).thenCompose(hasSettled -> {
@@ -131,11 +139,14 @@ public final class RepairScheduler {
             tasks.values().forEach(Task::afterCut);
         }
         isCutFromMost = !areReached;
+        if (isCutFromMost && tasks.containsKey(METADATA)) {
+            Async.bestEffort(workAmongFew.get());
+        }
     }
 
     private CompletableFuture<?> share() {
         Map<String, Supplier<Task>> all = new TreeMap<>();
-        all.put("sheets", () -> new MetadataRepair(context, () -> furtherPartitions.get(), () -> furtherWork.get()));
+        all.put(METADATA, () -> new MetadataRepair(context, () -> furtherPartitions.get(), () -> furtherWork.get()));
         if (context.absence().isSiteAway()) {
             listStandIns(all);
         }
