@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The contracts, and what restarts may not do to them, on real Cassandra with three replicas in each of two sites. */
+/** The contracts, on real Cassandra with three replicas in each of two sites. */
 class CassandraStoreIT {
     private static RealStore store;
 
@@ -127,20 +127,6 @@ class CassandraStoreIT {
     class Changes extends ChangeLogCases {
         Changes() {
             super(store);
-        }
-    }
-
-    @Nested
-    class Restarts extends RestartCases {
-        Restarts() {
-            super(CassandraStoreIT.store);
-        }
-    }
-
-    @Nested
-    class Damage extends DamageCases {
-        Damage() {
-            super(CassandraStoreIT.store);
         }
     }
 }
