@@ -2,11 +2,8 @@ package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.catalog.CatalogAccess;
-import dev.decant.mover.catalog.FactWriter;
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
@@ -14,11 +11,15 @@ import dev.decant.operations.tables.TableStatus;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.row.Version;
 import dev.decant.sim.store.FaultRates;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ class ExpiryTest {
     private final World world = new World(1, List.of("east", "west"), Map.of("hot", true, "cold", true));
     private final Deployment deployment =
             new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), new Limits() {}));
+    private final Ports ports = world.ports(world.boot("earlier", "east"), (event, subject, detail) -> {});
 
     @Test
     void theDeletedTablesOfOneNameExpireSideBySide() {
@@ -120,37 +122,71 @@ class ExpiryTest {
     void rollbacksBackAndForthKeepFewFacts() {
         create();
         moveTo(2, RETAIN);
-        List<String> pruned = detailsOf(Event.FACTS_PRUNED);
+        Storage last = table().primary().orElseThrow();
+        List<String> ids = new ArrayList<>();
         for (int rollback = 0; rollback < 20; rollback++) {
             String id = table().move().orElseThrow().id();
+            ids.add(id);
             ask(server -> server.moves().cancel("t", id, true, "test"));
         }
+        world.runFor(Duration.ofSeconds(30));
 
+        assertThat(table().primary()).contains(last);
         assertThat(table().storages()).hasSize(2);
-        assumeFalse(pruned.isEmpty(), "expected to fail: every order stays until the last retention is over");
+        assertThat(world.await(earlier().catalog().load("t")).orders()).hasSizeLessThan(6);
+        ids.forEach(id -> ask(server -> server.moves().status("t", id)));
+        world.runFor(RETAIN.multipliedBy(2));
+        assertThat(table().storages()).containsExactly(last);
     }
 
-    /** That version kept no record that the first table of the name is gone. */
+    /** That version kept no record that the first table of the name is gone, and its files of orders have expired. */
     @Test
     void aTableThatAnEarlierVersionPrunedDoesNotComeBackAsRetained() {
-        Ports ports = world.ports(world.boot("earlier", "east"), (event, subject, detail) -> {});
-        FactWriter facts = CatalogAccess.open(ports, Limits.STANDARD, "earlier").factWriter();
-        world.await(facts.place("t", new Fact.Reached(creationOf(2, ports), Step.MIRRORING)));
-        world.runFor(Duration.ofSeconds(15));
-        moveTo(2, Duration.ZERO);
-        world.await(facts.record("t", new Fact.Reached(creationOf(1, ports), Step.PROMOTED)));
-        world.runFor(Duration.ofMinutes(1));
-
-        assumeTrue(
-                world.await(deployment
-                                .servers()
-                                .get(0)
-                                .ask(server -> server.tables().listDeleted("t")))
-                        .isEmpty(),
-                "expected to fail: it is taken for a table whose deletion was lost");
+        bringBackFirstTable(false, false);
+        assertThat(deletedTables()).isEmpty();
     }
 
-    private static Order creationOf(int incarnation, Ports ports) {
+    @Test
+    void norDoesItIfSomeOfItsRowsComeBackToo() {
+        bringBackFirstTable(true, true);
+        assertThat(deletedTables()).isEmpty();
+    }
+
+    @Test
+    void anOldTableThatHasRowsAndWasNeverPrunedIsRetained() {
+        bringBackFirstTable(true, false);
+        assertThat(deletedTables()).hasSize(1);
+    }
+
+    private void bringBackFirstTable(boolean withRows, boolean filed) {
+        CatalogAccess earlier = earlier();
+        world.await(earlier.factWriter().place("t", new Fact.Reached(creationOf(2), Step.MIRRORING)));
+        world.runFor(Duration.ofSeconds(15));
+        moveTo(2, Duration.ZERO);
+        Order first = creationOf(1);
+        Fact promoted = new Fact.Reached(first, Step.PROMOTED);
+        if (withRows) {
+            world.store()
+                    .plant(first.target().orElseThrow(), Row.document(Key.of("k"), new Version(1, 1), new byte[2]));
+        }
+        if (filed) {
+            List<Fact> all = List.of(new Fact.Reached(first, Step.MIRRORING), promoted);
+            world.await(earlier.history().file("t", List.of(new OrderState(first, Step.PROMOTED, all))));
+        }
+        world.await(earlier.factWriter().record("t", promoted));
+        world.runFor(Duration.ofMinutes(1));
+    }
+
+    private List<?> deletedTables() {
+        return world.await(
+                deployment.servers().get(0).ask(server -> server.tables().listDeleted("t")));
+    }
+
+    private CatalogAccess earlier() {
+        return CatalogAccess.open(ports, Limits.STANDARD, "earlier");
+    }
+
+    private Order creationOf(int incarnation) {
         OrderRank rank = OrderRank.of(incarnation, 1, OrderRank.newId(ports.loop()));
         return new Order(
                 rank,

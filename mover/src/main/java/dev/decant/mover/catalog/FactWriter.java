@@ -96,10 +96,13 @@ public final class FactWriter implements FactRecorder {
     public CompletableFuture<Void> prune(TableFacts facts, Order finished, List<String> sites) {
         OrderRank rank = finished.rank();
         // If an order has followed, it will do the pruning.
-        Optional<TableIncarnation> own = facts.incarnationOf(rank)
-                .filter(it -> it.top().rank().equals(rank) && it.top().isPurgedIn(sites));
+        Optional<TableIncarnation> own =
+                facts.incarnationOf(rank).filter(it -> it.top().rank().equals(rank));
         if (own.isEmpty()) {
             return Async.done();
+        }
+        if (!own.get().top().isPurgedIn(sites)) {
+            return prune(facts, own.get().idleRollbacks(sites), sites);
         }
         return own.get()
                 .prunableBelow(sites)
@@ -107,6 +110,16 @@ public final class FactWriter implements FactRecorder {
                         .thenCompose(filed -> catalog.prune(facts.table(), kept)))
                 .orElse(Async.done())
                 .thenCompose(pruned -> forgetBefore(rank.incarnation(), facts, sites));
+    }
+
+    private CompletableFuture<Void> prune(TableFacts facts, List<OrderState> idle, List<String> sites) {
+        return idle.isEmpty()
+                ? Async.done()
+                : file(facts, Stream.of(new TableIncarnation(idle)), sites)
+                        .thenCompose(filed -> catalog.prune(
+                                facts.table(),
+                                idle.get(idle.size() - 1).rank(),
+                                idle.get(0).rank()));
     }
 
     private CompletableFuture<Void> forgetBefore(int incarnation, TableFacts facts, List<String> sites) {

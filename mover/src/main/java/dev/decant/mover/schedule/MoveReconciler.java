@@ -5,7 +5,6 @@ import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.pacing.BackgroundControl;
-import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.OrderState;
@@ -17,6 +16,7 @@ import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.move.NextAction;
 import dev.decant.protocol.move.StepExecutor;
 import dev.decant.protocol.move.ViewChangeAnnouncer;
+import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
@@ -46,9 +46,10 @@ public final class MoveReconciler {
     private final BackgroundControl background;
     private final BatchGate batches;
     private final PlacementGate placements;
+    private final LostDeletions lostDeletions;
 
     public MoveReconciler(
-            ProtocolLoop loop,
+            Ports ports,
             Settings settings,
             BatchingDelay batchingDelay,
             CatalogAccess catalogAccess,
@@ -57,7 +58,8 @@ public final class MoveReconciler {
             StepWatchdog watchdog,
             BackgroundControl background,
             BatchGate batches) {
-        this.loop = loop;
+        this.loop = ports.loop();
+        this.lostDeletions = new LostDeletions(ports, settings, catalogAccess);
         this.batchingDelay = batchingDelay;
         this.settings = settings;
         this.limits = settings.limits();
@@ -152,7 +154,7 @@ public final class MoveReconciler {
             return prune(task).thenAccept(facts -> {});
         }
         if (task.action() instanceof NextAction.RecoverDeletion) {
-            return recoverDeletion(task);
+            return lostDeletions.recover(task.table(), task.incarnation().number());
         }
         if (task.action() instanceof NextAction.EndRetention ended) {
             return steps.endRetention(task, ended.ranks());
@@ -332,24 +334,6 @@ public final class MoveReconciler {
                         .factWriter()
                         .prune(facts, task.order(), settings.sites())
                         .thenApply(pruned -> facts));
-    }
-
-    /** A creation is written only on top of the deletion before it. If no site has that, it was lost with its own. */
-    private CompletableFuture<Void> recoverDeletion(MoveTask task) {
-        int number = task.incarnation().number();
-        return catalogAccess.catalog().settle(task.table()).thenCompose(facts -> {
-            if (facts.lackingDeletion().stream().noneMatch(it -> it.number() == number)) {
-                return Async.done();
-            }
-            Order deletion = new Order(
-                    OrderRank.ofLostDeletion(number, loop),
-                    Order.Kind.DELETION,
-                    task.incarnation().primary(),
-                    Optional.empty(),
-                    Order.Terms.retaining(limits.lostDeletionRetain()),
-                    new Order.Origin(settings.site(), settings.name(), loop.wallMicros(), ""));
-            return catalogAccess.factWriter().place(task.table(), new Fact.Reached(deletion, Step.PROMOTED));
-        });
     }
 
     private Duration await(TableJob job, MoveTask task) {

@@ -46,8 +46,8 @@ public final class Catalog {
     }
 
     /**
-     * What this site's quorum knows. Pages go from the lowest rank up: facts are pruned only below a finished order, so
-     * whatever a slow load misses at the bottom, it meets that order further on.
+     * What this site's quorum knows. Pages go from the lowest rank up: facts are pruned only below orders that make them
+     * meaningless, so whatever a slow load misses, it meets those further on.
      */
     public CompletableFuture<TableFacts> load(String table) {
         return calls.pass(() -> read(table, (from, limit) -> ports.metadata().read(partitionOf(table), from, limit)));
@@ -67,6 +67,11 @@ public final class Catalog {
     /** Erases the orders of an incarnation below this rank. Should any come back, it outranks them. */
     public CompletableFuture<Void> prune(String table, OrderRank below) {
         return erase(table, OrderRank.incarnationKey(below.incarnation()), below.key());
+    }
+
+    /** Erases the orders from one rank to another, both included. */
+    public CompletableFuture<Void> prune(String table, OrderRank lowest, OrderRank highest) {
+        return erase(table, lowest.key(), highest.key() + '~');
     }
 
     /** Erases the incarnations before this one, all of which must be purged in every site. */

@@ -25,7 +25,7 @@ public sealed interface NextAction {
     /** Order the expiry of the spared copies whose time is over. */
     record ExpireSpared() implements Work {}
 
-    /** The order is finished but for the copies that it spares: file and prune the older ones that those do not need. */
+    /** The order is finished but for copies that are retained: file and prune the older ones that those do not need. */
     record Prune() implements Work {}
 
     /** An earlier incarnation has ended, but this site lacks its deletion: fetch that, or else write one. */
