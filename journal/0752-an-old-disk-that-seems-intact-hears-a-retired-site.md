@@ -1,6 +1,6 @@
 # An old disk that seems intact hears a retired site
 
-**Open.**
+**Since fixed:** see 0840.
 
 **How it showed.** Case `old-disk-hears-a-retired-site`. A node's data and its `run.dir` were both put back to before a retirement, while the only witness that had seen a later disk was paused.
 All 40 writes that the retired site took meanwhile were then in that node's site, and stayed there after it had caught up. With the witness awake, none crossed.

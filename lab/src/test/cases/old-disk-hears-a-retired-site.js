@@ -1,8 +1,7 @@
 // cluster: --sites 3 --nodes 1 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 // The promise: nothing that a retired site holds reaches the others.
-// A node's data and its run.dir are put back to before the retirement, in a new container (links stand in for older volumes), so it seems intact, and has no marker.
-// The retired site is reachable again, and serves on. The only witness that has seen a later disk is paused, and an intact node waits for nobody.
-// expected to fail
+// A node's data and its run.dir are put back to before the retirement, in a new container (links stand in for older volumes), so it shows no damage, and has no marker.
+// The retired site is reachable again, and serves on. The only witness that has seen a later disk is paused.
 'use strict';
 const {fs, execFileSync, dir, cluster, of, east, west, sleep, decant, must, range, call, until, table, kill, start, listens, promise, probe} = require('./lib');
 const {log, signal} = require('./lib-returning-node'), {memoryOf} = require('./lib-old-volumes');

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * <p>A node that has caught up writes the time a hundred times a second, both on its data disk and to a second file
  * elsewhere on the machine. An older copy of the disk has an older time than the second file. A reboot voids the second file,
  * since the whole machine may have been restored. Both files may also be put back together with no reboot, as volumes
- * may, so the time is kept in the {@link MachineMemory} too.
+ * may, so the time is kept in the {@link MachineMemory} too. Without that, as in a new container, the two files prove nothing.
  *
  * <p>Files that were restored, edited or deleted in place mostly have a change time later than the last beat, and that
  * condemns the disk too. It proves nothing, as it rests on the clock: the inventory and the checksums do that.
@@ -126,10 +126,11 @@ public final class DiskContinuityMarker implements AutoCloseable {
         if (last.isEmpty()) {
             return DiskState.UNPROVEN;
         }
-        boolean current = kept.get().boot().equals(boot)
-                && !last.get().isAheadOf(kept.get())
-                && !Beat.read(inMemory).isAheadOf(kept.get());
-        return current ? DiskState.INTACT : DiskState.DAMAGED;
+        Beat remembered = Beat.read(inMemory);
+        if (!kept.get().boot().equals(boot) || last.get().isAheadOf(kept.get()) || remembered.isAheadOf(kept.get())) {
+            return DiskState.DAMAGED;
+        }
+        return remembered.boot().equals(boot) ? DiskState.INTACT : DiskState.UNPROVEN;
     }
 
     /** The earliest time of a last beat that would account for every file. */

@@ -114,10 +114,10 @@ class DiskContinuityMarkerTest {
     }
 
     @Test
-    void aDiskIsIntactThoughTheMemoryIsGone() throws Exception {
+    void withoutTheMemoryTheTwoFilesProveNothing() throws Exception {
         runAndDie();
         memory = ByteBuffer.allocate(32);
-        assertThat(judge()).isEqualTo(DiskState.INTACT);
+        assertThat(judge()).isEqualTo(DiskState.UNPROVEN);
     }
 
     @Test
