@@ -1,5 +1,6 @@
 package dev.decant.lab.store;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -116,6 +117,22 @@ abstract class RestartCases extends SiteCases {
     }
 
     @Test
+    void twoOldDisksThatNoWitnessCanTellGetTheirRowsFromTheOtherSite() throws IOException {
+        kill(c);
+        List<Path> old = snapshots(a, b);
+        write();
+        settle();
+        kill(a, b);
+        // With their last generations, they are as copies from the nodes' last moment would be.
+        Files.copy(Path.of(a.dataDir(), "mileage"), old.get(0).resolve("mileage"), REPLACE_EXISTING);
+        Files.copy(Path.of(b.dataDir(), "mileage"), old.get(1).resolve("mileage"), REPLACE_EXISTING);
+        putBackAndReboot(old);
+
+        start(a, b, c);
+        assertEveryRowIsRead();
+    }
+
+    @Test
     void twoOldDisksAfterARebootAreFoundOutByTheirNeighbourInACut() throws IOException {
         List<Path> old = snapshots(a, b);
         RetryingCalls.sleep(UNTIL_PEERS_KNOW_GENERATION);
@@ -219,6 +236,10 @@ abstract class RestartCases extends SiteCases {
         settle();
         RetryingCalls.sleep(UNTIL_PEERS_KNOW_GENERATION);
         kill(a, b);
+        putBackAndReboot(old);
+    }
+
+    private void putBackAndReboot(List<Path> old) throws IOException {
         new DataFolderFaults(a).putBack(old.get(0));
         new DataFolderFaults(b).putBack(old.get(1));
         store.reboot(a, b);

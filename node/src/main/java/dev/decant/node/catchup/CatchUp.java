@@ -139,7 +139,8 @@ public final class CatchUp implements ReplicaPeers {
     public CompletableFuture<Status> status(String peer) {
         return completedFuture(RunStatus.of(addressOf(peer))
                 .join()
-                .orElseThrow(() -> new Unavailable("waiting for " + peer + " to be up")));
+                .orElseThrow(() -> new Unavailable("waiting for " + peer + " to be up"
+                        + (distant.contains(addressOf(peer)) ? ", in another site. " + goOn.howToGive() : ""))));
     }
 
     @Override
@@ -185,6 +186,11 @@ public final class CatchUp implements ReplicaPeers {
                     + " in other sites, to tell a loss of power from an old disk. " + goOn.howToGive());
         }
         return completedFuture(null);
+    }
+
+    @Override
+    public boolean isToldToGoOn() {
+        return goOn.isGiven();
     }
 
     @Override

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** An operator's word that a catch-up shall do without the other sites' nodes that are down: a file in {@code run.dir}. */
+/** An operator's word that a catch-up shall do without the other sites, or if it must, without their nodes that are down: a file in {@code run.dir}. */
 public final class OrderToGoOn {
     private final Path file;
 
@@ -19,7 +19,7 @@ public final class OrderToGoOn {
     }
 
     String howToGive() {
-        return "If they are out of reach, and no disk of this site was put back or emptied, create the file " + file
+        return "If you cannot wait, and no disk of this site was put back or emptied, create the file " + file
                 + " to go on without them";
     }
 }

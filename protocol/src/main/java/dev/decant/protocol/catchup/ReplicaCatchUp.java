@@ -1,7 +1,5 @@
 package dev.decant.protocol.catchup;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.port.ReplicaPeers;
 import dev.decant.protocol.port.ReplicaPeers.Status;
@@ -9,16 +7,15 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.function.BooleanSupplier;
 
 /**
  * Gets back every write that a storage node may have acknowledged and forgotten.
  *
  * <p>Such a write is on one more replica of its site, and nobody knows which, so the node pulls from <em>all</em> of them.
- * That is enough unless the other replica forgot it too. So a damaged node beside one that is itself behind, like a node
- * that is alone in its site, pulls from the other sites as well. A node that may merely have lost its power need
- * not pull from them, but beside one that is behind it waits for their word that its disk is not an old one. Their silence
- * says nothing, however long it lasts.
+ * That is enough unless the other replica forgot it too. So a node beside one that is itself behind, like a node
+ * that is alone in its site, pulls from the other sites as well. That holds also if both may merely have lost their power:
+ * witnesses can show that a disk is an old one, but never that it is not.
  */
 public final class ReplicaCatchUp {
     private record Source(String peer, Status status) {}
@@ -39,9 +36,7 @@ public final class ReplicaCatchUp {
         if (peers.uptime().compareTo(peers.requestTimeout()) <= 0) {
             return CompletableFuture.failedFuture(new Unavailable("waiting for writes that were under way"));
         }
-        return Async.call(() -> ask(peers.inThisSite()))
-                .thenCompose(this::withOtherSitesIfNeeded)
-                .thenCompose(sources -> Async.forEach(sources, 1, this::pull));
+        return Async.call(() -> ask(peers.inThisSite())).thenCompose(this::catchUpBeside);
     }
 
     /** Before the pull: a peer that catches up during it may not yet have had everything to give. */
@@ -49,28 +44,32 @@ public final class ReplicaCatchUp {
         return Async.map(names, peer -> peers.status(peer).thenApply(status -> new Source(peer, status)));
     }
 
-    private CompletableFuture<List<Source>> withOtherSitesIfNeeded(List<Source> near) {
-        requireLeasesLapsed(near);
-        boolean allCaughtUp = near.stream().allMatch(source -> source.status().caughtUp());
-        if (!near.isEmpty() && !damaged) {
-            return peers.hearWitnesses(allCaughtUp ? List.of() : peers.inOtherSites())
-                    .thenApply(heard -> near);
+    private CompletableFuture<Void> catchUpBeside(List<Source> near) {
+        if (!near.isEmpty() && near.stream().allMatch(source -> source.status().caughtUp())) {
+            return hearWitnesses(List.of()).thenCompose(heard -> Async.forEach(near, 1, this::pull));
         }
-        if (!near.isEmpty() && allCaughtUp) {
-            return completedFuture(near);
-        }
-        return ask(peers.inOtherSites())
-                .thenApply(far -> Stream.concat(near.stream(), far.stream()).toList());
+        requireLeasesLapsed();
+        List<String> far = peers.inOtherSites();
+        // An operator vouches for disks that have only lost their power, and those need no other site.
+        BooleanSupplier isExcused = () -> !damaged && !near.isEmpty() && peers.isToldToGoOn();
+        return (near.isEmpty() ? Async.done() : hearWitnesses(far))
+                .thenCompose(heard -> ask(isExcused.getAsBoolean() ? List.of() : far))
+                .thenCompose(distant -> Async.forEach(near, 1, this::pull)
+                        .thenCompose(pulled -> Async.forEach(
+                                distant, 1, source -> isExcused.getAsBoolean() ? Async.done() : pull(source))));
+    }
+
+    /** No row rests on them. But a disk that they know to be old must begin a new change log, and be read in full. */
+    private CompletableFuture<Void> hearWitnesses(List<String> inTheSitesOf) {
+        return damaged ? Async.done() : peers.hearWitnesses(inTheSitesOf);
     }
 
     /**
      * No other site has this one's server registry and invalidation logs. If they may be lost, a mover would overlook a
      * server, or a server an announcement. So the site's catalog stays shut until every lease from before has lapsed.
      */
-    private void requireLeasesLapsed(List<Source> near) {
-        boolean mayBeLost = near.isEmpty()
-                || (damaged && !near.stream().allMatch(source -> source.status().caughtUp()));
-        if (mayBeLost && !ProtocolLimits.leaseEndsWithin(peers.lease(), peers.uptime())) {
+    private void requireLeasesLapsed() {
+        if (!ProtocolLimits.leaseEndsWithin(peers.lease(), peers.uptime())) {
             throw new Unavailable("waiting for the servers' leases to lapse");
         }
     }

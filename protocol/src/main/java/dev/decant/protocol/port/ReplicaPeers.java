@@ -36,6 +36,9 @@ public interface ReplicaPeers {
      */
     CompletableFuture<Void> hearWitnesses(List<String> inTheSitesOf);
 
+    /** Whether an operator has said that no disk of this site was put back. It then holds until the run ends. */
+    boolean isToldToGoOn();
+
     /** How long this run has lasted. */
     Duration uptime();
 

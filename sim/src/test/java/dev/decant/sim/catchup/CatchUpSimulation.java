@@ -22,8 +22,9 @@ final class CatchUpSimulation {
         A_PEER_IS_BEHIND,
         WRITES_ARE_UNDER_WAY,
         LEASES_STILL_RUN,
-        GENERATIONS,
-        WITNESSES_ARE_SILENT
+        THE_OTHER_SITE,
+        /** No row may rest on these: a copy can be too late for any witness to have seen its disk get further. */
+        GENERATIONS
     }
 
     static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(4);

@@ -28,7 +28,7 @@ class CatchUpSimulationTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "GENERATIONS")
     void withoutAnyOneRuleSomeQuorumDoes(Evidence hidden) {
         assertThat(violations(hidden).findFirst()).get().asString().contains("would answer without");
     }
@@ -46,9 +46,14 @@ class CatchUpSimulationTest {
 
     @Test
     void twoOldDisksThatNoWitnessCanTellFromALossOfPowerLoseNoWrite() {
-        assumeTrue(
-                violations(Evidence.GENERATIONS).findFirst().isEmpty(),
-                "expected to fail: they catch up from their own site alone");
+        assertThat(violations(Evidence.GENERATIONS).limit(3)).isEmpty();
+    }
+
+    @Test
+    void norDoTheyLoseAHeartbeatWhoseLeaseStillRuns() {
+        assertThat(LongStream.rangeClosed(1, SEEDS / 2)
+                        .mapToObj(seed -> new CatchUpSimulation(seed, Evidence.GENERATIONS, true).run()))
+                .containsOnly(Optional.empty());
     }
 
     @Test

@@ -176,11 +176,16 @@ final class SimulatedReplica {
                     kill();
                     throw new Unavailable("this run has ended");
                 }
-                if (world.cut && !inTheSitesOf.isEmpty() && world.hidden != Evidence.WITNESSES_ARE_SILENT) {
+                if (world.cut && !inTheSitesOf.isEmpty() && !isToldToGoOn()) {
                     throw new Unavailable("waiting for a witness");
                 }
                 return null;
             });
+        }
+
+        @Override
+        public boolean isToldToGoOn() {
+            return world.hidden == Evidence.THE_OTHER_SITE;
         }
 
         @Override
