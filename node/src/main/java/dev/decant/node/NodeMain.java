@@ -103,7 +103,7 @@ public final class NodeMain {
         // Before the catch-up, which may wait for a lost site until a mover fences that.
         BulkPort bulk = BulkPort.open(config.bulkPort(), config.secrets(), daemon.fence());
         GossipGeneration.keepAheadOfEarlierRuns();
-        daemon.staleDiskDetector().start(disk == DiskState.DAMAGED ? why -> {} : errors::restartDamaged);
+        daemon.staleDiskDetector().start(disk, errors::restartDamaged);
         if (isFounding) {
             daemon.staleDiskDetector().awaitEveryWitness();
         } else if (disk == DiskState.INTACT) {

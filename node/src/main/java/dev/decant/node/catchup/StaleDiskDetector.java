@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,6 +34,7 @@ public final class StaleDiskDetector {
     private static final int IN_EACH_OTHER_SITE = 3;
 
     private final DiskGenerations generations;
+    private final ResumeDetector resumes = new ResumeDetector();
     private final long self = idOf(FBUtilities.getBroadcastAddressAndPort());
     private final long atStart;
     private final Testimony<InetAddressAndPort> testimony = new Testimony<>();
@@ -68,12 +70,12 @@ public final class StaleDiskDetector {
                 .toList();
     }
 
-    /** @param ifOld ends this run, or does nothing. It is called whenever a witness turns out to have seen a later disk */
-    public void start(Consumer<String> ifOld) {
-        this.ifOld = ifOld;
+    /** @param restartDamaged is called whenever a witness turns out to have seen a later disk than was thought */
+    public void start(DiskState disk, Consumer<String> restartDamaged) {
+        ifOld = disk == DiskState.DAMAGED ? why -> {} : restartDamaged;
         ExecutorFactory.Global.executorFactory()
                 .scheduled(false, "DiskGeneration")
-                .scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(() -> tick(restartDamaged), 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** For a node that is said never to have run: whichever witness knows better may be the last to come up. */
@@ -110,12 +112,25 @@ public final class StaleDiskDetector {
         isCaughtUp = true;
     }
 
-    private void tick() {
+    private void tick(Consumer<String> ifResumed) {
+        alive(near).forEach(witness -> resumes.call(witness, ifResumed));
+        inTurn(alive(far)).ifPresent(witness -> resumes.call(witness, ifResumed));
         ask(near, Gossiper.instance::isAlive);
         ask(far, Gossiper.instance::isAlive);
         if (isCaughtUp) {
             advance();
         }
+        ticks++;
+    }
+
+    private static List<InetAddressAndPort> alive(List<InetAddressAndPort> witnesses) {
+        return witnesses.stream().filter(Gossiper.instance::isAlive).toList();
+    }
+
+    private Optional<InetAddressAndPort> inTurn(List<InetAddressAndPort> witnesses) {
+        return witnesses.isEmpty()
+                ? Optional.empty()
+                : Optional.of(witnesses.get(Math.floorMod(ticks, witnesses.size())));
     }
 
     private CompletableFuture<Void> ask(List<InetAddressAndPort> witnesses, Predicate<InetAddressAndPort> mayBeUp) {
@@ -149,14 +164,11 @@ public final class StaleDiskDetector {
         generations.sync();
         for (List<InetAddressAndPort> group : List.of(near, far)) {
             List<InetAddressAndPort> silent = testimony.silentAmong(group);
-            List<InetAddressAndPort> ready = group.stream()
-                    .filter(witness -> !silent.contains(witness) && Gossiper.instance.isAlive(witness))
-                    .toList();
-            if (!ready.isEmpty()) {
-                tell(ready.get(Math.floorMod(ticks, ready.size())), generation);
-            }
+            inTurn(alive(group).stream()
+                            .filter(witness -> !silent.contains(witness))
+                            .toList())
+                    .ifPresent(witness -> tell(witness, generation));
         }
-        ticks++;
     }
 
     /** A witness whose record has gone bad, and is ahead, would otherwise condemn this disk at its next start. */

@@ -79,6 +79,12 @@ final class CatchUpSimulation {
         return Optional.ofNullable(violation);
     }
 
+    /** Only on request, since it would take most of a run's time. */
+    void keepCallingTheRoll() {
+        replicas.forEach(SimulatedReplica::callTheRoll);
+        time.after(Duration.ofSeconds(2).toNanos(), this::keepCallingTheRoll);
+    }
+
     void pass(Duration duration) {
         for (long end = time.now() + duration.toNanos(); violation == null && time.step(end); ) {}
     }

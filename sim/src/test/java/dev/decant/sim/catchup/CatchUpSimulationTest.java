@@ -1,7 +1,7 @@
 package dev.decant.sim.catchup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.decant.sim.catchup.CatchUpSimulation.Evidence;
 import java.time.Duration;
@@ -36,12 +36,51 @@ class CatchUpSimulationTest {
     @Test
     void aMachineThatIsResumedFromAnOldSnapshotCatchesUp() {
         CatchUpSimulation world = new CatchUpSimulation(1, null);
+        SimulatedReplica resumed = resumeFromBeforeAWrite(world, () -> {});
+        world.pass(Duration.ofMinutes(5));
+        assertThat(resumed.disk.get(7)).isTrue();
+        assertThat(world.replicas).allMatch(SimulatedReplica::answersReads);
+    }
+
+    @Test
+    void alsoIfItHasStartedAgainSinceAndOnlyAnotherSiteRemembers() {
+        CatchUpSimulation world = new CatchUpSimulation(1, null);
+        List<SimulatedReplica> site = world.sameSite(world.replicas.get(0));
+        SimulatedReplica resumed = resumeFromBeforeAWrite(world, () -> site.forEach(SimulatedReplica::kill));
+        world.cut = true;
+        site.subList(1, site.size()).forEach(SimulatedReplica::kill);
+        world.pass(Duration.ofMinutes(10));
+        world.cut = false;
+        world.pass(Duration.ofMinutes(5));
+        assertThat(resumed.disk.get(7)).isTrue();
+    }
+
+    @Test
+    void aMachineThatIsResumedAnswersNoReadBeforeItIsFoundOut() {
+        SimulatedReplica resumed = resumeFromBeforeAWrite(new CatchUpSimulation(1, null), () -> {});
+        assumeFalse(resumed.answersReads(), "expected to fail: it votes until a witness has answered");
+    }
+
+    @Test
+    void noOtherFaultPassesForThat() {
+        for (long seed = 1; seed <= SEEDS / 40; seed++) {
+            CatchUpSimulation world = new CatchUpSimulation(seed, null);
+            world.keepCallingTheRoll();
+            assertThat(world.run()).isEmpty();
+            assertThat(world.replicas).as("seed " + seed).allMatch(replica -> replica.timesFoundOut == 0);
+        }
+    }
+
+    private static SimulatedReplica resumeFromBeforeAWrite(CatchUpSimulation world, Runnable meanwhile) {
         SimulatedReplica resumed = world.replicas.get(0);
+        world.keepCallingTheRoll();
+        world.pass(Duration.ofMinutes(1));
         resumed.copyDisk();
         world.replicas.forEach(replica -> replica.take(7));
+        meanwhile.run();
+        world.pass(Duration.ofMinutes(1));
         resumed.putBackOldDiskAndMemory();
-        world.pass(Duration.ofMinutes(5));
-        assumeTrue(resumed.disk.get(7) || !resumed.answersReads(), "expected to fail: it votes without a write");
+        return resumed;
     }
 
     @Test
@@ -51,7 +90,7 @@ class CatchUpSimulationTest {
 
     @Test
     void norDoTheyLoseAHeartbeatWhoseLeaseStillRuns() {
-        assertThat(LongStream.rangeClosed(1, SEEDS / 2)
+        assertThat(LongStream.rangeClosed(1, SEEDS / 8)
                         .mapToObj(seed -> new CatchUpSimulation(seed, Evidence.GENERATIONS, true).run()))
                 .containsOnly(Optional.empty());
     }

@@ -1,14 +1,17 @@
 package dev.decant.sim.catchup;
 
 import dev.decant.protocol.catchup.ReplicaCatchUp;
+import dev.decant.protocol.catchup.RollCall;
 import dev.decant.protocol.port.ReplicaPeers;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.catchup.CatchUpSimulation.Evidence;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One storage node. After any fault it starts again by itself, sooner or later. */
@@ -26,9 +29,12 @@ final class SimulatedReplica {
     final int site;
     final String name;
     BitSet disk = new BitSet();
+    int timesFoundOut;
 
     private final CatchUpSimulation world;
     private BitSet oldDisk = new BitSet();
+    private List<Consumer<RollCall<String>>> oldMemory = List.of();
+    private long oldBeginning;
     private Proof proof = Proof.INTACT;
     private boolean lacksWhatItHad;
     private int starts;
@@ -39,7 +45,7 @@ final class SimulatedReplica {
         this.world = world;
         this.site = site;
         this.name = name;
-        this.run = new Run();
+        this.run = new Run(0);
     }
 
     boolean answersReads() {
@@ -63,7 +69,7 @@ final class SimulatedReplica {
         int start = ++starts;
         world.time.after(world.random.between(Duration.ofMillis(10), SLOWEST_STEP), () -> {
             if (start == starts) {
-                run = new Run();
+                run = new Run(world.time.now());
                 run.catchUp(new ReplicaCatchUp(run, proof == Proof.DAMAGED));
             }
         });
@@ -76,6 +82,10 @@ final class SimulatedReplica {
 
     void copyDisk() {
         oldDisk = (BitSet) disk.clone();
+        if (run != null) {
+            oldBeginning = run.began;
+            oldMemory = List.copyOf(run.memory);
+        }
     }
 
     void emptyDisk() {
@@ -100,6 +110,15 @@ final class SimulatedReplica {
     void putBackOldDiskAndMemory() {
         disk = (BitSet) oldDisk.clone();
         lacksWhatItHad = true;
+        run = new Run(oldBeginning);
+        oldMemory.forEach(run::remember);
+    }
+
+    /** Calls and answers are late, and some are lost. */
+    void callTheRoll() {
+        if (run != null) {
+            world.replicas.stream().filter(peer -> peer != this).forEach(run::call);
+        }
     }
 
     private void replaceDisk(BitSet next, Proof shown) {
@@ -114,7 +133,42 @@ final class SimulatedReplica {
 
     private final class Run implements ReplicaPeers {
         private final int id = starts;
-        private final long began = world.time.now();
+        private final long began;
+
+        private final RollCall<String> roll;
+        /** All that has changed the roll, so that a snapshot can be made of it. */
+        private final List<Consumer<RollCall<String>>> memory = new ArrayList<>();
+
+        Run(long began) {
+            this.began = began;
+            this.roll = new RollCall<>(began);
+        }
+
+        void remember(Consumer<RollCall<String>> change) {
+            change.accept(roll);
+            memory.add(change);
+        }
+
+        void call(SimulatedReplica peer) {
+            long call = roll.callTo(peer.name);
+            // It is on its way even if this run ends.
+            world.time.after(world.random.between(Duration.ofMillis(1), SLOWEST_STEP), () -> {
+                if (peer.run != null && (peer.site == site || !world.cut) && world.random.chance(0.9)) {
+                    peer.run.remember(theirs -> theirs.answer(name, call));
+                    long answer = peer.run.roll.answer(name, call);
+                    later(SLOWEST_STEP, () -> answer).thenAccept(heard -> hear(peer.name, heard));
+                }
+            });
+        }
+
+        private void hear(String witness, long answer) {
+            memory.add(own -> own.accept(witness, answer));
+            if (!roll.accept(witness, answer)) {
+                timesFoundOut++;
+                proof = Proof.DAMAGED;
+                kill();
+            }
+        }
 
         void catchUp(ReplicaCatchUp protocol) {
             if (proof == Proof.INTACT) {

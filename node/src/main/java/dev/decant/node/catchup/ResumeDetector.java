@@ -1,0 +1,28 @@
+package dev.decant.node.catchup;
+
+import com.google.common.primitives.Longs;
+import dev.decant.node.internals.EchoQuery;
+import dev.decant.protocol.catchup.RollCall;
+import java.util.function.Consumer;
+import org.apache.cassandra.locator.InetAddressAndPort;
+
+/** Runs the {@link RollCall} between nodes. One of an earlier release gives no answer. */
+final class ResumeDetector {
+    private static final EchoQuery ROLL = new EchoQuery("decant.roll");
+
+    private final RollCall<InetAddressAndPort> roll = new RollCall<>(System.currentTimeMillis());
+
+    ResumeDetector() {
+        ROLL.answerWith((from, call) -> Longs.toByteArray(roll.answer(from, Longs.fromByteArray(call))));
+    }
+
+    void call(InetAddressAndPort witness, Consumer<String> ifResumed) {
+        ROLL.ask(witness, Longs.toByteArray(roll.callTo(witness)))
+                .thenAccept(answer -> answer.map(Longs::fromByteArray).ifPresent(heard -> {
+                    if (!roll.accept(witness, heard)) {
+                        ifResumed.accept("the machine was resumed from an old snapshot: " + witness
+                                + " has seen this node get further");
+                    }
+                }));
+    }
+}
