@@ -2,6 +2,7 @@ package dev.decant.cassandra;
 
 import static java.util.Objects.requireNonNull;
 
+import com.datastax.oss.driver.api.core.metadata.Node;
 import dev.decant.bulk.BulkRingConfig;
 import dev.decant.bulk.wire.RpcCredentials;
 import dev.decant.protocol.port.MetadataStore;
@@ -9,6 +10,7 @@ import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.RowStore;
 import dev.decant.protocol.port.SiteFence;
 import dev.decant.protocol.row.PlacementName;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -29,7 +31,7 @@ public final class CassandraStore {
     private final CqlSiteFence fence;
     private final StoreConfig config;
 
-    private CassandraStore(StoreConfig config, ProtocolLoop loop, DriverNetwork wiring) {
+    private CassandraStore(StoreConfig config, Duration lease, ProtocolLoop loop, DriverNetwork wiring) {
         this.config = config;
         config.rings().forEach((name, ring) -> {
             rings.put(name, new RingSession(name, config, loop, wiring));
@@ -37,17 +39,24 @@ public final class CassandraStore {
         });
         RingSession catalog = requireNonNull(rings.get(config.catalogRing()));
         CatalogFormat format = new CatalogFormat(catalog);
+        CatalogRestarts<Node> restarts = new CatalogRestarts<>(lease, loop::nanos);
+        boolean isStock = !bulkAccess.containsKey(config.catalogRing());
         metadata = new CqlMetadataStore(
                 loop,
                 new KeyspaceClient(Schema.CATALOG, catalog, loop, format::check),
-                new KeyspaceClient(Schema.catalogOf(config.site()), catalog, loop, format::check));
+                new KeyspaceClient(Schema.catalogOf(config.site()), catalog, loop, format::check),
+                isStock ? () -> restarts.requireLeasesLapsed(catalog.upSince()) : () -> {});
         rows = new CqlRowStore(loop, rings);
         fence = new CqlSiteFence(config, loop, catalog, wiring.beforeBulkCall());
     }
 
-    /** Does not wait for any ring: calls to one fail until it answers. Any thread may open a store. */
-    public static CassandraStore open(StoreConfig config, ProtocolLoop loop, DriverNetwork wiring) {
-        return new CassandraStore(config, loop, wiring);
+    /**
+     * Does not wait for any ring: calls to one fail until it answers. Any thread may open a store.
+     *
+     * @param lease the longest of this site's servers
+     */
+    public static CassandraStore open(StoreConfig config, Duration lease, ProtocolLoop loop, DriverNetwork wiring) {
+        return new CassandraStore(config, lease, loop, wiring);
     }
 
     public MetadataStore metadata() {

@@ -3,6 +3,7 @@ package dev.decant.cassandra;
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import dev.decant.protocol.lease.ServerRegistry;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
@@ -40,8 +41,11 @@ final class CqlMetadataStore implements MetadataStore {
 
     private final Table everywhere;
     private final Table ofSite;
+    private final Runnable vouchForRegistry;
 
-    CqlMetadataStore(ProtocolLoop loop, KeyspaceClient everywhere, KeyspaceClient ofSite) {
+    /** @param vouchForRegistry throws if what has just been read of the server registry may lack a server with a lease */
+    CqlMetadataStore(ProtocolLoop loop, KeyspaceClient everywhere, KeyspaceClient ofSite, Runnable vouchForRegistry) {
+        this.vouchForRegistry = vouchForRegistry;
         this.everywhere = new Table(everywhere, loop);
         this.ofSite = new Table(ofSite, loop);
     }
@@ -84,7 +88,13 @@ final class CqlMetadataStore implements MetadataStore {
 
     @Override
     public CompletableFuture<List<MetadataRow>> read(MetadataPartition partition, String from, int limit) {
-        return tableOf(partition).here().read(partition, from, limit);
+        CompletableFuture<List<MetadataRow>> read = tableOf(partition).here().read(partition, from, limit);
+        return partition.equals(ServerRegistry.PARTITION)
+                ? read.thenApply(rows -> {
+                    vouchForRegistry.run();
+                    return rows;
+                })
+                : read;
     }
 
     @Override

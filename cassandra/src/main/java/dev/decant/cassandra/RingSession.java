@@ -1,5 +1,7 @@
 package dev.decant.cassandra;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.CqlSessionBuilder;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -178,6 +181,12 @@ final class RingSession {
         }
         List<Node> replicas = ofThisSite(metadata.getTokenMap().get().getReplicas(keyspace, partition));
         return replicas.isEmpty() ? nodes : replicas;
+    }
+
+    /** When the driver last found each node of this site up, or -1 while it is down. Only after a statement has run. */
+    Map<Node, Long> upSince() {
+        return ofThisSite(session.getMetadata().getNodes().values()).stream()
+                .collect(toMap(node -> node, Node::getUpSinceMillis));
     }
 
     private List<Node> ofThisSite(Collection<Node> all) {

@@ -122,7 +122,7 @@ public final class ServerProcess {
     static SharedComponents wire(Config config, NettyLoop loop, ProcessEnvironment environment) {
         PrometheusMeterRegistry meters = Meters.of(loop);
         CassandraStore store = CassandraStore.open(
-                config.storage(), loop, new DriverNetwork(loop.netty(), environment.beforeBulkCall()));
+                config.storage(), config.lease(), loop, new DriverNetwork(loop.netty(), environment.beforeBulkCall()));
         BulkClient bulk = new BulkClient(
                 loop,
                 placement -> config.bulk() ? store.bulkRing(placement) : Optional.empty(),

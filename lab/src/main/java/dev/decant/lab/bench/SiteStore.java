@@ -5,6 +5,7 @@ import dev.decant.cassandra.DriverNetwork;
 import dev.decant.cassandra.StoreConfig;
 import dev.decant.server.port.NettyLoop;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -14,7 +15,9 @@ record SiteStore(String site, NettyLoop loop, CassandraStore store) implements A
     static SiteStore open(StoreConfig site) {
         NettyLoop loop = new NettyLoop(Clock.systemUTC());
         return new SiteStore(
-                site.site(), loop, CassandraStore.open(site, loop, new DriverNetwork(loop.netty(), () -> {})));
+                site.site(),
+                loop,
+                CassandraStore.open(site, Duration.ZERO, loop, new DriverNetwork(loop.netty(), () -> {})));
     }
 
     /** Makes the call on the loop, and waits for it. */

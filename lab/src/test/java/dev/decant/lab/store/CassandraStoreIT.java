@@ -10,8 +10,11 @@ import dev.decant.cassandra.CassandraStore;
 import dev.decant.cassandra.DoctorFinding;
 import dev.decant.cassandra.DriverNetwork;
 import dev.decant.cassandra.PlacementConfig;
+import dev.decant.cassandra.RingConfig;
 import dev.decant.cassandra.Schema;
 import dev.decant.cassandra.StoreConfig;
+import dev.decant.lab.load.RetryingCalls;
+import dev.decant.protocol.lease.ServerRegistry;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.support.RecordCodec;
 import dev.decant.server.port.NettyLoop;
@@ -20,6 +23,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
@@ -75,8 +79,8 @@ class CassandraStoreIT {
         try (NettyLoop loop = new NettyLoop(Clock.systemUTC())) {
             assertThatThrownBy(() -> Schema.create(store.config(0))).hasMessageContaining("made by Decant 0.1");
 
-            CassandraStore fresh =
-                    CassandraStore.open(store.config(0), loop, new DriverNetwork(loop.netty(), () -> {}));
+            CassandraStore fresh = CassandraStore.open(
+                    store.config(0), Duration.ZERO, loop, new DriverNetwork(loop.netty(), () -> {}));
             assertThatThrownBy(() -> CompletableFuture.supplyAsync(
                                     () -> fresh.metadata().read(MetadataPartition.ofSite("roster"), "", 1), loop)
                             .join()
@@ -85,6 +89,29 @@ class CassandraStoreIT {
             CompletableFuture.supplyAsync(fresh::close, loop).join().join();
         } finally {
             comment(catalog, ours);
+        }
+    }
+
+    @Test
+    void theRegistryOfAStockCatalogIsNotBelievedUntilItsNodesHaveBeenUpForALease() {
+        StoreConfig own = store.config(0);
+        RingConfig stock = RingConfig.plain(own.ring(own.catalogRing()).contactPoints());
+        StoreConfig config = new StoreConfig(own.site(), Map.of(own.catalogRing(), stock), own.catalogRing(), Map.of());
+        Duration lease = Duration.ofSeconds(3);
+        try (NettyLoop loop = new NettyLoop(Clock.systemUTC())) {
+            CassandraStore fresh = CassandraStore.open(config, lease, loop, new DriverNetwork(loop.netty(), () -> {}));
+            Predicate<MetadataPartition> isRead = partition -> CompletableFuture.supplyAsync(
+                            () -> fresh.metadata().read(partition, "", 1).handle((rows, failure) -> failure == null),
+                            loop)
+                    .join()
+                    .join();
+            assertThat(RetryingCalls.await(Duration.ofMinutes(1), () -> isRead.test(MetadataPartition.ofSite("other"))))
+                    .isTrue();
+            long began = System.nanoTime();
+            assertThat(RetryingCalls.await(Duration.ofMinutes(1), () -> isRead.test(ServerRegistry.PARTITION)))
+                    .isTrue();
+            assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(lease);
+            CompletableFuture.supplyAsync(fresh::close, loop).join().join();
         }
     }
 

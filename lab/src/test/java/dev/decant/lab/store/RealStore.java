@@ -57,7 +57,8 @@ final class RealStore implements Subject, AutoCloseable {
                         .movers(0)
                         .nodeHeapMiB(512));
         for (int site = 0; site < cluster.sites().size(); site++) {
-            CassandraStore store = CassandraStore.open(config(site), loop, new DriverNetwork(loop.netty(), () -> {}));
+            CassandraStore store =
+                    CassandraStore.open(config(site), Duration.ZERO, loop, new DriverNetwork(loop.netty(), () -> {}));
             stores.add(store);
             BulkClient bulk = new BulkClient(loop, store::bulkRing, List.of("hot"), () -> {});
             bulks.add(bulk);

@@ -32,10 +32,12 @@ public final class ServerRegistry {
         }
     }
 
+    public static final MetadataPartition PARTITION = MetadataPartition.ofSite("roster");
+
     private final HeartbeatTable runs;
 
     public ServerRegistry(Ports ports, ProtocolLimits limits) {
-        this.runs = new HeartbeatTable(ports, limits, MetadataPartition.ofSite("roster"));
+        this.runs = new HeartbeatTable(ports, limits, PARTITION);
     }
 
     CompletableFuture<Void> beat(String run, long counter, Heartbeat heartbeat) {
