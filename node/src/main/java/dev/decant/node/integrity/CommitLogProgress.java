@@ -4,14 +4,11 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.decant.bulk.wire.RpcThreads;
 import dev.decant.node.internals.CommitLogInternals;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import org.apache.cassandra.db.commitlog.CommitLog;
 import org.apache.cassandra.db.commitlog.CommitLogSegment;
 
@@ -23,8 +20,6 @@ public final class CommitLogProgress {
     /** Ids are consecutive, and the largest commit log has a quarter as many segments. */
     private static final int SLOTS = 1024;
 
-    private static final long NOTE_MILLIS = 10;
-
     /** Each is the low half of an id and an offset, in one store, so that a kill cannot part them. */
     private final ByteBuffer slots;
 
@@ -34,16 +29,15 @@ public final class CommitLogProgress {
         }
     }
 
-    /** From now until the process ends. */
+    /** From now until the process ends, no write is acknowledged before it is noted. */
     public void follow(CommitLog log) {
-        Runnable note = () -> {
-            for (CommitLogSegment segment : CommitLogInternals.activeSegments(log)) {
-                note(segment.id, CommitLogInternals.syncedBytes(segment));
-            }
-        };
-        note.run();
-        Executors.newSingleThreadScheduledExecutor(RpcThreads.named("commitlog-progress"))
-                .scheduleWithFixedDelay(note, NOTE_MILLIS, NOTE_MILLIS, TimeUnit.MILLISECONDS);
+        CommitLogInternals.afterEachSync(this::noteSynced);
+        CommitLogInternals.activeSegments(log).forEach(this::noteSynced);
+    }
+
+    /** One thread at a time, or a slow one could put an earlier offset back. */
+    private synchronized void noteSynced(CommitLogSegment segment) {
+        note(segment.id, CommitLogInternals.syncedBytes(segment));
     }
 
     void note(long segment, int syncedBytes) {

@@ -60,6 +60,11 @@ public final class CommitLogInternals {
         SharedSyncService.beforeEachWait(action);
     }
 
+    /** The action gets the segment of each write, between its sync and its acknowledgement. */
+    public static void afterEachSync(Consumer<CommitLogSegment> action) {
+        SharedSyncService.afterEachWait(action);
+    }
+
     /** The action gets the segment's name. It takes the place of the archiver, which Decant does not use. */
     public static void beforeDeletingSegment(Consumer<String> action) {
         CommitLogArchiver none =

@@ -13,6 +13,7 @@ public final class SharedSyncService extends BatchCommitLogService {
     private static final ThreadLocal<List<Allocation>> UNSYNCED = new ThreadLocal<>();
 
     private static volatile Consumer<CommitLogSegment> beforeEachWait = segment -> {};
+    private static volatile Consumer<CommitLogSegment> afterEachWait = segment -> {};
 
     public SharedSyncService(CommitLog log) {
         super(log);
@@ -21,6 +22,11 @@ public final class SharedSyncService extends BatchCommitLogService {
     /** It is told of each entry's segment, on the thread that writes. */
     public static void beforeEachWait(Consumer<CommitLogSegment> action) {
         beforeEachWait = action;
+    }
+
+    /** The same, once the entry is synced. */
+    public static void afterEachWait(Consumer<CommitLogSegment> action) {
+        afterEachWait = action;
     }
 
     /** Returns once all that {@code appends} has added to the commit log on this thread is synced. */
@@ -34,7 +40,10 @@ public final class SharedSyncService extends BatchCommitLogService {
         }
         CommitLog.instance.requestExtraSync();
         // Each of them, since they may lie in several segments.
-        entries.forEach(entry -> entry.awaitDiskSync(CommitLog.instance.metrics.waitingOnCommit));
+        for (Allocation entry : entries) {
+            entry.awaitDiskSync(CommitLog.instance.metrics.waitingOnCommit);
+            afterEachWait.accept(entry.getSegment());
+        }
     }
 
     @Override
@@ -43,6 +52,7 @@ public final class SharedSyncService extends BatchCommitLogService {
         List<Allocation> entries = UNSYNCED.get();
         if (entries == null) {
             super.maybeWaitForSync(entry);
+            afterEachWait.accept(entry.getSegment());
         } else {
             entries.add(entry);
         }
