@@ -10,7 +10,7 @@ order, so no server can use the table without knowing it, and every later order 
 
 Restoring only absent keys would race with a put, and miss another site's. Keeping clients out would need a second fact to let them in, and an answer for a restore that is never finished.
 
-**Test.** `CommandLineIT.aWriteDuringARestoreStays…`, which also moves the table until its creation is pruned.
+**Test.** `RestoreIT.aWriteGoesAboveTheBackup…`, which also moves the table until its creation is pruned.
 
 **Cost.** A restore unpacks its backup twice. A restored table's orders have a field more, which an earlier release refuses, so restore after an upgrade and not during it.
 Other facts keep their bytes. While the floor is ahead of the clocks, all keys of the table count up from it, so of two sites' writes that cross, either may win.

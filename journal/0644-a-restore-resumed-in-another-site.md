@@ -6,6 +6,6 @@
 
 **Fix.** It does now, and in any other site the restore sends every part again.
 
-**Test.** The end of `CommandLineIT.aWriteDuringARestoreStays…`.
+**Test.** `RestoreIT.inAnotherSiteEveryPartIsSentAgain`.
 
 **Cost.** Those parts are sent twice.

@@ -7,6 +7,6 @@
 **Fix.** A restore notes its end. Run again after that, it compares each table's keys and versions with the backup's. It exits 0 if they are the same, as for a command that was
 killed just before it could say so, and otherwise refuses.
 
-**Test.** `CommandLineIT.aWriteDuringARestoreStays…` has both outcomes.
+**Test.** `RestoreIT.aRepeatAfterTheEnd…` has both outcomes.
 
 **Cost.** Such a repeat scans the tables.

@@ -7,6 +7,6 @@
 **Fix.** It notes an idempotency key first, and creates the table with it. Later it repeats the creation to learn whether a table is its own: with a version floor, a creation is refused for
 any table that its key did not make. That also closes the gap in which somebody else could create the name first. A table may now be moved while it is restored.
 
-**Test.** `CommandLineIT.aWriteDuringARestoreStays…` cuts the progress back to that note, after a move.
+**Test.** `RestoreIT.aRestoreThatStoppedAsItSentItsCreation…` cuts the progress back to that note, after a move.
 
 **Cost.** A restore that an earlier release began cannot be resumed: its tables are refused as in use. Keys are remembered for 90 days after a table's first move.

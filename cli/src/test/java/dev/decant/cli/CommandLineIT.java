@@ -9,9 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.decant.client.DecantClient;
 import dev.decant.client.Document;
-import dev.decant.client.Op;
 import dev.decant.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +17,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -142,38 +139,6 @@ class CommandLineIT {
     }
 
     @Test
-    void aWriteDuringARestoreStaysThoughTheBackupsVersionsAreTheGreatestAndTheTableMoves() throws IOException {
-        DecantClient client = cluster.client("us-east");
-        decant("table create ahead --placement hot --shards 1").exits(OK);
-        Document greatest = new Document("k", "0" + "f".repeat(31), "\"{}\"");
-        assertThat(client.batch(List.of(Op.restore("ahead", greatest))).execute())
-                .allMatch(Op.Result::succeeded);
-        String saved = client.documents("ahead").put("k", "{}").execute();
-        Path backup = folder.resolve("backup");
-        decant("backup %s --table ahead", backup).exits(OK);
-        String restore = "restore %s --table ahead --as behind --placement cold";
-
-        decant(restore, backup).exits(OK);
-        assertThat(primaryOf("behind").path("placement").asText()).isEqualTo("cold");
-        assertThat(decant(restore, backup).exits(OK).out()).contains("copied 0 documents");
-        decant("move start behind --shards 2 --retain 0s").exits(OK);
-        decant("move watch behind --until purged").exits(OK);
-        assertThat(client.documents("behind").put("other", "{}").execute()).isGreaterThan(saved);
-        assertThat(decant(restore, backup).exits(REFUSED).err()).contains("differs from the backup");
-
-        // As if it had stopped just after its creation was sent.
-        Path progress = backup.resolve("restores");
-        Files.write(progress, Files.readAllLines(progress).subList(0, 1));
-        assertThat(decant(restore, backup).exits(OK).out()).contains("copied 1 document");
-        // And as if it had stopped after its last part, which another site may lack.
-        Files.write(progress, Files.readAllLines(progress).subList(0, 2));
-        assertThat(decant(restore + " --site us-west", backup).exits(OK).out()).contains("copied 1 document");
-
-        decant("table delete ahead --yes --retain 1h").exits(OK);
-        decant("table delete behind --yes --retain 1h").exits(OK);
-    }
-
-    @Test
     void aPlanIsCheckedAppliedOnceAndWatched() throws IOException {
         decant("table create log:1 --placement hot --no-wait").exits(OK);
         decant("table create log:2 --placement hot").exits(OK);
@@ -224,10 +189,7 @@ class CommandLineIT {
         return decant("table show %s --json", table).exits(OK).json().path("primary");
     }
 
-    /** Splits the command at spaces, and then puts the value in place of %s. */
     private Run decant(String command, Object... value) {
-        Stream<String> words = Stream.of(command.split(" ")).map(word -> word.formatted(value));
-        return Run.of(Stream.concat(words, Stream.of("--dir", cluster.dir().toString()))
-                .toArray(String[]::new));
+        return Run.on(cluster, command, value);
     }
 }

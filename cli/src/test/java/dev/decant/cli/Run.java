@@ -6,8 +6,10 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.decant.cli.terminal.ExitCode;
+import dev.decant.cluster.LocalCluster;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.stream.Stream;
 
 /** One command, run in this JVM, and what it printed. */
 record Run(int exit, String out, String err) {
@@ -19,6 +21,13 @@ record Run(int exit, String out, String err) {
                 .setErr(new PrintWriter(err, true))
                 .execute(args);
         return new Run(exit, out.toString(), err.toString());
+    }
+
+    /** Splits the command at spaces, and then puts the value in place of %s. */
+    static Run on(LocalCluster cluster, String command, Object... value) {
+        Stream<String> words = Stream.of(command.split(" ")).map(word -> word.formatted(value));
+        return of(Stream.concat(words, Stream.of("--dir", cluster.dir().toString()))
+                .toArray(String[]::new));
     }
 
     Run exits(ExitCode expected) {
