@@ -1,4 +1,5 @@
 // A client whose types are generated from the OpenAPI file. ./check generates them, and type-checks this.
+// It sends each call once. Before you add retries of writes, read "Sending a write again" in docs/api.md.
 
 import createClient from "openapi-fetch";
 import type { components, paths } from "./decant";

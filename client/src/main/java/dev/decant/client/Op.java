@@ -50,6 +50,10 @@ public record Op(
         return new Op(op, table, tableId, key, version, json, text);
     }
 
+    boolean isGet() {
+        return op.equals("get");
+    }
+
     boolean isPutOrDelete() {
         return op.equals("put") || op.equals("delete");
     }

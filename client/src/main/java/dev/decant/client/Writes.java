@@ -67,7 +67,8 @@ record Writes(Transport transport) {
 
     /**
      * The ops' positions, by the requests that they go in. A write that was reserved before a get or restore of its key
-     * might not go above the version that this finds or leaves, so it waits for the next stage.
+     * might not go above the version that this finds or leaves, so it waits for the next stage. So does any write that
+     * follows a get, or in a repeat of their request the get would find it.
      */
     private static List<List<Integer>> stagesOf(List<Op> ops) {
         record Latest(int stage, Op op) {}
@@ -77,7 +78,9 @@ record Writes(Transport transport) {
             Op op = ops.get(i);
             List<String> name = Arrays.asList(op.table(), op.key());
             Latest latest = byKey.getOrDefault(name, new Latest(0, op));
-            int stage = latest.stage() + (op.lacksReservation() && !latest.op().lacksReservation() ? 1 : 0);
+            boolean waits = (op.lacksReservation() && !latest.op().lacksReservation())
+                    || (!op.isGet() && latest.op().isGet());
+            int stage = latest.stage() + (waits ? 1 : 0);
             byKey.put(name, new Latest(stage, op));
             if (stage == stages.size()) {
                 stages.add(new ArrayList<>());
@@ -163,7 +166,7 @@ record Writes(Transport transport) {
 
     /** A refusal promises that nothing changed, which an earlier try of the batch may have made untrue. */
     private static Op.Result failure(Op op, Op.Result answer, boolean isRepeat) {
-        if (isRepeat && answer.status() < 500 && !op.op().equals("get")) {
+        if (isRepeat && answer.status() < 500 && !op.isGet()) {
             return Op.Result.failed(503, "unavailable", "one try went unanswered, and then: " + answer.detail(), op);
         }
         boolean mayLandTwice = answer.status() >= 500 && op.lacksReservation();

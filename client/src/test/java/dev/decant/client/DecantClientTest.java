@@ -190,6 +190,20 @@ class DecantClientTest {
     }
 
     @Test
+    void aGetIsNeverRepeatedAfterALaterWriteOfItsBatchWasSent() {
+        Op restore = Op.restore("t", new Document("k", "2", "{}"));
+        for (Op write : List.of(restore, Op.delete("t", "k").reserved("earlier"))) {
+            other.heard.clear();
+            other.answers(200, results(found("1")));
+
+            to(other.url()).build().batch(List.of(Op.get("t", "k"), write)).execute();
+
+            assertThat(other.heard.get(0).body()).doesNotContain(write.op());
+            assertThat(other.heard.get(1).body()).contains(write.op()).doesNotContain("get");
+        }
+    }
+
+    @Test
     void aBatchIsNotRefusedOnceAPartOfItIsStored() {
         server.answers(200, results(found("1"), found("2"))).answers(401, problem("invalid-token"));
         List<Op> ops = List.of(Op.delete("t", "j"), Op.get("t", "k"), Op.delete("t", "k"));
