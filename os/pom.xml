@@ -13,7 +13,7 @@
   <description>What every process asks of Linux, and Java cannot.</description>
 
   <properties>
-    <!-- Warnings cannot fail this one module: sun.misc.Signal draws one that cannot be suppressed. -->
+    <!-- Warnings cannot fail this one module: sun.misc draws one that cannot be suppressed. -->
     <werror>-Xlint:all</werror>
   </properties>
 

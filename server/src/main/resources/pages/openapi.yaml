@@ -10,7 +10,7 @@ info:
     After a 5xx, or no answer, a write may take effect now, later or never, and it is safe to send it again.
 
     Nothing that a request asks for is silently ignored. A query parameter or field that is unknown or repeated gets a `400`, as do a body where none is taken, `If-Match` and `If-Unmodified-Since`, and any other condition on a write. So do `Content-Encoding`, a digest of the body, a patch's `Content-Type`, trailers, and any `Transfer-Encoding` but `chunked`.
-    Writes to documents, `POST /v1/tokens`, pauses, resumes, holds, limits and changes of placements take effect each time that they are sent, and so refuse an `Idempotency-Key`. To make all tries of a write one, reserve its version first.
+    Writes to documents, `POST /v1/tokens`, repairs, pauses, resumes, holds, limits and changes of placements take effect each time that they are sent, and so refuse an `Idempotency-Key`. To make all tries of a write one, reserve its version first.
 
     Every answer names its site in `Decant-Site` and its request in `X-Request-Id`. A request that sends `Decant-Site` is refused by the servers of any other site.
 servers: [{url: /, description: The server that serves this file.}]

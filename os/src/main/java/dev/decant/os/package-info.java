@@ -1,2 +1,2 @@
-/** What processes ask of Linux, and Java cannot. No answer rests on it, so elsewhere they do without. */
+/** What processes ask of Linux, and Java cannot. Elsewhere they do without. */
 package dev.decant.os;

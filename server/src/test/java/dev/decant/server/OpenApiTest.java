@@ -70,7 +70,6 @@ class OpenApiTest {
                             "/v1/batches",
                             "/v1/batches/{name}/cancel",
                             "/v1/plans",
-                            "/v1/repairs",
                             "/v1/retirements",
                             "/v1/tokens/{id}");
             loop.execute(parts.store()::close);

@@ -1,7 +1,6 @@
 package dev.decant.lab.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -102,8 +101,7 @@ class DocumentWritesTest {
     @Test
     void aPlainWriteIsDroppedIfItsClientHangsUpWhileTheVersionIsRead() {
         boolean[] isConnected = {true};
-        CompletableFuture<Version> written =
-                one.write(TABLE, KEY, DOCUMENT, null, () -> completedFuture(isConnected[0]));
+        CompletableFuture<Version> written = one.write(TABLE, KEY, DOCUMENT, null, () -> isConnected[0]);
         isConnected[0] = false;
 
         assertThatThrownBy(() -> world.await(written)).hasMessageContaining("hung up");
@@ -111,12 +109,53 @@ class DocumentWritesTest {
     }
 
     @Test
+    void aReservedWriteWhoseCallWasGivenUpDoesNotUndoALaterOneOfASlowerClock() {
+        String reservation = world.await(reserve(one));
+        Version later = put(two, world.await(reserve(two)));
+
+        assertThatThrownBy(() -> world.await(two.write(TABLE, KEY, DOCUMENT, reservation, () -> false)))
+                .hasMessageContaining("hung up");
+        assertThat(versionOf(KEY)).isEqualTo(later);
+    }
+
+    @Test
+    void aPlainWriteIsNotSentAgainOnceItsClientHasHungUp() {
+        List<Object> sent = new ArrayList<>();
+        world.store().onWrite(call -> {
+            if (call.payload().stream().anyMatch(Row.class::isInstance) && sent.add(call) && sent.size() == 1) {
+                // Its lease lapses, so it would repeat the write.
+                fast.machine().pause(Duration.ofMinutes(1).toNanos());
+            }
+        });
+
+        CompletableFuture<Version> written = one.write(TABLE, KEY, DOCUMENT, null, sent::isEmpty);
+
+        assertThatThrownBy(() -> world.await(written)).hasMessageContaining("hung up");
+        assertThat(sent).hasSize(1);
+    }
+
+    @Test
     void aPlainTryThatWasHeldUpWithItsHangUpDoesNotUndoALaterWrite() {
         Version later = put(two, world.await(reserve(two)));
 
-        world.await(two.write(TABLE, KEY, DOCUMENT, null, () -> completedFuture(true)));
+        world.await(two.write(TABLE, KEY, DOCUMENT, null, () -> true));
 
         assumeTrue(versionOf(KEY).equals(later), "expected to fail: a server cannot tell such a try from a new write");
+    }
+
+    @Test
+    void aPlainTryThatWasHeldUpBehindAFastClockDoesNotUndoALaterWrite() {
+        // The client hangs up just after the look at its connection.
+        CompletableFuture<Version> held = one.documents()
+                .reserve(TABLE, KEY, 0)
+                .thenCompose(reservation -> Async.sleep(fast.machine(), Duration.ofSeconds(5))
+                        .thenCompose(late -> one.documents().put(reservation, DOCUMENT, () -> true)));
+        world.runFor(Duration.ofSeconds(1));
+        Version later = world.await(two.write(TABLE, KEY, DOCUMENT, null, () -> true));
+        world.await(held);
+
+        assumeTrue(
+                versionOf(KEY).equals(later), "expected to fail: no other server knows of the version that it chose");
     }
 
     /** The first server's clock is ahead, so its order outranks the other's. */
@@ -252,6 +291,6 @@ class DocumentWritesTest {
     }
 
     private Version put(DocumentWrites writes, String reservation) {
-        return world.await(writes.write(TABLE, KEY, DOCUMENT, reservation, () -> completedFuture(true)));
+        return world.await(writes.write(TABLE, KEY, DOCUMENT, reservation, () -> true));
     }
 }

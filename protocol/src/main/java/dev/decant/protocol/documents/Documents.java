@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 
 /** What clients do with a table. A {@link RequestRefused} changed nothing; after any other failure a write may yet land. */
 public final class Documents {
@@ -68,11 +69,11 @@ public final class Documents {
     }
 
     public CompletableFuture<Version> put(TableRef table, Key key, byte[] document) {
-        return reserve(table, key, 0).thenCompose(reservation -> put(reservation, document));
+        return reserve(table, key, 0).thenCompose(reservation -> put(reservation, document, () -> true));
     }
 
     public CompletableFuture<Version> delete(TableRef table, Key key) {
-        return reserve(table, key, 0).thenCompose(this::delete);
+        return reserve(table, key, 0).thenCompose(reservation -> delete(reservation, () -> true));
     }
 
     /**
@@ -90,13 +91,17 @@ public final class Documents {
                                 new Reservation(TableRef.of(table.name(), view.incarnation()), key, version)));
     }
 
-    /** The second half, which any server of the site may repeat, however late. */
-    public CompletableFuture<Version> put(Reservation reservation, byte[] document) {
-        return store(reservation.table(), Row.document(reservation.key(), reservation.version(), document));
+    /**
+     * The second half, which any server of the site may repeat, however late.
+     *
+     * @param isWanted asked just before the row is sent, and again before each repeat. If not, the write is given up
+     */
+    public CompletableFuture<Version> put(Reservation reservation, byte[] document, BooleanSupplier isWanted) {
+        return store(reservation.table(), Row.document(reservation.key(), reservation.version(), document), isWanted);
     }
 
-    public CompletableFuture<Version> delete(Reservation reservation) {
-        return store(reservation.table(), Row.deletion(reservation.key(), reservation.version()));
+    public CompletableFuture<Version> delete(Reservation reservation, BooleanSupplier isWanted) {
+        return store(reservation.table(), Row.deletion(reservation.key(), reservation.version()), isWanted);
     }
 
     /** Stores a document from a backup, with the version that it had. Like any copy of a row, it yields to a greater one. */
@@ -107,7 +112,7 @@ public final class Documents {
                         table,
                         view -> checkRestore(view, row)
                                 .thenApply(it -> new Checked(TableRef.of(table.name(), view.incarnation()), it)))
-                .thenCompose(checked -> store(checked.table(), checked.row()));
+                .thenCompose(checked -> store(checked.table(), checked.row(), () -> true));
     }
 
     /** The first documents of a range. The scan goes on at the page's end, on any server and in any later storage. */
@@ -173,10 +178,13 @@ public final class Documents {
         });
     }
 
-    private CompletableFuture<Version> store(TableRef table, Row row) {
+    private CompletableFuture<Version> store(TableRef table, Row row, BooleanSupplier isWanted) {
         boolean[] sent = {false};
         return guard.run(table, view -> {
                     LiveSet live = serving(view);
+                    if (!isWanted.getAsBoolean()) {
+                        throw new Unavailable("the client hung up, so its write was given up");
+                    }
                     sent[0] = true;
                     return live.write(row).thenApply(written -> row.version());
                 })

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.documents.Documents.Reservation;
-import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Version;
 import dev.decant.server.access.ReservationSecrets;
@@ -19,7 +18,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -54,6 +53,10 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
     }
 
     /**
+     * A client that has hung up may have written again elsewhere, and a version that was chosen since would undo that.
+     * So the look at the connection comes after the choice, or the server could stall between the two. A reserved
+     * version may be above that later write too, if the whole call was given up and the clocks differ.
+     *
      * @param document null to delete
      * @param isConnected whether the client still waits for the answer
      */
@@ -62,25 +65,11 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
             Key key,
             byte @Nullable [] document,
             @Nullable String reservation,
-            Supplier<CompletableFuture<Boolean>> isConnected) {
-        return (reservation == null ? reserveNow(table, key, isConnected) : open(reservation, table, key, document))
-                .thenCompose(it -> document == null ? documents.delete(it) : documents.put(it, document));
-    }
-
-    /**
-     * A client that has hung up may have written again elsewhere, and this version would undo that. The look at the
-     * connection comes after the version is chosen, or the server could stall between the two.
-     */
-    private CompletableFuture<Reservation> reserveNow(
-            TableRef table, Key key, Supplier<CompletableFuture<Boolean>> isConnected) {
-        return documents
-                .reserve(table, key, 0)
-                .thenCompose(reservation -> isConnected.get().thenApply(waits -> {
-                    if (!waits) {
-                        throw new Unavailable("the client hung up, so its write was dropped");
-                    }
-                    return reservation;
-                }));
+            BooleanSupplier isConnected) {
+        return (reservation == null ? documents.reserve(table, key, 0) : open(reservation, table, key, document))
+                .thenCompose(it -> document == null
+                        ? documents.delete(it, isConnected)
+                        : documents.put(it, document, isConnected));
     }
 
     private CompletableFuture<Reservation> open(String text, TableRef table, Key key, byte @Nullable [] document) {

@@ -24,6 +24,7 @@ public record RepairRoutes(RepairRequests repairs) implements RouteGroup {
     public void addTo(Routes routes) {
         routes.post("/v1/repairs", Role.OPERATOR, this::start)
                 .withBodyUpTo(BODY_BYTES, "body-too-large")
+                .actingOnEveryRepeat()
                 .checkingPrefixItself();
         routes.get("/v1/repairs/{id}", Role.READER, this::status).checkingPrefixItself();
     }

@@ -85,7 +85,8 @@ public final class ApiCall {
     }
 
     public Optional<String> idempotencyKey() {
-        return header(IDEMPOTENCY_KEY).filter(key -> !key.isEmpty());
+        return Optional.ofNullable(exchange.head().headers().get(IDEMPOTENCY_KEY))
+                .filter(key -> !key.isEmpty());
     }
 
     /** What the caller's clock showed when it sent the request, if it says. */
@@ -113,7 +114,7 @@ public final class ApiCall {
     }
 
     /** False if the end of the connection had reached this machine before this call. */
-    public CompletableFuture<Boolean> isConnected() {
+    public boolean isConnected() {
         return exchange.isConnected();
     }
 

@@ -48,8 +48,7 @@ public record Authorizer(ProtocolLoop loop, String site, String server, Tokens t
     @Nullable
     String authorize(Grant grant, HttpExchange exchange) {
         Route route = exchange.route();
-        String wantedSite = exchange.head().headers().get(SITE_HEADER);
-        if (wantedSite != null && !wantedSite.equals(site)) {
+        if (!exchange.head().headers().getAll(SITE_HEADER).stream().allMatch(site::equals)) {
             throw new Problem(421, "wrong-site", "this server is in " + site + ": use a server of the site you named");
         }
         requireRole(grant, requireNonNull(route.role()));

@@ -4,7 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoop;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -18,8 +18,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One client's socket: one exchange at a time, in order. What cannot be handled yet is left in the socket. */
@@ -253,15 +251,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         return !closing;
     }
 
-    /**
-     * After a new poll of the socket, since a loop that was paused finds its sockets' news in any order. A task that is
-     * scheduled from within a task runs only after the loop has polled again.
-     */
-    CompletableFuture<Boolean> isStillOpen() {
-        CompletableFuture<Boolean> open = new CompletableFuture<>();
-        EventLoop loop = channel.eventLoop();
-        loop.execute(() -> loop.schedule(() -> open.complete(isOpen() && channel.isActive()), 0, TimeUnit.NANOSECONDS));
-        return open;
+    /** The loop's own knowledge is as old as its last poll, and it reads nothing behind a pipelined request. */
+    boolean isStillOpen() {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        return isOpen()
+                && (tls == null || !tls.sslCloseFuture().isDone())
+                && !listener.hangUp().hasReached(((AbstractNioChannel.NioUnsafe) channel.unsafe()).ch());
     }
 
     boolean isIdle() {

@@ -355,7 +355,7 @@ final class HttpExchange {
                 .map(raw -> RequestTarget.decode(raw, name));
     }
 
-    CompletableFuture<Boolean> isConnected() {
+    boolean isConnected() {
         return connection.isStillOpen();
     }
 

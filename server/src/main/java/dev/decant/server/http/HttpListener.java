@@ -1,6 +1,7 @@
 package dev.decant.server.http;
 
 import dev.decant.bulk.wire.StrangerRoom;
+import dev.decant.os.HangUp;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.monitoring.RequestMetrics;
 import io.netty.bootstrap.ServerBootstrap;
@@ -52,6 +53,7 @@ public final class HttpListener {
     private final Set<ClientConnection> connections = new HashSet<>();
     private final StrangerRoom<ClientConnection> strangers = new StrangerRoom<>();
     private final StrangerTurns turns;
+    private final HangUp hangUp = new HangUp();
     private final String run;
     private final long heapBytes;
     private int mostConnections;
@@ -242,6 +244,10 @@ public final class HttpListener {
 
     StrangerRoom<ClientConnection> strangers() {
         return strangers;
+    }
+
+    HangUp hangUp() {
+        return hangUp;
     }
 
     boolean isDraining() {

@@ -1,14 +1,19 @@
 package dev.decant.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
+import java.nio.charset.Charset;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Refuses whatever a request asks for that its route would not do, so that nothing is silently ignored. */
 final class UnsupportedInputCheck {
@@ -32,6 +37,14 @@ final class UnsupportedInputCheck {
     /** Any other type is taken for JSON, since many clients send one that they were never asked to. */
     private static final Pattern NOT_A_WHOLE_BODY = Pattern.compile("(?i)[^;]*patch|\\s*multipart/");
 
+    private static final Pattern CHARSET = Pattern.compile("(?i);\\s*+charset\\s*+=\\s*+\"?+([^\";\\s,]*+)");
+
+    private static final String ASCII =
+            IntStream.range(0, 128).mapToObj(Character::toString).collect(joining());
+
+    /** Of two that differ, a proxy may have gone by the other. */
+    private static final List<String> SINGLE = List.of("Authorization", "Host", ApiCall.IDEMPOTENCY_KEY);
+
     private static final Pattern NO_FIELDS = Pattern.compile("\\s*+(?:\\{\\s*+}|null)?\\s*+");
 
     private UnsupportedInputCheck() {}
@@ -48,6 +61,7 @@ final class UnsupportedInputCheck {
     static void refuse(Route route, RequestTarget target, HttpHeaders headers, byte[] body) {
         refuseParameters(route.queryParameters(), target.parameterNames());
         refuseHeaders(route, headers);
+        refuseCharsets(headers, body);
         if (!route.takesBody()
                 && body.length > 0
                 && !NO_FIELDS.matcher(new String(body, ISO_8859_1)).matches()) {
@@ -83,6 +97,20 @@ final class UnsupportedInputCheck {
                 throw Problem.invalid("unsupported-header", "remove " + name + ": this server does not act on it");
             }
         }
+        if (!route.method().equals(HttpMethod.GET) && headers.contains(HttpHeaderNames.RANGE)) {
+            throw Problem.invalid("unsupported-header", "remove Range: no call changes a part of anything");
+        }
+        for (String name : SINGLE) {
+            List<String> values = headers.getAll(name);
+            if (values.size() > 1 && !values.stream().allMatch(values.get(0)::equals)) {
+                throw Problem.invalid("unsupported-header", "give " + name + " only once");
+            }
+        }
+        for (String expectation : headers.getAll(HttpHeaderNames.EXPECT)) {
+            if (!expectation.isEmpty() && !expectation.equalsIgnoreCase("100-continue")) {
+                throw Problem.invalid("unsupported-header", "remove Expect: this server meets only 100-continue");
+            }
+        }
         for (String coding : headers.getAll(HttpHeaderNames.CONTENT_ENCODING)) {
             if (!coding.isEmpty() && !coding.equalsIgnoreCase("identity")) {
                 throw Problem.invalid("unsupported-header", "remove Content-Encoding, and send the body as it is");
@@ -97,6 +125,28 @@ final class UnsupportedInputCheck {
         if (route.actsOnEveryRepeat() && headers.contains(ApiCall.IDEMPOTENCY_KEY)) {
             throw Problem.invalid(
                     "unsupported-header", "remove Idempotency-Key: this call takes effect each time that it is sent");
+        }
+    }
+
+    /** Some libraries name ISO-8859-1 unasked. That does no harm to a body that reads the same in it. */
+    private static void refuseCharsets(HttpHeaders headers, byte[] body) {
+        for (String type : headers.getAll(HttpHeaderNames.CONTENT_TYPE)) {
+            for (Matcher named = CHARSET.matcher(type); named.find(); ) {
+                if (body.length > 0 && !readsAsInUtf8(body, named.group(1))) {
+                    throw Problem.invalid("unsupported-header", "send the body in UTF-8, and name no other charset");
+                }
+            }
+        }
+    }
+
+    private static boolean readsAsInUtf8(byte[] body, String charsetName) {
+        try {
+            Charset charset = Charset.forName(charsetName);
+            return charset.equals(UTF_8)
+                    || (new String(ASCII.getBytes(UTF_8), charset).equals(ASCII)
+                            && IntStream.range(0, body.length).allMatch(i -> body[i] >= 0));
+        } catch (IllegalArgumentException unknown) {
+            return false;
         }
     }
 }

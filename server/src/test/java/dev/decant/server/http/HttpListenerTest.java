@@ -1,6 +1,7 @@
 package dev.decant.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,10 +12,17 @@ import dev.decant.server.http.RawClient.Response;
 import dev.decant.server.monitoring.RequestMetrics;
 import dev.decant.server.port.NettyLoop;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,9 +31,13 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The HTTP layer on a real socket, with handlers that only echo or wait. */
 @Timeout(120)
@@ -38,6 +50,7 @@ class HttpListenerTest {
     private final CompletableFuture<Boolean> wasConnected = new CompletableFuture<>();
     private final Semaphore waiting = new Semaphore(0);
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+    private final CompletableFuture<ApiCall> kept = new CompletableFuture<>();
     private final HttpListener listener = new HttpListener(
             new Routes(List.of(this::addRoutes)),
             new Authorizer(loop, "here", "one", new Tokens(loop, null, loop.random(), Tokens.digestOf("secret")), null),
@@ -61,7 +74,11 @@ class HttpListenerTest {
         routes.get("/stall", Role.READER, call -> {
             waiting.release();
             release.join();
-            return call.isConnected().thenApply(isConnected -> Reply.json(200, wasConnected.complete(isConnected)));
+            return completedFuture(Reply.json(200, wasConnected.complete(call.isConnected())));
+        });
+        routes.get("/keep", Role.READER, call -> {
+            kept.complete(call);
+            return new CompletableFuture<>();
         });
         routes.get("/bug", Role.READER, call -> {
             throw new IllegalStateException("private detail");
@@ -105,6 +122,53 @@ class HttpListenerTest {
         release.complete(null);
 
         assertThat(wasConnected.get()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"close", "half-close", "reset", "stay"})
+    void aHandlerLearnsOfAHangUpBehindPipelinedRequests(String end) throws Exception {
+        try (RawClient client = new RawClient(address)) {
+            client.send(get("/stall") + put("x".repeat(20_000)));
+            waiting.acquire();
+            switch (end) {
+                case "close" -> client.close();
+                case "half-close" -> client.socket.shutdownOutput();
+                case "reset" -> {
+                    client.socket.setSoLinger(true, 0);
+                    client.close();
+                }
+                default -> {}
+            }
+            release.complete(null);
+
+            assertThat(wasConnected.get()).isEqualTo(end.equals("stay"));
+        }
+    }
+
+    @Test
+    void aHandlerLearnsOfTheEndOfTlsThoughTheSocketStaysOpen(@TempDir Path folder) throws Exception {
+        KeyStore.PrivateKeyEntry identity = newIdentity(folder.resolve("keys"));
+        X509Certificate certificate = (X509Certificate) identity.getCertificate();
+        SslContext server = SslContextBuilder.forServer(identity.getPrivateKey(), certificate)
+                .build();
+        InetSocketAddress secure = listener.listen(
+                        loop.netty(), new InetSocketAddress(address.getAddress(), 0), Optional.of(server))
+                .join();
+        var client = (JdkSslContext)
+                SslContextBuilder.forClient().trustManager(certificate).build();
+        try (RawClient raw = new RawClient(secure)) {
+            Socket tls =
+                    client.context().getSocketFactory().createSocket(raw.socket, "localhost", secure.getPort(), false);
+            tls.getOutputStream().write(get("/keep").getBytes(ISO_8859_1));
+            Supplier<Boolean> isConnected = kept.get()::isConnected;
+            assertThat(CompletableFuture.supplyAsync(isConnected, loop).get()).isTrue();
+
+            tls.shutdownOutput();
+
+            while (CompletableFuture.supplyAsync(isConnected, loop).get()) {
+                Thread.sleep(10);
+            }
+        }
     }
 
     @Test
@@ -169,6 +233,50 @@ class HttpListenerTest {
                 .contains("unsupported-header");
         String harmless = "Content-Encoding: identity\r\nContent-Type: application/x-www-form-urlencoded\r\n";
         assertThat(ask(put("{}").replace(TOKEN, TOKEN + harmless)).body()).isEqualTo("{}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Range: bytes=0-1",
+                "Expect: 200-ok",
+                "Expect: \r\nExpect: 200-ok",
+                "Content-Type: application/json; charset=utf-16",
+                "Content-Type: application/json;charset=nonesuch",
+                "Content-Type: application/json; charset=utf-8; CHARSET=\"ibm037\"",
+                "Content-Type: application/json\r\nContent-Type: application/json; charset=utf-16",
+                "Authorization: Bearer another",
+                "Host: one\r\nHost: another",
+                "Idempotency-Key: one\r\nIdempotency-Key: another"
+            })
+    void aHeaderThatWouldBeIgnoredIsRefused(String header) throws IOException {
+        assertThat(ask(with(header, put("{}"))).body()).contains("unsupported-header");
+    }
+
+    @Test
+    void whatLibrariesSendUnaskedIsTaken() throws IOException {
+        String latin = "Content-Type: text/plain; charset=ISO-8859-1";
+        String utf8 = "Content-Type: application/json;charset=\"utf8\"";
+        String beyondAscii = new String("\"é\"".getBytes(UTF_8), ISO_8859_1);
+
+        for (String header : List.of(latin, utf8, "Expect:", TOKEN.strip(), "Upgrade: h2c", "Accept-Encoding: gzip")) {
+            assertThat(ask(with(header, put("{}"))).body()).as(header).isEqualTo("{}");
+        }
+        assertThat(ask(with(utf8, put(beyondAscii))).body()).isEqualTo(beyondAscii);
+        assertThat(ask(with(latin, put(beyondAscii))).body()).contains("unsupported-header");
+        assertThat(ask(with("Range: bytes=0-", get("/name/x"))).body()).isEqualTo("\"x\"");
+    }
+
+    @Test
+    void everySiteThatARequestNamesMustBeThisOne() throws IOException {
+        assertThat(ask(with("Decant-Site: here\r\nDecant-Site: there", put("{}")))
+                        .status())
+                .isEqualTo(421);
+        assertThat(ask(with("Decant-Site: here, there", get("/name/x"))).status())
+                .isEqualTo(421);
+        assertThat(ask(with("Decant-Site: here\r\nDecant-Site: here", put("{}")))
+                        .status())
+                .isEqualTo(200);
     }
 
     @Test
@@ -297,6 +405,20 @@ class HttpListenerTest {
         try (RawClient client = new RawClient(address)) {
             return client.send(request).receive();
         }
+    }
+
+    private static KeyStore.PrivateKeyEntry newIdentity(Path file) throws Exception {
+        List<String> command = new ArrayList<>(
+                List.of(System.getProperty("java.home") + "/bin/keytool", "-keystore", file.toString()));
+        command.addAll(List.of("-genkeypair -alias one -keyalg EC -dname CN=localhost -storepass secret".split(" ")));
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+        char[] password = "secret".toCharArray();
+        return (KeyStore.PrivateKeyEntry) KeyStore.getInstance(file.toFile(), password)
+                .getEntry("one", new KeyStore.PasswordProtection(password));
+    }
+
+    private static String with(String header, String request) {
+        return request.replace(TOKEN, TOKEN + header + "\r\n");
     }
 
     private static String get(String path) {

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 final class RawClient implements AutoCloseable {
     record Response(int status, Map<String, String> headers, String body) {}
 
-    private final Socket socket;
+    final Socket socket;
     private final InputStream in;
 
     RawClient(InetSocketAddress address) throws IOException {

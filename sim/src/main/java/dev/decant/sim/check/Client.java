@@ -85,8 +85,8 @@ public final class Client {
         return second.ask(role -> role.documents().reserve(TableRef.named(table), key, 0))
                 .thenCompose(reservation -> {
                     Function<ServerRole, CompletableFuture<Version>> store = role -> document == null
-                            ? role.documents().delete(reservation)
-                            : role.documents().put(reservation, document.getBytes(UTF_8));
+                            ? role.documents().delete(reservation, () -> true)
+                            : role.documents().put(reservation, document.getBytes(UTF_8), () -> true);
                     world.timeline().after(late, () -> first.ask(store));
                     return new Request(second, table, write.start(), write)
                             .send(store, (version, incarnation) -> history.acknowledged(write, incarnation, version));
