@@ -152,7 +152,7 @@ final class BatchOpExecutor {
     }
 
     private CompletableFuture<Result> write(BatchOp op, byte @Nullable [] document) {
-        return writes.write(op.table(), op.key(), document, op.reservation(), call::isConnected)
+        return writes.write(op.table(), op.key(), document, op.reservation(), call.caller())
                 .thenApply(BatchOpExecutor::stored);
     }
 

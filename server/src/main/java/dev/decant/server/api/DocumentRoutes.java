@@ -91,7 +91,7 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
 
     private CompletableFuture<Reply> write(ApiCall call, Key key, byte @Nullable [] document) {
         String reservation = call.query(RESERVATION).orElse(null);
-        return writes.write(InputValidation.table(call), key, document, reservation, call::isConnected)
+        return writes.write(InputValidation.table(call), key, document, reservation, call.caller())
                 .thenApply(DocumentRoutes::written);
     }
 

@@ -9,6 +9,7 @@ import dev.decant.protocol.documents.Documents.Reservation;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Version;
 import dev.decant.server.access.ReservationSecrets;
+import dev.decant.server.http.Caller;
 import dev.decant.server.http.Problem;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
@@ -18,7 +19,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -58,18 +58,14 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
      * version may be above that later write too, if the whole call was given up and the clocks differ.
      *
      * @param document null to delete
-     * @param isConnected whether the client still waits for the answer
      */
     public CompletableFuture<Version> write(
-            TableRef table,
-            Key key,
-            byte @Nullable [] document,
-            @Nullable String reservation,
-            BooleanSupplier isConnected) {
+            TableRef table, Key key, byte @Nullable [] document, @Nullable String reservation, Caller caller) {
         return (reservation == null ? documents.reserve(table, key, 0) : open(reservation, table, key, document))
+                .thenCompose(it -> caller.hearOut().thenApply(heard -> it))
                 .thenCompose(it -> document == null
-                        ? documents.delete(it, isConnected)
-                        : documents.put(it, document, isConnected));
+                        ? documents.delete(it, caller::isConnected)
+                        : documents.put(it, document, caller::isConnected));
     }
 
     private CompletableFuture<Reservation> open(String text, TableRef table, Key key, byte @Nullable [] document) {

@@ -113,9 +113,8 @@ public final class ApiCall {
         }
     }
 
-    /** False if the end of the connection had reached this machine before this call. */
-    public boolean isConnected() {
-        return exchange.isConnected();
+    public Caller caller() {
+        return exchange.caller();
     }
 
     /** Counts bytes that were read for a part of the answer until they are sent. False if there is no room. */

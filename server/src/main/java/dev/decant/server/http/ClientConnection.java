@@ -1,9 +1,11 @@
 package dev.decant.server.http;
 
+import dev.decant.protocol.support.Async;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
@@ -18,10 +20,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One client's socket: one exchange at a time, in order. What cannot be handled yet is left in the socket. */
-final class ClientConnection extends ChannelInboundHandlerAdapter {
+final class ClientConnection extends ChannelInboundHandlerAdapter implements Caller {
     private static final int MOST_ANSWERS_TO_A_STRANGER = 32;
     private static final Duration SILENCE_IN_A_HANDSHAKE = Duration.ofSeconds(10);
 
@@ -252,11 +256,24 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** The loop's own knowledge is as old as its last poll, and it reads nothing behind a pipelined request. */
-    boolean isStillOpen() {
+    @Override
+    public boolean isConnected() {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         return isOpen()
                 && (tls == null || !tls.sslCloseFuture().isDone())
                 && !listener.hangUp().hasReached(((AbstractNioChannel.NioUnsafe) channel.unsafe()).ch());
+    }
+
+    /** A task that is scheduled from within a task runs only after the loop has polled again. */
+    @Override
+    public CompletableFuture<Void> hearOut() {
+        if (channel.pipeline().get(SslHandler.class) == null) {
+            return Async.done();
+        }
+        CompletableFuture<Void> polled = new CompletableFuture<>();
+        EventLoop loop = channel.eventLoop();
+        loop.execute(() -> loop.schedule(() -> polled.complete(null), 0, TimeUnit.NANOSECONDS));
+        return polled;
     }
 
     boolean isIdle() {

@@ -355,8 +355,8 @@ final class HttpExchange {
                 .map(raw -> RequestTarget.decode(raw, name));
     }
 
-    boolean isConnected() {
-        return connection.isStillOpen();
+    Caller caller() {
+        return connection;
     }
 
     HttpRequest head() {

@@ -31,7 +31,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -50,7 +49,6 @@ class HttpListenerTest {
     private final CompletableFuture<Boolean> wasConnected = new CompletableFuture<>();
     private final Semaphore waiting = new Semaphore(0);
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
-    private final CompletableFuture<ApiCall> kept = new CompletableFuture<>();
     private final HttpListener listener = new HttpListener(
             new Routes(List.of(this::addRoutes)),
             new Authorizer(loop, "here", "one", new Tokens(loop, null, loop.random(), Tokens.digestOf("secret")), null),
@@ -74,11 +72,10 @@ class HttpListenerTest {
         routes.get("/stall", Role.READER, call -> {
             waiting.release();
             release.join();
-            return completedFuture(Reply.json(200, wasConnected.complete(call.isConnected())));
-        });
-        routes.get("/keep", Role.READER, call -> {
-            kept.complete(call);
-            return new CompletableFuture<>();
+            return call.caller()
+                    .hearOut()
+                    .thenApply(heard ->
+                            Reply.json(200, wasConnected.complete(call.caller().isConnected())));
         });
         routes.get("/bug", Role.READER, call -> {
             throw new IllegalStateException("private detail");
@@ -145,8 +142,9 @@ class HttpListenerTest {
         }
     }
 
-    @Test
-    void aHandlerLearnsOfTheEndOfTlsThoughTheSocketStaysOpen(@TempDir Path folder) throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aHandlerLearnsOfTheEndOfTlsThoughTheSocketStaysOpen(boolean ends, @TempDir Path folder) throws Exception {
         KeyStore.PrivateKeyEntry identity = newIdentity(folder.resolve("keys"));
         X509Certificate certificate = (X509Certificate) identity.getCertificate();
         SslContext server = SslContextBuilder.forServer(identity.getPrivateKey(), certificate)
@@ -159,15 +157,14 @@ class HttpListenerTest {
         try (RawClient raw = new RawClient(secure)) {
             Socket tls =
                     client.context().getSocketFactory().createSocket(raw.socket, "localhost", secure.getPort(), false);
-            tls.getOutputStream().write(get("/keep").getBytes(ISO_8859_1));
-            Supplier<Boolean> isConnected = kept.get()::isConnected;
-            assertThat(CompletableFuture.supplyAsync(isConnected, loop).get()).isTrue();
-
-            tls.shutdownOutput();
-
-            while (CompletableFuture.supplyAsync(isConnected, loop).get()) {
-                Thread.sleep(10);
+            tls.getOutputStream().write(get("/stall").getBytes(ISO_8859_1));
+            waiting.acquire();
+            if (ends) {
+                tls.shutdownOutput();
             }
+            release.complete(null);
+
+            assertThat(wasConnected.get()).isEqualTo(!ends);
         }
     }
 
