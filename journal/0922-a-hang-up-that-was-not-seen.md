@@ -7,24 +7,26 @@ The client then ended its connection, and wrote the key again through another se
 | --- | --- | --- |
 | closed, aborted, half-closed or reset, after a put, a delete, a put of 900 kB or a batch | 3 of 96 | 0 |
 | the same, with two more requests pipelined behind the write | 24 of 24 | 0 |
-| ended TLS, and kept the socket open for the server's goodbye | 30 of 30 | 0 |
+| ended TLS, and kept the socket open for the server's goodbye | 30 of 30 | 3, all behind pipelined requests |
 | was behind a proxy that kept its own connection open | 30 of 30 | 30 |
 
 **Cause.** The server asked its loop, after one more poll. But the loop reads nothing behind a pipelined request, needs one poll for the end of TLS and another for the socket's, and took only the second for a hang-up.
 It also looked only once, and not at all for a reserved write, whose whole call may have been given up.
 
 **Fix.** It asks the kernel, which knows of a socket's end whatever is still unread, and TLS. It does so just before each time that a row is sent to storage, for every put and delete.
+The end of TLS is only bytes to the kernel, so with TLS the loop still polls once more first. Without that, 8 of those 30 were undone.
 
 **Tests.** `HttpListenerTest.aHandlerLearnsOfAHangUpBehindPipelinedRequests` and `…OfTheEndOfTls…`; `DocumentWritesTest.aPlainWriteIsNotSentAgain…` and `aReservedWriteWhoseCallWasGivenUp…`.
 
-**Cost.** A system call for each write, in place of a turn of the loop for a plain one. Servers and movers now load JNA, as nodes do, and read one private field of the JDK; they do not start without either.
+**Cost.** A system call for each write. The turn of the loop is now only for TLS, but there for reserved writes too. Servers and movers now load JNA, as nodes do, and read one private field of the JDK; they do not start without either.
 A client that half-closes and then waits has its write dropped, as before.
 
 ## What is left
 
 Say that a client gives up at time G, and then writes again. A try is sent to storage only if no hang-up had reached the server's machine at some moment L, and its version was chosen before L.
 
-**If L is after G,** the hang-up was held up: in a proxy, in the network, or behind more pipelined bytes than the socket takes. No server can mend that. Take two runs. In one, client A sends a put, which is held up;
+**If L is after G,** the hang-up was held up: in a proxy, in the network, or behind more pipelined bytes than the socket takes. An end of TLS that lies unread behind pipelined requests, on a socket that stays open, counts as held up too: to find it the server would have to keep all of them in memory.
+No server can mend the rest. Take two runs. In one, client A sends a put, which is held up;
 A gives up, retries, and writes a later value; the put then arrives. In the other, A does the same but its first put is lost, and at that last moment client B sends the same bytes as a new put, and waits. The servers get the same bytes at the same
 times in both. The API requires that B's put goes above all that was acknowledged before it, so A's does too. Only something in the request can tell the runs apart, and that is what a reservation is.
 Expected to fail: `DocumentWritesTest.aPlainTryThatWasHeldUpWithItsHangUp…`.
