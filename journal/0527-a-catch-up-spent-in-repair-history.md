@@ -6,6 +6,9 @@
 
 **Fix.** A patch leaves those writes out. Nothing in Decant reads that history, and the node's log still names each pull.
 
-**Test.** `RestartCases.aCatchUpWritesNoRepairHistory`. The time in the farthest of four sites has not been measured again.
+**Test.** `RestartCases.aCatchUpWritesNoRepairHistory`.
+
+**Measured since,** once, in four sites of one node, 80 ms apart, on a machine with a load of 270. The emptied node of `ap-south` was ready 19 s after its start, of which 11 are the wait for the leases.
+Its 9 pulls took 5 s in all, where each had taken about 8. It held only 5,000 small documents, and took no writes.
 
 **Cost.** The tables of repair history in `system_distributed` stay empty on Decant's own nodes.
