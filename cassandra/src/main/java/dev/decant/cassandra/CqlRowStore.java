@@ -115,6 +115,12 @@ final class CqlRowStore implements RowStore {
         return in(storage, table -> table.scans().page(storage, range, limit, ConsistencyLevel.EACH_QUORUM));
     }
 
+    /** A fence takes its sites out of the keyspace, so these are the replicas that remain. */
+    @Override
+    public CompletableFuture<RowPage> gather(Storage storage, HashRange range, int limit) {
+        return in(storage, table -> table.scans().page(storage, range, limit, ConsistencyLevel.ALL));
+    }
+
     @Override
     public CompletableFuture<RowPage> settleAmongMost(Storage storage, HashRange range, int limit) {
         return in(storage, table -> table.scans().page(storage, range, limit, ConsistencyLevel.QUORUM));

@@ -34,7 +34,10 @@ record RequiredSetting(Severity severity, String setting, Predicate<String> isBa
                     "maximum_timestamp_fail_threshold",
                     RequiredSetting::isSet,
                     "Writes fail when a clock is ahead. Unset it"),
-            breaks("read_consistency_levels_disallowed", has("_QUORUM"), "Allow LOCAL_QUORUM and EACH_QUORUM"),
+            breaks(
+                    "read_consistency_levels_disallowed",
+                    has("_QUORUM").or(has("ALL")),
+                    "Allow LOCAL_QUORUM, EACH_QUORUM and ALL"),
             breaks("write_consistency_levels_disallowed", has("LOCAL_QUORUM"), "Allow LOCAL_QUORUM"),
             breaks(
                     "tombstone_failure_threshold",

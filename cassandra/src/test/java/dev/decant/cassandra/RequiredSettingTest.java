@@ -24,7 +24,8 @@ class RequiredSettingTest {
             batch_size_fail_threshold               | 5KiB                        | 12MiB
             batch_size_warn_threshold               | 5KiB                        | 8MiB
             max_mutation_size                       | 8192KiB                     | 16384KiB
-            read_consistency_levels_disallowed      | [EACH_QUORUM]               | [ALL]
+            read_consistency_levels_disallowed      | [EACH_QUORUM]               | [SERIAL]
+            read_consistency_levels_disallowed      | [ALL]                       | [ONE]
             endpoint_snitch                         | GossipingPropertyFileSnitch | dev.decant.node.SteeringSnitch
             default_time_to_live                    | 86400                       | 0
             additional_write_policy                 | 99p                         | 12000.00ms

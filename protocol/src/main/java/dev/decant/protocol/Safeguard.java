@@ -95,6 +95,10 @@ public enum Safeguard {
     CARRY_BEFORE_PURGE,
     /** And the first site to purge does so once more. {@code StepCarries} */
     FIRST_TO_PURGE_CARRIES,
+    /** Once a site is retired, it first reads the storage at every replica. {@code StepCarries} */
+    GATHER_BEFORE_PURGE,
+    /** A mirror that was never live is carried from too, if its source may have lost rows. {@code StepCarries} */
+    CARRY_FROM_UNUSED,
     /** The sites exchange all facts before a purge, so that none overlooks a storage. {@code StepExecutor} */
     SETTLE_BEFORE_PURGE,
     /** A storage is purged once more, for writes that were on their way. {@code TwoPassPurger} */

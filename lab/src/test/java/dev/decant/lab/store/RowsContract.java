@@ -163,6 +163,18 @@ abstract class RowsContract {
         });
     }
 
+    @Test
+    void gatheringBringsWhatAnotherSiteHas() {
+        List<Row> rows = rows(50, 1);
+        subject.whileCut(() -> subject.call(1, ports -> ports.rows().write(storage, rows)));
+
+        assertThat(Samples.all(
+                        HashRange.ALL,
+                        range -> subject.call(0, ports -> ports.rows().gather(storage, range, 30))))
+                .isEqualTo(rows);
+        assertThat(Samples.scan(subject, 0, storage)).isEqualTo(rows);
+    }
+
     private void write(Storage to, List<Row> rows) {
         subject.call(0, ports -> ports.rows().write(to, rows));
     }

@@ -6,12 +6,14 @@ import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
 /**
@@ -86,14 +88,54 @@ record StepCarries(
 
     /** The other sites' confirmations may have taken days, and this site's tombstones end the old copy in all of them. */
     CompletableFuture<Void> beforeFirstPurge() {
-        return targetHasLogs() && Safeguard.FIRST_TO_PURGE_CARRIES.holds() ? fromRetired(Step.PURGED) : Async.done();
+        if (settings.retiredSites().isEmpty()) {
+            return targetHasLogs() && Safeguard.FIRST_TO_PURGE_CARRIES.holds()
+                    ? fromRetired(Step.PURGED)
+                    : Async.done();
+        }
+        // No site's quorum answers for a retired site's write. It may be on one replica of any other.
+        return Async.forEach(Safeguard.GATHER_BEFORE_PURGE.holds() ? retired(Step.CREATED) : List.of(), 1, this::gather)
+                .thenCompose(gathered -> fromRetired(Step.PURGED));
+    }
+
+    /** Its checkpoints are named after the retired sites, as one that was not yet fenced may have written behind them. */
+    private CompletableFuture<?> gather(Storage storage) {
+        String label = "gather-" + String.join("+", settings.retiredSites());
+        RangePass pass = new RangePass(
+                task.table(), task.order().moveId(), label, RangePass.Kind.GATHER, storage, storage, HashRange.ALL);
+        return copier.run(pass, task::isWanted).exceptionally(failure -> {
+            Throwable cause = Async.cause(failure);
+            throw cause instanceof Unavailable
+                    ? new Unavailable("every replica of " + storage + " to answer, as one may have the only copy of a"
+                            + " retired site's write (" + cause.getMessage() + ")")
+                    : new CompletionException(cause);
+        });
     }
 
     private CompletableFuture<Void> fromRetired(Step step) {
-        // A mirror that no client has used holds only copies. But a retired site's copy may have come without the
-        // original.
-        Step usedFrom = settings.retiredSites().isEmpty() ? Step.MIRRORING : Step.CREATED;
-        return carry(incarnation.toCarryFrom(settings.sites(), usedFrom), step.toString());
+        List<Storage> used = retired(Step.MIRRORING);
+        return Async.forEach(
+                retired(Step.CREATED),
+                1,
+                from -> (used.contains(from) ? CompletableFuture.completedFuture(false) : holdsOnlyCopies(from))
+                        .thenCompose(needless -> needless ? Async.done() : carry(List.of(from), step.toString())));
+    }
+
+    /**
+     * Of a mirror that no client has used, so that an early cancel need not read the table. But its source may have lost
+     * the originals, and a retired site's copy may have come without them.
+     */
+    private CompletableFuture<Boolean> holdsOnlyCopies(Storage mirror) {
+        if (!settings.retiredSites().isEmpty()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return Safeguard.CARRY_FROM_UNUSED.holds()
+                ? new ProofStore(ports, settings.limits()).sourceStands(task.table(), mirror)
+                : CompletableFuture.completedFuture(true);
+    }
+
+    private List<Storage> retired(Step usedFrom) {
+        return sources(incarnation.toCarryFrom(settings.sites(), usedFrom));
     }
 
     /** A superseded order may have been promoted in a site that has since been lost, or has forgotten it. */

@@ -40,6 +40,9 @@ public interface RowStore {
      */
     CompletableFuture<RowPage> settleAmongMost(Storage storage, HashRange range, int limit);
 
+    /** Like {@link #scan}, at every replica of every site that is not fenced: what any had, all have when it returns. */
+    CompletableFuture<RowPage> gather(Storage storage, HashRange range, int limit);
+
     /** The rows of a shard that have one of these hashes, in key order. If they are too large, the call fails. */
     CompletableFuture<List<Row>> lookUp(ShardId shard, List<Long> hashes);
 

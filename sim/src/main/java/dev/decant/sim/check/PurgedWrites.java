@@ -3,13 +3,13 @@ package dev.decant.sim.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.catalog.Fact;
-import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import dev.decant.sim.World;
 import dev.decant.sim.store.Call;
+import dev.decant.sim.store.Replicas;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,13 +19,13 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Checks that no purge of a storage that was ever live takes an acknowledged write that a remaining site had, also if its
- * own site was retired.
+ * Checks that no purge takes an acknowledged write that any disk of a remaining site held, also if its own site was
+ * retired.
  */
 final class PurgedWrites {
     private record Owner(String table, int incarnation) {}
 
-    /** The acknowledged writes that a site's quorum had in a storage when its purge began. */
+    /** The acknowledged writes that one replica of a site had in a storage when its purge began. */
     private record Held(int site, Owner owner, Storage storage, Map<Key, Version> writes) {}
 
     private final InvariantChecker checker;
@@ -43,10 +43,7 @@ final class PurgedWrites {
     private void sent(Call call) {
         for (Fact.Reached step : InvariantChecker.stepsIn(call)) {
             Owner owner = new Owner(InvariantChecker.tableOf(call), step.rank().incarnation());
-            step.order()
-                    .target()
-                    .filter(storage -> step.step().isAtLeast(Step.MIRRORING))
-                    .ifPresent(storage -> owners.put(storage, owner));
+            step.order().target().ifPresent(storage -> owners.put(storage, owner));
         }
         if (call.verb() == Call.Verb.PURGE
                 && call.target() instanceof Storage storage
@@ -55,9 +52,13 @@ final class PurgedWrites {
                 && begun.add(storage)) {
             Owner owner = requireNonNull(owners.get(storage));
             for (int site : world.unfencedSites()) {
-                Map<Key, Version> writes = checker.history(owner.table)
-                        .acknowledgedIn(owner.incarnation, key -> versionIn(site, storage, key));
-                held.add(new Held(site, owner, storage, writes));
+                for (int replica = 0; replica < Replicas.PER_SITE; replica++) {
+                    Map<Key, Version> onDisk = new HashMap<>();
+                    world.store().heldBy(site, replica, storage).forEach(row -> onDisk.put(row.key(), row.version()));
+                    Map<Key, Version> writes = checker.history(owner.table)
+                            .acknowledgedIn(owner.incarnation, key -> Optional.ofNullable(onDisk.get(key)));
+                    held.add(new Held(site, owner, storage, writes));
+                }
             }
         }
     }

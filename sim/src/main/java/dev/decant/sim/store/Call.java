@@ -17,6 +17,7 @@ public record Call(Machine caller, Verb verb, Object target, List<?> payload) {
         SETTLE,
         /** A read at a majority of all replicas. */
         MEND,
+        GATHER,
         WRITE,
         ERASE,
         PURGE,

@@ -1,8 +1,8 @@
 package dev.decant.sim.store;
 
 /** A set of a ring's replicas is the bits of an int, three for each site. */
-final class Replicas {
-    static final int PER_SITE = 3;
+public final class Replicas {
+    public static final int PER_SITE = 3;
     static final int MOST_SITES = 4;
     static final int MOST = PER_SITE * MOST_SITES;
 

@@ -56,6 +56,11 @@ record SimulatedRowStore(StoreConnection session) implements RowStore {
     }
 
     @Override
+    public CompletableFuture<RowPage> gather(Storage storage, HashRange range, int limit) {
+        return scan(Verb.GATHER, storage, range, limit);
+    }
+
+    @Override
     public CompletableFuture<List<Row>> lookUp(ShardId shard, List<Long> hashes) {
         return lookUp(Verb.SCAN, shard, hashes);
     }

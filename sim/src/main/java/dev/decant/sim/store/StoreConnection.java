@@ -255,15 +255,16 @@ public final class StoreConnection {
         }
         double wander = store.faultRates().wander();
         int replicas = ring.quorum(site, store.random, wander);
-        for (int other = 0; call.verb() == Call.Verb.SETTLE && other < store.sites; other++) {
+        boolean asksAll = call.verb() == Call.Verb.GATHER;
+        for (int other = 0; (asksAll || call.verb() == Call.Verb.SETTLE) && other < store.sites; other++) {
             if (other != site && (home & Replicas.ofSite(other)) != 0 && !ring.fences(site, other)) {
                 if (!reaches(ring, other)) {
                     return 0;
                 }
-                replicas |= ring.quorum(other, store.random, wander);
+                replicas |= asksAll ? Replicas.ofSite(other) : ring.quorum(other, store.random, wander);
             }
         }
-        return replicas;
+        return asksAll ? replicas | Replicas.ofSite(site) : replicas;
     }
 
     /** The sites with the nearest numbers first. The last of them may give less than its quorum. */

@@ -34,6 +34,12 @@ record Faults(StoryWorld stage, CallTraps traps) {
                                 store.ring(words.word(1)).logs().restart(stage.site(words.after("in")), replica));
             case "lose-site-catalog" -> store.loseSitePartitions(stage.site(words.after("in")));
             case "lose-disks" -> store.loseDisks(stage.site(words.after("in")), storageOf(words.word(1)), false);
+            case "stray" ->
+                store.stray(
+                        storageOf(words.after("in")),
+                        Key.of(words.word(1)),
+                        stage.site(words.after("from")),
+                        stage.site(words.after("to")));
             case "forget-facts" -> store.forgetOwnFacts(stage.site(words.after("in")), StoryWorld.TABLE);
             case "lose-hints" -> store.replication().loseHints();
             case "silence" -> eachLog(words, (logs, site, node) -> logs.setSilent(site, node, true));
