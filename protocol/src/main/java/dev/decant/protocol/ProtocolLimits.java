@@ -101,7 +101,7 @@ public interface ProtocolLimits {
         return Duration.ofSeconds(30);
     }
 
-    /** How long a cancel or a promotion tries to carry from a ring that fails, before it frees clients from it. */
+    /** How long a promotion tries to carry from a ring that fails, before it frees clients from it. */
     default Duration deadRingPatience() {
         return Duration.ofSeconds(10);
     }

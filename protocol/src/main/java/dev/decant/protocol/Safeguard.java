@@ -83,12 +83,14 @@ public enum Safeguard {
     COMPARE_SITES,
     /** A shard of the target is compared again if one of its replicas may have lost rows. {@code RowCarrier} */
     TARGETS_LOGS,
-    /** A site carries once more before it promotes. {@code StepCarries} */
+    /** A site carries once more before it promotes, and before it switches. {@code StepCarries} */
     CARRY_BEFORE_PROMOTION,
-    /** Then, and at COPIED, it pushes what it has carried, if its target may have lost rows. {@code StepCarries} */
+    /** At COPIED it pushes what it has carried, if its target may have lost rows. {@code StepCarries} */
     PUSH_AFTER_LOSS,
-    /** An order carries from a superseded target, whose promotion may have been forgotten. {@code StepCarries} */
-    CARRY_FROM_SUPERSEDED,
+    /** The old primary stays live in a site until that site has switched, whoever promoted. {@code TableIncarnation} */
+    EACH_SITE_SWITCHES,
+    /** No site switches before every site knows of the promotion. {@code StepExecutor} */
+    SETTLE_BEFORE_SWITCH,
     /** The others make up for a site that was retired before it had compared the sites. {@code MoveStateMachine} */
     STAND_IN_FOR_RETIRED,
     /** Every site carries from a storage before any purges it. {@code StepCarries} */

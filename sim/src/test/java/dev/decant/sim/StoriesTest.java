@@ -65,9 +65,37 @@ class StoriesTest {
     void aForgottenPromotionIsReadAfterACancelWhoseDestinationIsDead() throws IOException {
         String story = Files.readString(STORIES.resolve("a-promotion-is-forgotten.txt"))
                 .replace("\nheal\n", "\nheal\nkill cold in west\nkill cold in east\n");
+        assertThat(SafeguardRemover.all().tell(story, 1, null)).isEqualTo(story);
+    }
+
+    @Test
+    void aTargetThatIsEmptiedAfterItsSitesLastCarryIsNotReadAlone() throws IOException {
+        String story = Files.readString(STORIES.resolve("a-held-mirror-is-emptied.txt"))
+                .replace("lose-disks cold/4 in east\n", "")
+                .replace("promoted answer-parked", "promoted parked")
+                .replace(
+                        "await trap\n",
+                        "await trap\nlose-disks cold/4 in east\ntrap east-m1 scan hot/1 refused always\nrelease\n");
         String told = SafeguardRemover.all().tell(story, 1, null);
-        assumeFalse(
-                told.contains(Story.BROKEN), "expected to fail: the cancel goes on without what the destination holds");
+        assumeFalse(told.contains(Story.BROKEN), "expected to fail: some look is the last before the switch");
+    }
+
+    @Test
+    void aTableWhoseCreationsPromotionIsForgottenIsStillFound() {
+        String told = SafeguardRemover.all().tell("""
+                deploy east,west
+                trap *-m1 write promoted held
+                create hot/1
+                await trap
+                cut east
+                recover east-m1
+                wait 5s
+                put k 1
+                pause east-m1
+                forget-facts in east
+                get k at east-s2
+                """, 1, null);
+        assumeFalse(told.contains(Story.BROKEN), "expected to fail: the site had the only record that it is ready");
     }
 
     private static List<String> storiesThatCatch(String rule) throws IOException {

@@ -51,7 +51,7 @@ public final class ServerRole {
         BatchingDelay batchingDelay = new BatchingDelay(limits::serversBatchDelay);
         CatalogAccess catalogAccess = CatalogAccess.open(BatchingMetadataStore.over(ports, batchingDelay), limits, run);
         // A catalog of its own, so that a client's request never queues behind an operator's listing.
-        cache = new ViewCache(ports, new Catalog(ports, limits), limits);
+        cache = new ViewCache(ports, settings.site(), new Catalog(ports, limits), limits);
         // The fact might be a promotion, so the view from before it must not be served.
         catalogAccess.catalog().onUnreadable(cache::markStale);
         usage = new TableUsage(ports, limits, settings.site() + "/" + settings.name());

@@ -56,6 +56,17 @@ public sealed interface Fact {
         }
     }
 
+    /**
+     * The site's servers may do without the storages that the promoted order replaces. Its row is a release that names
+     * the site, which earlier versions take for a plain one.
+     */
+    record Switched(OrderRank rank, String site) implements Fact {
+        @Override
+        public MetadataRow toRow() {
+            return line(rank, "r" + site, RecordCodec.out());
+        }
+    }
+
     /** An operator has given up the rollback, so the old copy need not be kept for the rest of its time. */
     record Waived(OrderRank rank) implements Fact {
         @Override
@@ -123,7 +134,7 @@ public sealed interface Fact {
                             in.text(),
                             CopyTotals.read(in));
                 case 'e' -> new Elapsed(rank, detail);
-                case 'r' -> new Released(rank);
+                case 'r' -> detail.isEmpty() ? new Released(rank) : new Switched(rank, detail);
                 case 'w' -> rank.equals(Forgotten.NO_ORDER) ? new Forgotten((int) row.stamp()) : new Waived(rank);
                 case 't' -> new Toggled(rank, HexFormat.fromHexDigits(detail));
                 default -> throw new IllegalArgumentException("no kind of fact has the code " + kind);

@@ -70,6 +70,13 @@ public record OrderState(Order order, Step step, List<Fact> facts) {
         return facts.stream().anyMatch(fact -> fact instanceof Fact.Confirmed it && it.step() == Step.PURGED);
     }
 
+    /** A mover of an earlier version only confirms. */
+    boolean hasSwitched(String site) {
+        return reached(Step.EXPIRED)
+                || facts.contains(new Fact.Switched(rank(), site))
+                || confirmation(Step.PROMOTED, site).isPresent();
+    }
+
     public boolean isHeld() {
         return order.terms().hold() && facts.stream().noneMatch(Fact.Released.class::isInstance);
     }

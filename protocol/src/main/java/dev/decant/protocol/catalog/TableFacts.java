@@ -101,6 +101,10 @@ public record TableFacts(String table, List<TableIncarnation> incarnations) {
         return current().map(TableIncarnation::view).orElse(TableView.NONE);
     }
 
+    public TableView viewIn(String site) {
+        return current().map(it -> it.viewIn(site)).orElse(TableView.NONE);
+    }
+
     /** The ranks that the live set rests on. Unlike the live set itself, they never return to an earlier value. */
     public List<OrderRank> liveRanks() {
         return current().stream()

@@ -34,6 +34,7 @@ public final class ViewCache {
     }
 
     private final ProtocolLoop loop;
+    private final String site;
     private final Catalog catalog;
     private final ProtocolLimits limits;
     private final EventListener events;
@@ -43,7 +44,8 @@ public final class ViewCache {
     /** The tables that were cached until an announcement, and when that came, the earliest first. */
     private final Map<String, Long> announcedAt = new LinkedHashMap<>();
 
-    public ViewCache(Ports ports, Catalog catalog, ProtocolLimits limits) {
+    public ViewCache(Ports ports, String site, Catalog catalog, ProtocolLimits limits) {
+        this.site = site;
         this.loop = ports.loop();
         this.catalog = catalog;
         this.limits = limits;
@@ -80,7 +82,7 @@ public final class ViewCache {
             // A load under way is judged when it ends, or a client that polls a table's status could starve its
             // requests.
             entry.view.thenAccept(view -> {
-                if (!view.equals(facts.view())) {
+                if (!view.equals(facts.viewIn(site))) {
                     forget(facts.table(), entry);
                 }
             });
@@ -132,7 +134,7 @@ public final class ViewCache {
         }
         Entry entry = new Entry();
         entries.put(table, entry);
-        catalog.load(table).thenApply(TableFacts::view).whenComplete((view, failure) -> {
+        catalog.load(table).thenApply(facts -> viewOf(facts, entry)).whenComplete((view, failure) -> {
             // That a table is not there is never kept: it is usable as soon as its promotion can be read.
             if (failure != null || view.live().isEmpty()) {
                 forget(table, entry);
@@ -144,6 +146,15 @@ public final class ViewCache {
             }
         });
         return entry;
+    }
+
+    /** A switch that a catalog has lost and got back is not announced again, so a view from before one is not kept long. */
+    private TableView viewOf(TableFacts facts, Entry entry) {
+        TableView view = facts.viewIn(site);
+        if (!view.equals(facts.view())) {
+            loop.after(limits.reloadAfter(), () -> forget(facts.table(), entry));
+        }
+        return view;
     }
 
     /** An entry outside the map hears no announcement, so it has to be stale for the requests that still hold it. */

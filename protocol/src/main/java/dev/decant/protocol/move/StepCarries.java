@@ -9,9 +9,7 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -20,13 +18,7 @@ import java.util.function.Supplier;
  * From which storages a step carries rows to its order's target. A confirmation says what was true when it was written,
  * and disks and sites may have been lost since. So nothing is promoted or purged on its word alone.
  */
-record StepCarries(
-        Ports ports,
-        ProcessIdentity settings,
-        DestinationProbe destinations,
-        Copier copier,
-        MoveTask task,
-        TableIncarnation incarnation) {
+record StepCarries(Ports ports, ProcessIdentity settings, Copier copier, MoveTask task, TableIncarnation incarnation) {
     private static final String SWEEP = "sweep";
 
     /** The only carry that also writes to its source, which a rollback will need. */
@@ -34,23 +26,30 @@ record StepCarries(
         return carrier(from, RangePass.Kind.SWEEP, SWEEP).run(Async::done);
     }
 
-    /**
-     * Other sites may have lost their rows too since they last looked, and had nothing to catch up from. Their servers will
-     * switch on this site's word. So if the target has lost rows here, what was carried is pushed to them.
-     */
+    /** Other sites may have lost their rows too since they confirmed. So after a loss here, what was carried is pushed to them. */
     CompletableFuture<Void> checkAndSpread(String purpose, Supplier<CompletableFuture<Void>> push) {
         return checkAgain(purpose, Safeguard.PUSH_AFTER_LOSS.holds() ? push : Async::done);
     }
 
-    /** A held move may have waited for days. */
-    CompletableFuture<Void> beforePromotion(Supplier<CompletableFuture<Void>> push) {
-        return Safeguard.CARRY_BEFORE_PROMOTION.holds() ? checkAndSpread("promoting", push) : Async.done();
+    /** A held move may have waited for days, and a promotion can be cancelled only while its target answers. */
+    CompletableFuture<Void> beforePromotion() {
+        return Safeguard.CARRY_BEFORE_PROMOTION.holds() ? checkAgain("promoting", Async::done) : Async.done();
     }
 
-    /** A target that keeps no logs could only be read in full, and that is left to {@link #fromRetired}. */
+    /** The last look before this site's clients depend on the target alone, so one without logs is read in full. */
+    CompletableFuture<Void> beforeSwitch(List<Storage> stillLive) {
+        return check(Safeguard.CARRY_BEFORE_PROMOTION.holds() ? stillLive : List.of(), "switching", Async::done);
+    }
+
+    /** A target that keeps no logs could only be read in full, and that is left to the switch and to {@link #fromRetired}. */
     CompletableFuture<Void> checkAgain(String purpose, Supplier<CompletableFuture<Void>> afterLoss) {
+        return check(targetHasLogs() ? oldPrimary() : List.of(), purpose, afterLoss);
+    }
+
+    private CompletableFuture<Void> check(
+            List<Storage> storages, String purpose, Supplier<CompletableFuture<Void>> afterLoss) {
         return Async.forEach(
-                targetHasLogs() ? sources(oldPrimary()) : List.<Storage>of(),
+                sources(storages),
                 1,
                 from -> carryUnlessNeedless(
                         carrier(from, RangePass.Kind.CARRY, purpose),
@@ -61,20 +60,25 @@ record StepCarries(
 
     /**
      * A promotion must free clients from a dead source. Since the sweep they have written to both storages, so a target
-     * that has lost nothing lacks no acknowledged write.
+     * that has lost nothing lacks no acknowledged write. One without logs cannot say, and only has to answer.
      */
     private CompletableFuture<Void> carryUnlessNeedless(
             RowCarrier carrier, Supplier<CompletableFuture<Void>> afterLoss, long deadline) {
         return carrier.run(afterLoss)
-                .exceptionallyCompose(failure -> carrier.targetStands().thenCompose(stands -> {
-                    if (!stands || !task.isWanted() || !(Async.cause(failure) instanceof Unavailable)) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    return ports.loop().nanos() >= deadline
-                            ? Async.done()
-                            : Async.sleep(ports.loop(), settings.limits().firstRetry())
-                                    .thenCompose(woken -> carryUnlessNeedless(carrier, afterLoss, deadline));
-                }));
+                .exceptionallyCompose(failure -> (targetHasLogs()
+                                ? carrier.targetStands()
+                                : carrier.onlyTargetAnswers())
+                        .thenCompose(stands -> {
+                            if (!stands || !task.isWanted() || !(Async.cause(failure) instanceof Unavailable)) {
+                                return CompletableFuture.failedFuture(failure);
+                            }
+                            return ports.loop().nanos() >= deadline
+                                    ? Async.done()
+                                    : Async.sleep(
+                                                    ports.loop(),
+                                                    settings.limits().firstRetry())
+                                            .thenCompose(woken -> carryUnlessNeedless(carrier, afterLoss, deadline));
+                        }));
     }
 
     CompletableFuture<Void> fromOldPrimary(String purpose) {
@@ -136,43 +140,6 @@ record StepCarries(
 
     private List<Storage> retired(Step usedFrom) {
         return sources(incarnation.toCarryFrom(settings.sites(), usedFrom));
-    }
-
-    /** A superseded order may have been promoted in a site that has since been lost, or has forgotten it. */
-    CompletableFuture<Void> fromSuperseded() {
-        List<Storage> mayBePromoted = incarnation.liveOrders().stream()
-                .filter(it -> it.reached(Step.COPIED) && Safeguard.CARRY_FROM_SUPERSEDED.holds())
-                .flatMap(it -> it.order().target().stream())
-                .filter(it ->
-                        !task.order().targets(it) && !incarnation.primary().equals(Optional.of(it)))
-                .distinct()
-                .toList();
-        return Async.map(mayBePromoted, this::carryUnlessDead).thenAccept(ended -> {});
-    }
-
-    /**
-     * A cancel must free clients from a dead destination. So after a short time the first failure ends the wait: of the
-     * carry, or of the source in any site. {@link #fromRetired} waits for as long as it takes.
-     */
-    private CompletableFuture<Void> carryUnlessDead(Storage from) {
-        CompletableFuture<Void> over = new CompletableFuture<>();
-        Duration pause = settings.limits().firstRetry();
-        CompletableFuture<Void> patience =
-                Async.sleep(ports.loop(), settings.limits().deadRingPatience());
-        Async.repeatWhile(
-                        () -> !over.isDone(),
-                        () -> carry(List.of(from), task.step().toString())
-                                .thenRun(() -> over.complete(null))
-                                .exceptionallyCompose(failure -> patience.isDone()
-                                        ? CompletableFuture.failedFuture(failure)
-                                        : Async.sleep(ports.loop(), pause)))
-                .whenComplete((ended, failure) -> over.complete(null));
-        patience.thenCompose(waited -> Async.repeatWhile(
-                        () -> !over.isDone(),
-                        () -> destinations.answeredLately(from).thenCompose(alive -> Async.sleep(ports.loop(), pause))))
-                .whenComplete((ended, failure) -> over.complete(null));
-        // A carry that ended because it was no longer wanted says nothing about its source, and confirms nothing.
-        return over.thenRun(task::requireWanted);
     }
 
     private CompletableFuture<Void> carry(List<Storage> storages, String purpose) {

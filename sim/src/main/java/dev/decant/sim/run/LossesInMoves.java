@@ -45,6 +45,7 @@ final class LossesInMoves {
     private final Map<String, NavigableMap<OrderRank, Fact.Reached>> furthest = new HashMap<>();
 
     private final Map<String, Set<Integer>> promotionsConfirmed = new HashMap<>();
+    private final Set<OrderRank> released = new HashSet<>();
     private boolean isCut;
 
     LossesInMoves(Deployment deployment, Nemesis nemesis, Operators operators, Traffic traffic) {
@@ -81,6 +82,7 @@ final class LossesInMoves {
 
     private void sent(Call call) {
         String table = InvariantChecker.tableOf(call);
+        InvariantChecker.factsIn(call, Fact.Released.class).forEach(it -> released.add(it.rank()));
         for (Fact.Reached step : InvariantChecker.stepsIn(call)) {
             Map<OrderRank, Fact.Reached> orders = furthest.computeIfAbsent(table, it -> new TreeMap<>());
             Fact.Reached before = orders.get(step.rank());
@@ -92,7 +94,9 @@ final class LossesInMoves {
     }
 
     private void reached(int site, String table, Order order, Step step) {
-        if (changesRings(order) && (step == Step.MIRRORING || random.chance(0.1)) && random.chance(emptiedCopies)) {
+        if (changesRings(order)
+                && (step == Step.MIRRORING || isHeld(order, step) || random.chance(0.1))
+                && random.chance(emptiedCopies)) {
             for (int losses = random.oneOf(1, 1, 3); losses > 0; losses--) {
                 Storage storage = random.oneOf(order.target(), order.target(), order.from())
                         .orElseThrow();
@@ -107,6 +111,10 @@ final class LossesInMoves {
         }
     }
 
+    private boolean isHeld(Order order, Step step) {
+        return step == Step.CONSISTENT && order.terms().hold() && !released.contains(order.rank());
+    }
+
     /** A loss ends the logs of its whole ring, and a source without logs would hide the fault. */
     private boolean changesRings(Order order) {
         return order.from().isPresent()
@@ -116,7 +124,8 @@ final class LossesInMoves {
     }
 
     private void emptyIfSpare(String table, int incarnation, Storage storage) {
-        if (!isSpare(table, incarnation, storage)) {
+        // Without logs, nothing tells of a loss during a full pass.
+        if (!store.ring(storage.placement()).offersBulk() || !isSpare(table, incarnation, storage)) {
             return;
         }
         int first = random.nextInt(world.sites().size());
@@ -129,7 +138,7 @@ final class LossesInMoves {
         }
     }
 
-    /** Whether every site has promoted another storage, and no later order has brought this one as far as COPIED. */
+    /** Whether every site has promoted another storage, and no later order has brought this one as far as COPIED, unless it is held. */
     private boolean isSpare(String table, int incarnation, Storage storage) {
         for (Fact.Reached it :
                 requireNonNull(furthest.get(table)).descendingMap().values()) {
@@ -139,7 +148,8 @@ final class LossesInMoves {
             }
             if (order.isDeletion()
                     || (order.targets(storage)
-                            && (it.step().isAtLeast(Step.COPIED) || order.kind() == Order.Kind.CREATION))) {
+                            && ((it.step().isAtLeast(Step.COPIED) && !isHeld(order, it.step()))
+                                    || order.kind() == Order.Kind.CREATION))) {
                 return false;
             }
             int confirmed = Optional.ofNullable(promotionsConfirmed.get(table + " " + order.moveId()))

@@ -104,7 +104,7 @@ public final class Ring {
         return logs;
     }
 
-    boolean offersBulk() {
+    public boolean offersBulk() {
         return offersBulk;
     }
 
