@@ -21,7 +21,8 @@ A stand-in stores its progress under names of its own, ends no request, and move
 | writing the rows again, where they cannot be pushed | Each would become a hint for the dead site |
 | an agreement that stands still as the sign of an absence | One silent node does that too, and it holds up no full repair |
 
-**Test.** `DeadSiteTest`, with four sites, and `AgreementTest.aDeadSiteDoesNotKeepTheOthersApartWhereNoLogListsTheWrite`, which was expected to fail.
+**Test.** `DeadSiteTest`, with four sites, and `AgreementTest.aDeadSiteDoesNotKeepTheOthersApartWhereNoLogListsTheWrite`, which was expected to fail. All of `DeadSiteTest` fails without the fix.
+Once by hand, on four real sites with one dead: 3,000 writes of a cut, which their log had dropped, were in the two other sites 56 s after the mover started. The reads at `QUORUM` have been checked only in the simulator.
 
 **Cost.** From 20 s into an absence or a cut, in a cluster of three sites or more, each site reads the tables once for each other site, within the same rates as before. When the site is back the real repair reads them again.
 A new partition, `stuck-repairs`, which older movers ignore and each mover reads every 10 s.

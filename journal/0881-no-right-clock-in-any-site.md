@@ -9,11 +9,14 @@
 
 - A caller may send its time in `Decant-Time`. The server works out the latest time that a repair could give now (`SiteClock.latestMicros`), and moves each site's part back by as much as that is ahead of the caller.
   The caller's time is from before the request, so a slow request only makes the answer older. The Java client, and so the command line, and the console send it.
-- For every caller, a part that is later than that latest time counts as unknown: its clocks have been set back since.
+- When a site's time goes back by over 4 s, the mover that publishes it notes by how much, for each part of the agreement (`ClockSetbacks`). That site's servers move the part back by as much, until it has been given anew.
+- A part that is still later than the latest possible time counts as unknown. That rule alone was tried first, and held only until the clocks had reached the false time again.
 
-**Test.** `AgreementTest.clocksThatAreAheadInEverySiteClaimNoWriteThatIsStillToComeByTheAskersClock`, and the first part of `clocksThatAreSetRightInACut…`, which failed before the second rule.
+**Test.** `AgreementTest.clocksThatAreAheadInEverySiteClaimNoWriteThatIsStillToComeByTheAskersClock`, and `clocksThatAreSetRightInACut…`, which failed before the last two rules.
+`theAgreementIsSoonRecentAgainAfterClocksAreSetRight` guards what they could break.
 
-**Cost.** One more read for each status. With the header, the time is up to 4 s older, and older still by as much as the answering server's clock is ahead of its site's.
+**Cost.** Two more reads for each status, and one every 2 s in each site, of a new partition that older processes ignore. With the header, the time is up to 4 s older, and older still by as much as the answering server's clock is ahead of its site's.
+Nobody knows whether clocks that go back were ahead, or have become slow. So a dead site's `replicatedUpTo` moves back with every setback, and stays there.
 
 ## No fix is possible for a caller that sends no time
 
@@ -24,11 +27,8 @@ Five minutes later, R4 demands an answer of 12:12 or later in the second run. In
 To distrust every step forward would keep R3 in the first run only, and only until a restart. In the second it would leave the agreement 10 minutes old for good, and the simulator ends its runs in just that way.
 `clocksThatAreAheadInEverySiteClaimNoWriteThatIsStillToCome` stays expected to fail. The storage nodes' clocks are not counted. They would help where they alone are right.
 
-## What the attempt on clocks that are set back leaves
+## What stays while a site's movers are down
 
-The second rule sees a false part only while it lies in the future. If a cut or a dead site holds it still until the clocks have reached it again, it is believed: the end of `clocksThatAreSetRightInACut…` is expected to fail.
-
-Where the cluster restarts with the right time, nothing can tell this either: a stop of 11 minutes in which the clocks go back by 10 looks like a stop of one.
-A process that runs through the step could measure it, and lower what was claimed before. Each part and each cursor would then have to say whether it is from before the step, and that changes two records which older movers must read. That was not built.
-
-One more case is not covered: the answering server's clock is right, most others are ahead, and its site's movers are down, so that nobody publishes how far.
+Nobody then publishes that site's time, or notes a setback, and a mover that starts later sees the setback less the time for which none ran. `clocksThatAreSetRightWhileNoMoverRuns…` is expected to fail.
+The same holds for a server whose own clock is right among others that are ahead. If the servers restart too, no fix is possible: a stop of 11 minutes in which the clocks go back by 10 looks like a stop of one.
+Servers that run through the step could note it themselves. That was not built, as each of them would have to poll the site's time. Clocks that are slewed back slowly are not noticed either.

@@ -124,24 +124,56 @@ class AgreementTest {
         }
     }
 
+    /** In the longer cut, the time that stands still lies in the past even by the right clocks. */
+    @ParameterizedTest(name = "with change logs: {0}, {1} minutes into the cut")
+    @CsvSource({"true,0", "true,15", "false,0"})
+    void clocksThatAreSetRightInACutLeaveNoClaimOfAWriteThatWasStillToCome(boolean hasLogs, int minutes) {
+        deploy(hasLogs);
+        long written = strandAWriteWhileAllAreAhead();
+        world.runFor(Duration.ofMinutes(minutes));
+
+        setAhead(site -> true, AHEAD.negated());
+        for (int passed = 1; passed < 15; passed++) {
+            world.runFor(Duration.ofMinutes(1));
+            assertThat(agreedMicros()).as("after %d minutes", passed).isBetween(written - 90_000_000, written);
+        }
+
+        world.store().heal();
+        world.runFor(Duration.ofMinutes(2));
+        assertThat(agreedMicros()).isBetween(watch.wallMicros() - 60_000_000, watch.wallMicros());
+    }
+
     @Test
-    void clocksThatAreSetRightInACutLeaveNoClaimOfAWriteThatWasStillToCome() {
+    void theAgreementIsSoonRecentAgainAfterClocksAreSetRight() {
         deploy(true);
+        setAhead(site -> true, AHEAD);
+        world.runFor(Duration.ofMinutes(2));
+
+        setAhead(site -> true, AHEAD.negated());
+        world.runFor(Duration.ofSeconds(40));
+
+        assertThat(agreedMicros()).isBetween(watch.wallMicros() - 30_000_000, watch.wallMicros());
+    }
+
+    @Test
+    void clocksThatAreSetRightWhileNoMoverRunsLeaveNoClaimOfAWriteThatWasStillToCome() {
+        deploy(true);
+        long written = strandAWriteWhileAllAreAhead();
+        deployment.movers().forEach(mover -> mover.machine().crash());
+
+        setAhead(site -> true, AHEAD.negated());
+        world.runFor(AHEAD.multipliedBy(2));
+
+        assumeTrue(agreedByWatch() <= written, "expected to fail: nobody has noted the setback");
+    }
+
+    private long strandAWriteWhileAllAreAhead() {
         setAhead(site -> true, AHEAD);
         world.runFor(Duration.ofMinutes(2));
         world.store().replication().cutOff(EAST, true, true);
         long written = watch.wallMicros();
         put("key");
-
-        setAhead(site -> true, AHEAD.negated());
-        for (int minutes = 1; minutes < AHEAD.toMinutes() - 1; minutes++) {
-            world.runFor(Duration.ofMinutes(1));
-            assertThat(agreedMicros()).as("after %d minutes", minutes).isLessThanOrEqualTo(written);
-        }
-
-        world.runFor(AHEAD);
-        assumeTrue(
-                agreedByWatch() <= written, "expected to fail: the time no longer shows that it was given too early");
+        return written;
     }
 
     /** No fix is possible: the same steps put right clocks that were slow. */

@@ -149,21 +149,28 @@ public final class RepairRequests {
     }
 
     private CompletableFuture<Map<String, RepairWatermark>> watermarks(List<String> sites, Optional<Instant> askedAt) {
-        // The clock last, or a time that was given in between would seem to be too late.
-        return RepairWatermark.load(ports, settings, sites)
-                .thenCompose(all -> SiteClock.latestMicros(ports, settings).thenApply(latest -> {
-                    long behind = askedAt.map(it -> Math.max(0, latest - 1000 * it.toEpochMilli()))
-                            .orElse(0L);
-                    Map<String, RepairWatermark> shown = new TreeMap<>();
-                    all.forEach((placement, parts) -> shown.put(
-                            placement, RepairWatermark.ofAll(parts.stream().map(it -> it.shown(latest, behind)))));
-                    return shown;
-                }));
+        long began = ports.loop().nanos();
+        // Against the order in which they are written: a clock shows a setback, and a setback is over, only after the
+        // next.
+        return SiteClock.latestMicros(ports, settings)
+                .thenCompose(latest -> new ClockSetbacks(ports, settings.limits())
+                        .load()
+                        .thenCompose(setbacks -> RepairWatermark.load(ports, settings, sites, setbacks))
+                        .thenApply(all -> {
+                            long latestByNow = latest + (ports.loop().nanos() - began) / 1000;
+                            long behind = askedAt.map(it -> Math.max(0, latest - 1000 * it.toEpochMilli()))
+                                    .orElse(0L);
+                            Map<String, RepairWatermark> shown = new TreeMap<>();
+                            all.forEach((placement, parts) -> shown.put(
+                                    placement,
+                                    RepairWatermark.ofAll(parts.stream().map(it -> it.shown(latestByNow, behind)))));
+                            return shown;
+                        }));
     }
 
     /** Whether this site's writes, to any placement, are far ahead of their repair. */
     public CompletableFuture<Boolean> hasBacklog() {
-        return RepairWatermark.load(ports, settings, List.of(settings.site()))
+        return RepairWatermark.load(ports, settings, List.of(settings.site()), Map.of())
                 .thenApply(parts -> parts.values().stream()
                         .flatMap(List::stream)
                         .flatMap(part -> part.waitingFor().stream())

@@ -1,6 +1,7 @@
 package dev.decant.mover.repair;
 
 import dev.decant.mover.config.Settings;
+import dev.decant.mover.repair.ClockSetbacks.Setback;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
@@ -39,7 +40,11 @@ public record RepairWatermark(long micros, Optional<String> waitingFor) {
      * set back since, and says nothing.
      */
     RepairWatermark shown(long latestMicros, long behindMicros) {
-        return new RepairWatermark(micros > latestMicros ? 0 : Math.max(0, micros - behindMicros), waitingFor);
+        return earlierBy(micros > latestMicros ? micros : behindMicros);
+    }
+
+    private RepairWatermark earlierBy(long lessMicros) {
+        return new RepairWatermark(Math.max(0, micros - lessMicros), waitingFor);
     }
 
     /** The earliest time, and the reason of the earliest part that gives one. */
@@ -53,11 +58,14 @@ public record RepairWatermark(long micros, Optional<String> waitingFor) {
 
     /** By placement, the parts of these sites, as far as this site has heard from the others. */
     static CompletableFuture<Map<String, List<RepairWatermark>>> load(
-            Ports ports, Settings settings, List<String> sites) {
+            Ports ports, Settings settings, List<String> sites, Map<String, Setback> setbacks) {
         return MetadataReads.all(ports, PARTITION, settings.limits().partitionPageLines())
                 .thenApply(rows -> {
                     Map<String, RepairWatermark> parts = new HashMap<>();
-                    rows.forEach(row -> parts.put(row.key(), of(row)));
+                    rows.forEach(row -> parts.put(
+                            row.key(),
+                            of(row).earlierBy(setbacks.getOrDefault(row.key(), Setback.NONE)
+                                    .micros())));
                     Map<String, List<RepairWatermark>> all = new TreeMap<>();
                     for (String placement : settings.placements().names()) {
                         all.put(

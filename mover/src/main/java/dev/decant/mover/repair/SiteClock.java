@@ -1,5 +1,6 @@
 package dev.decant.mover.repair;
 
+import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.lease.HeartbeatTable;
 import dev.decant.protocol.lease.ServerRegistry;
@@ -49,21 +50,31 @@ final class SiteClock {
      * speaks for that should the site's movers be down.
      */
     static CompletableFuture<Long> latestMicros(Ports ports, Settings settings) {
-        long rowsAge = 2 * settings.limits().lately().toNanos() / 1000;
         return MetadataReads.line(ports, PARTITION, settings.site())
                 .thenApply(row -> Math.max(
-                        row.map(it -> RepairWatermark.of(it).micros() + rowsAge).orElse(0L),
+                        row.map(it -> RepairWatermark.of(it).micros() + ageMicros(settings.limits()))
+                                .orElse(0L),
                         ports.loop().wallMicros()));
     }
 
-    /** Tells the other sites. */
+    /** How old a site's row gets while its movers run. */
+    static long ageMicros(Limits limits) {
+        return 2 * limits.lately().toNanos() / 1000;
+    }
+
+    /** Tells the other sites. A setback is noted first, as only the old row shows it. */
     CompletableFuture<Void> publish() {
         return MetadataReads.line(ports, PARTITION, settings.site())
                 .thenCompose(last -> passedHere()
-                        .thenCompose(passed -> sites.write(
-                                settings.site(),
-                                last.map(MetadataRow::stamp).orElse(0L) + 1,
-                                new RepairWatermark(passed, Optional.empty()).toBytes())));
+                        .thenCompose(passed -> new ClockSetbacks(ports, settings.limits())
+                                .note(
+                                        last.map(it -> RepairWatermark.of(it).micros())
+                                                .orElse(0L),
+                                        passed)
+                                .thenCompose(noted -> sites.write(
+                                        settings.site(),
+                                        last.map(MetadataRow::stamp).orElse(0L) + 1,
+                                        new RepairWatermark(passed, Optional.empty()).toBytes()))));
     }
 
     private CompletableFuture<Long> passedHere() {
