@@ -16,6 +16,7 @@ import dev.decant.node.fence.RetiredSites;
 import dev.decant.node.integrity.DiskErrorHandler;
 import dev.decant.node.integrity.InventoryKeeper;
 import dev.decant.node.integrity.SSTableVerifier;
+import dev.decant.node.integrity.WrittenChecksums;
 import dev.decant.node.internals.CommitLogInternals;
 import dev.decant.node.internals.GroupCommit;
 import dev.decant.node.internals.Overrides;
@@ -122,6 +123,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
         HintPolicy.install();
         Patches.filterStreams(MissingRows::new);
         Overrides.handleDiskErrorsWith(errors);
+        WrittenChecksums.start(errors::restartIntact);
         super.runStartupChecks();
         if (SystemKeyspace.getLocalHostId() == null) {
             // The same on every disk, so that an emptied node is still itself to drivers, and still gets its hints.

@@ -5,23 +5,31 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.node.bulk.ChangeRecorder;
+import dev.decant.node.bulk.RowTable;
 import dev.decant.node.changes.ChangeLogFolder;
+import dev.decant.node.internals.MessageHooks;
 import dev.decant.node.internals.Patches;
+import dev.decant.protocol.row.Storage;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.db.ColumnFamilyStore;
+import org.apache.cassandra.db.Mutation;
+import org.apache.cassandra.db.partitions.PartitionUpdate;
 import org.apache.cassandra.net.Message;
 import org.apache.cassandra.net.NoPayload;
 import org.apache.cassandra.net.Verb;
+import org.apache.cassandra.utils.ByteBufferUtil;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -52,6 +60,22 @@ class PatchesTest {
         assertThat(Set.copyOf(ids)).hasSameSizeAs(ids);
         assertThat(ids).allMatch(id -> id >= 0 && id <= Integer.MAX_VALUE);
         assertThat((ids.get(0) - before + slack) & Integer.MAX_VALUE).isLessThan(after - before + 2 * slack);
+    }
+
+    @Test
+    void aNodeThatKnowsNoTokenYetTakesAWrite() throws Exception {
+        RowTable table = StorageEngine.createRowTable();
+        Mutation write = new Mutation(PartitionUpdate.singleRowUpdate(
+                table.store().metadata(),
+                table.partition(new Storage("0".repeat(32), "hot", 1), 0),
+                table.row(0, ByteBufferUtil.bytes("key"), 1, ByteBuffer.allocate(1))));
+        // The answer goes nowhere. With its real types, JUnit would load them before they are patched.
+        BiPredicate<Object, Object> none = (message, to) -> false;
+        MessageHooks.filterOutbound(none::test);
+
+        MessageHooks.handle(Message.out(Verb.MUTATION_REQ, write));
+
+        assertThat(table.store().getCurrentMemtable().isClean()).isFalse();
     }
 
     /** The JVM's flight recorder sees every write and sync. */

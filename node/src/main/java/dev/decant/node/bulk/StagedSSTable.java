@@ -12,6 +12,7 @@ import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.wire.ReusableBuffer;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.node.admission.BackgroundBudget;
+import dev.decant.node.integrity.WrittenChecksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -148,6 +149,8 @@ final class StagedSSTable implements AutoCloseable {
         for (Component component : components) {
             parts.add(new Part(component.name(), Files.size(path(component)), checksum(component)));
         }
+        // Last, so that it speaks for the bytes that those checksums were taken from.
+        WrittenChecksums.verify(descriptor);
         return new OfferedSSTable(
                 self, id, to, descriptor.getFormat().name(), descriptor.version.version, parts, digests);
     }
@@ -237,10 +240,7 @@ final class StagedSSTable implements AutoCloseable {
      * removes an SSTable that has none, but stops at one that has data and lacks something else.
      */
     private Descriptor unpack() throws IOException {
-        // The table will take its own checksums from these files, which may have waited here for some time.
-        for (Part part : parts) {
-            require(part, checksum(component(part.name())));
-        }
+        requireUnchanged();
         File home = descriptor.directory.parent().parent();
         Descriptor live = store.newSSTableDescriptor(home, descriptor.version);
         for (Component component : components) {
@@ -252,8 +252,28 @@ final class StagedSSTable implements AutoCloseable {
         sync(home.toPath());
         Files.createLink(live.fileFor(Components.DATA).toPath(), path(Components.DATA));
         sync(home.toPath());
-        store.addSSTable(SSTableReader.open(store, live, components, store.metadata));
+        store.addSSTable(open(live));
         return live;
+    }
+
+    private SSTableReader open(Descriptor live) throws IOException {
+        SSTableReader reader = SSTableReader.open(store, live, components, store.metadata);
+        try {
+            WrittenChecksums.protect(reader);
+            // Again, since the table has only now read these files, and taken its own checksums from them.
+            requireUnchanged();
+            return reader;
+        } catch (IOException changed) {
+            reader.selfRef().release();
+            live.getFormat().delete(live);
+            throw changed;
+        }
+    }
+
+    private void requireUnchanged() throws IOException {
+        for (Part part : parts) {
+            require(part, checksum(component(part.name())));
+        }
     }
 
     private Component component(String name) throws IOException {

@@ -77,12 +77,22 @@ final class CheckedIndex implements RebuffererFactory {
             int length = (int) Math.min(PAGE_BYTES, fileLength() - start);
             buffer = buffer.slice((int) (start - offset), length);
             offset = start;
-            if (length > 0 && ComponentChecksums.crc(buffer.duplicate()) != checksums[(int) (start / PAGE_BYTES)]) {
+            if (length > 0 && crcOfPage() != checksums[(int) (start / PAGE_BYTES)]) {
                 release();
                 String file = channel().filePath();
                 throw new CorruptSSTableException(new CorruptBlockException(file, start, length), file);
             }
             return this;
+        }
+
+        /** The index is mapped, so this is what waits for the disk. */
+        private int crcOfPage() {
+            DiskWatchdog.NODE.beginOrEndRead();
+            try {
+                return ComponentChecksums.crc(buffer.duplicate());
+            } finally {
+                DiskWatchdog.NODE.beginOrEndRead();
+            }
         }
     }
 }

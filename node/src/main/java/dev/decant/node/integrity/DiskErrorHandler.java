@@ -112,6 +112,14 @@ public final class DiskErrorHandler implements FSErrorHandler {
         restart(why, () -> {});
     }
 
+    /** Does not return. The next start deletes what was not committed, as after a kill. */
+    public void restartIntact(String why) {
+        synchronized (marker) {
+            LOG.error("Starting again: {}", why);
+            restart.now();
+        }
+    }
+
     private void restart(String why, DiskAction setAside) {
         // Held to the end, or a catch-up that finishes just now would vouch for the disk again.
         synchronized (marker) {

@@ -14,11 +14,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.cassandra.io.util.File;
 import org.apache.cassandra.utils.SyncUtil;
 
@@ -26,18 +28,33 @@ import org.apache.cassandra.utils.SyncUtil;
  * The files that a disk must have, by their paths in the data folder. A file is added only once it is safely there, and
  * removed before anything may delete it, so no kill or loss of power leaves a listed file missing.
  *
+ * <p>While a compaction commits, it is Cassandra that decides which of its files to delete. The disk must then have
+ * either all of its inputs, or all of its outputs.
+ *
  * <p>Each change is one synced line of the file {@code inventory}: a checksum, a rising number, and paths after {@code +}
- * or {@code -}. The last number is also noted apart from the data, which shows a list that is itself old or gone.
+ * or {@code -}. Such a commit is {@code ~INPUT,INPUT>OUTPUT}, and stands until one of those is added. The last number is also noted apart from the data, which shows a list that is itself old or gone.
  */
 public final class Inventory {
     private static final String FILE = "inventory";
     private static final int CHECKSUM_CHARS = 8;
     private static final int MOST_LINES = 4_096;
 
+    private record Exchange(List<String> inputs, List<String> outputs) {
+        static Exchange parse(String text) {
+            String[] sides = text.split(">", -1);
+            return new Exchange(List.of(sides[0].split(",", -1)), List.of(sides[1].split(",", -1)));
+        }
+
+        String word() {
+            return " ~" + String.join(",", inputs) + ">" + String.join(",", outputs);
+        }
+    }
+
     private final Path dataDir;
     private final Path file;
     private final ByteBuffer noted;
     private final Set<String> paths = new TreeSet<>();
+    private final Set<Exchange> exchanges = new LinkedHashSet<>();
     private long number;
     private int lines;
     private boolean isWhole = true;
@@ -76,21 +93,33 @@ public final class Inventory {
 
     /** Some listed file that is gone, of those whose paths begin so. */
     synchronized Optional<Path> missing(String prefix) {
-        return paths.stream()
-                .filter(path -> path.startsWith(prefix))
-                .map(dataDir::resolve)
-                .filter(Files::notExists)
-                .findFirst();
+        Stream<String> outputsOfLostInputs = exchanges.stream()
+                .filter(exchange -> firstGone(exchange.inputs().stream()).isPresent())
+                .flatMap(exchange -> exchange.outputs().stream());
+        return firstGone(Stream.concat(paths.stream(), outputsOfLostInputs).filter(path -> path.startsWith(prefix)));
+    }
+
+    private Optional<Path> firstGone(Stream<String> listed) {
+        return listed.map(dataDir::resolve).filter(Files::notExists).findFirst();
     }
 
     /** A run must begin with this, since no line may follow a torn one. */
     synchronized void replace(Collection<String> all) throws IOException {
-        String change = changeOf("+", all);
+        replaceWith(changeOf("+", all));
+    }
+
+    private void rewrite() throws IOException {
+        replaceWith(
+                changeOf("+", paths) + exchanges.stream().map(Exchange::word).collect(Collectors.joining()));
+    }
+
+    private void replaceWith(String change) throws IOException {
         Path next = dataDir.resolve(FILE + ".new");
         write(next, change, /* append= */ false);
         Files.move(next, file, ATOMIC_MOVE);
         SyncUtil.trySyncDir(new File(dataDir));
         paths.clear();
+        exchanges.clear();
         lines = 0;
         isWhole = true;
         note(change);
@@ -108,17 +137,22 @@ public final class Inventory {
         }
     }
 
+    /** In one line, so that at no moment the rows rest on files that are not listed. */
+    synchronized void exchange(List<String> inputs, List<String> outputs) throws IOException {
+        append(changeOf("-", inputs) + (outputs.isEmpty() ? "" : new Exchange(inputs, outputs).word()));
+    }
+
     private void append(String change) throws IOException {
         if (Files.notExists(file)) {
             // This line alone would pass for the whole list.
             apply(change);
-            replace(paths);
+            rewrite();
             return;
         }
         write(file, change, /* append= */ true);
         note(change);
         if (lines > MOST_LINES) {
-            replace(paths);
+            rewrite();
         }
     }
 
@@ -138,10 +172,15 @@ public final class Inventory {
         number = Long.parseLong(words.get(0));
         lines++;
         for (String word : words.subList(1, words.size())) {
+            String path = word.substring(1);
             if (word.startsWith("+")) {
-                paths.add(word.substring(1));
+                paths.add(path);
+                exchanges.removeIf(
+                        it -> it.inputs().contains(path) || it.outputs().contains(path));
+            } else if (word.startsWith("~")) {
+                exchanges.add(Exchange.parse(path));
             } else {
-                paths.remove(word.substring(1));
+                paths.remove(path);
             }
         }
     }

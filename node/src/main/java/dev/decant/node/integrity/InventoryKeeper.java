@@ -1,8 +1,10 @@
 package dev.decant.node.integrity;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.decant.bulk.wire.RpcThreads;
 import dev.decant.node.internals.CommitLogInternals;
+import dev.decant.node.internals.FileHooks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +23,7 @@ import org.apache.cassandra.db.Directories;
 import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.db.commitlog.CommitLog;
 import org.apache.cassandra.db.commitlog.CommitLogSegment;
+import org.apache.cassandra.db.lifecycle.LifecycleTransaction;
 import org.apache.cassandra.db.lifecycle.SSTableSet;
 import org.apache.cassandra.io.FSWriteError;
 import org.apache.cassandra.io.sstable.Descriptor;
@@ -93,6 +96,7 @@ public final class InventoryKeeper implements INotificationConsumer, SchemaChang
         record(() -> inventory.replace(List.of()));
         Schema.instance.registerListener(this);
         tables().forEach(this::watch);
+        FileHooks.beforeCommitting(this::exchange);
         CommitLogInternals.beforeEachAcknowledgement(this::list);
         CommitLogInternals.beforeDeletingSegment(this::unlist);
         StorageService.instance.addPostShutdownHook(this::unlistFlushedSegments);
@@ -122,6 +126,20 @@ public final class InventoryKeeper implements INotificationConsumer, SchemaChang
         list(table.getSSTables(SSTableSet.NONCOMPACTING));
     }
 
+    /** The notice that the compaction has ended, or was aborted, lists the files that remain. */
+    private synchronized void exchange(LifecycleTransaction compaction) {
+        Set<SSTableReader> remaining = Sets.newHashSet(compaction.current());
+        List<SSTableReader> inputs = compaction.originals().stream()
+                .filter(file -> isListed(file.descriptor.ksname) && !remaining.contains(file))
+                .toList();
+        if (!inputs.isEmpty()) {
+            inputs.forEach(file -> leaving.add(file.descriptor));
+            record(() -> inventory.exchange(
+                    inputs.stream().map(InventoryKeeper::pathOf).toList(),
+                    remaining.stream().map(InventoryKeeper::pathOf).toList()));
+        }
+    }
+
     /** Cassandra gives notice of a new file after its transaction has committed, and of an old one before. */
     @Override
     public synchronized void handleNotification(INotification notification, Object sender) {
@@ -145,8 +163,7 @@ public final class InventoryKeeper implements INotificationConsumer, SchemaChang
     }
 
     private static String pathOf(SSTableReader file) {
-        return "data/"
-                + SSTableFiles.of(Path.of(file.getFilename())).orElseThrow().name() + SSTableFiles.DATA;
+        return "data/" + SSTableFiles.of(file.descriptor).name() + SSTableFiles.DATA;
     }
 
     private void list(CommitLogSegment segment) {

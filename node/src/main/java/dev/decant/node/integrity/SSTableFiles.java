@@ -19,6 +19,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
+import org.apache.cassandra.io.sstable.Descriptor;
+import org.apache.cassandra.io.sstable.format.SSTableFormat.Components;
 
 /**
  * The components of one SSTable, by their names alone, so that they can be looked at before Cassandra starts.
@@ -39,6 +41,14 @@ record SSTableFiles(Path folder, String prefix) {
         return name.matches()
                 ? Optional.of(new SSTableFiles(requireNonNull(file.getParent()), name.group(1)))
                 : Optional.empty();
+    }
+
+    static SSTableFiles of(Descriptor sstable) {
+        return of(sstable.fileFor(Components.DATA).toPath().toAbsolutePath()).orElseThrow();
+    }
+
+    String componentIn(Path file) {
+        return String.valueOf(file.getFileName()).substring(prefix.length());
     }
 
     Path file(String component) {
@@ -77,7 +87,7 @@ record SSTableFiles(Path folder, String prefix) {
         FileTime written = Files.getLastModifiedTime(list);
         try (Stream<Path> files = Files.list(folder)) {
             List<String> components = files.filter(file -> of(file).equals(Optional.of(this)))
-                    .map(file -> String.valueOf(file.getFileName()).substring(prefix.length()))
+                    .map(this::componentIn)
                     .sorted()
                     .toList();
             Files.write(list, components, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);

@@ -9,12 +9,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.WeakHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.apache.cassandra.db.ColumnFamilyStore;
@@ -24,7 +21,6 @@ import org.apache.cassandra.db.compaction.CompactionManager;
 import org.apache.cassandra.db.compaction.CompactionTask;
 import org.apache.cassandra.db.compaction.OperationType;
 import org.apache.cassandra.db.lifecycle.SSTableSet;
-import org.apache.cassandra.io.sstable.Descriptor;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.notifications.INotification;
 import org.apache.cassandra.notifications.INotificationConsumer;
@@ -37,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives each new SSTable its {@link ComponentChecksums} and a {@link CheckedIndex}. It also rereads all of them, slowly
+ * Saves the {@link ComponentChecksums} of each SSTable, and gives it a {@link CheckedIndex}. It also rereads all of them, slowly
  * and for ever, so that damage which no client meets is mended while the other replicas still have the rows.
  */
 public final class SSTableVerifier implements INotificationConsumer, SchemaChangeListener {
@@ -50,9 +46,6 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
     private final Path dataDir;
     private final DiskErrorHandler errors;
     private final RateLimiter pace = RateLimiter.create(BYTES_PER_SECOND);
-
-    /** So that checksums whose file is lost are not taken anew, from components that may have changed since. */
-    private final Map<Descriptor, ComponentChecksums> known = Collections.synchronizedMap(new WeakHashMap<>());
 
     private SSTableVerifier(Path dataDir, DiskErrorHandler errors) {
         this.dataDir = dataDir;
@@ -140,12 +133,12 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
         Path file = ComponentChecksums.fileFor(dataDir, sstable);
         Optional<ComponentChecksums> kept = ComponentChecksums.load(file);
         if (kept.isPresent()) {
-            known.putIfAbsent(reader.descriptor, kept.get());
+            WrittenChecksums.KNOWN.putIfAbsent(reader.descriptor, kept.get());
             return kept.get();
         }
-        ComponentChecksums earlier = known.get(reader.descriptor);
+        ComponentChecksums earlier = WrittenChecksums.KNOWN.get(reader.descriptor);
         ComponentChecksums fresh = earlier != null ? earlier : ComponentChecksums.compute(sstable);
-        known.put(reader.descriptor, fresh);
+        WrittenChecksums.KNOWN.put(reader.descriptor, fresh);
         try {
             fresh.save(file);
         } catch (IOException full) {
@@ -203,6 +196,6 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
     }
 
     private static SSTableFiles filesOf(SSTableReader reader) {
-        return SSTableFiles.of(Path.of(reader.getFilename())).orElseThrow();
+        return SSTableFiles.of(reader.descriptor);
     }
 }

@@ -23,13 +23,17 @@ import org.apache.cassandra.cql3.UntypedResultSet;
 import org.apache.cassandra.db.ConsistencyLevel;
 import org.apache.cassandra.db.Directories;
 import org.apache.cassandra.db.commitlog.CommitLogPosition;
+import org.apache.cassandra.db.lifecycle.SSTableSet;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
 import org.apache.cassandra.db.streaming.IStreamReader;
+import org.apache.cassandra.dht.Token;
 import org.apache.cassandra.io.compress.BufferType;
 import org.apache.cassandra.io.sstable.SSTableMultiWriter;
+import org.apache.cassandra.io.sstable.format.bti.ScrubPartitionIterator;
 import org.apache.cassandra.io.util.DataPosition;
 import org.apache.cassandra.net.ForwardingInfo;
 import org.apache.cassandra.schema.SchemaChangeListener;
+import org.apache.cassandra.service.StorageService;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
@@ -40,13 +44,15 @@ import org.objectweb.asm.Type;
 
 /**
  * Mends faults of Cassandra that no hook reaches. A patch loads one of its classes with a call redirected to a method
- * of this class, which has the same name and takes any receiver first. The jar stays as it is.
+ * of this class or of {@link FileHooks}, which has the same name and takes any receiver first. The jar stays as it is.
  */
 public final class Patches {
     /** The wall clock as the process starts, and the steady one from then on. */
     private static final long EPOCH_NANOS = MILLISECONDS.toNanos(System.currentTimeMillis()) - System.nanoTime();
 
     private static final AtomicLong LAST_MESSAGE_ID = new AtomicLong();
+    private static final Set<String> FILE_HOOKS = Set.of("newWriteChannel", "open", "read", "checkpoint", "build");
+
     private static volatile UnaryOperator<UnfilteredRowIterator> ofStreams = UnaryOperator.identity();
 
     private Patches() {}
@@ -55,9 +61,20 @@ public final class Patches {
     public static void install() throws IOException {
         redirect(DataPosition.class, "FileUtils", "write", "newLine");
         redirect(ForwardingInfo.class, "Message", "nextId", "incrementAndGet");
-        redirect(DataPosition.class, "SequentialWriter", "flushData", "write");
+        // Before its subclasses, which would load it.
+        redirect(DataPosition.class, "BufferedDataOutputStreamPlus", "doFlush", "write");
+        redirect(DataPosition.class, "FileOutputStreamPlus", "<init>", "newWriteChannel");
+        redirect(DataPosition.class, "SequentialWriter", Map.of("flushData", "write", "openChannel", "open"));
+        redirect(DataPosition.class, "ChannelProxy", "read", "read");
+        redirect(SSTableSet.class, "LifecycleTransaction", "doPrepare", "checkpoint");
+        redirect(ScrubPartitionIterator.class, "BtiTableWriter", "openInternal", "build");
         redirect(BufferType.class, "CompressedSequentialWriter", "flushData", "write");
         redirect(CommitLogPosition.class, "DirectIOSegment", "flush", "write");
+        redirect(
+                ConsistencyLevel.class,
+                "AbstractMutationVerbHandler",
+                "isOutOfRangeMutation",
+                "isEndpointValidForWrite");
         redirect(SchemaChangeListener.class, "SystemDistributedKeyspace", "processSilent", "process");
         redirect(
                 IStreamReader.class,
@@ -90,6 +107,7 @@ public final class Patches {
      * acknowledge a commit log entry, or commit an SSTable, that lacks the rest. To write the rest brings the error out.
      */
     public static int write(WritableByteChannel file, ByteBuffer bytes) throws IOException {
+        FileHooks.beforeWriting(file, bytes);
         int size = bytes.remaining();
         while (bytes.hasRemaining()) {
             file.write(bytes);
@@ -107,6 +125,14 @@ public final class Patches {
      */
     public static @Nullable UntypedResultSet process(String history, ConsistencyLevel level, List<ByteBuffer> values) {
         return null;
+    }
+
+    /**
+     * A node that has forgotten the ring listens before it has its token. Cassandra only wants to warn of a write that is
+     * not this node's, but fails each one then, with a stack trace.
+     */
+    public static boolean isEndpointValidForWrite(StorageService node, String keyspace, Token token) {
+        return node.getTokenMetadata().sortedTokens().isEmpty() || node.isEndpointValidForWrite(keyspace, token);
     }
 
     /** Of each partition that is streamed here, only what the filter gives is kept. It must see to the room for that. */
@@ -171,9 +197,9 @@ public final class Patches {
         public void visitMethodInsn(int opcode, String owner, String name, String type, boolean isInterface) {
             if (name.equals(callee)) {
                 unseen.remove(callee);
+                String target = Type.getInternalName(FILE_HOOKS.contains(name) ? FileHooks.class : Patches.class);
                 String withReceiver = opcode == Opcodes.INVOKESTATIC ? type : "(L" + owner + ";" + type.substring(1);
-                super.visitMethodInsn(
-                        Opcodes.INVOKESTATIC, Type.getInternalName(Patches.class), name, withReceiver, false);
+                super.visitMethodInsn(Opcodes.INVOKESTATIC, target, name, withReceiver, false);
             } else {
                 super.visitMethodInsn(opcode, owner, name, type, isInterface);
             }

@@ -64,6 +64,27 @@ class DiskContinuityMarkerTest {
     }
 
     @Test
+    void norIsOneThatComesWhileTheBeatIsHeldUp() throws Exception {
+        try (DiskContinuityMarker marker = marker(data, run)) {
+            marker.start();
+            marker.stopBeating();
+            Thread.sleep(3 * DiskContinuityMarker.SLACK_MILLIS);
+            Files.delete(commitLog);
+        }
+
+        assertThat(judge()).isEqualTo(DiskState.INTACT);
+    }
+
+    @Test
+    void aChangeDuringALongPauseIsNotTheNodesOwn() throws Exception {
+        runAndDie();
+        Files.delete(commitLog);
+        Files.setLastModifiedTime(run.resolve("ended"), FileTime.fromMillis(System.currentTimeMillis() + 11_000));
+
+        assertThat(judge()).isEqualTo(DiskState.DAMAGED);
+    }
+
+    @Test
     void lostHintsLeaveADiskIntact() throws Exception {
         Path hints =
                 Files.createFile(Files.createDirectory(data.resolve("hints")).resolve("1.hints"));

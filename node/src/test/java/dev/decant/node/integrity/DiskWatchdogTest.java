@@ -2,10 +2,26 @@ package dev.decant.node.integrity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.decant.node.integrity.DiskWatchdog.Health;
+import dev.decant.node.internals.FileHooks;
+import dev.decant.node.internals.Patches;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.cassandra.io.util.ChannelProxy;
+import org.apache.cassandra.io.util.File;
 import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.utils.FBUtilities;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 class DiskWatchdogTest {
     private final DiskWatchdog watchdog = new DiskWatchdog();
@@ -36,21 +52,95 @@ class DiskWatchdogTest {
 
     @Test
     void aNodeIsSilentOnlyWhileAQuorumCanTakeItsPlace() throws IOException {
-        InetAddressAndPort one = InetAddressAndPort.getByName("127.0.0.2");
-        InetAddressAndPort other = InetAddressAndPort.getByName("127.0.0.3");
+        List<InetAddressAndPort> site = site(3);
         tick(DiskWatchdog.PATIENCE_TICKS);
         assertThat(watchdog.isSilent()).as("alone in its site").isFalse();
 
-        watchdog.hear(one, /* isStalledToo= */ false);
-        watchdog.hear(other, /* isStalledToo= */ false);
+        watchdog.placeAmong(site, site.get(0)).forEach(other -> watchdog.hear(other, Health.SOUND));
         assertThat(watchdog.isSilent()).isTrue();
 
-        watchdog.hear(other, /* isStalledToo= */ true);
+        watchdog.hear(site.get(2), Health.UNFIT);
         assertThat(watchdog.isSilent()).isFalse();
 
-        watchdog.hear(other, /* isStalledToo= */ false);
+        watchdog.hear(site.get(2), Health.SOUND);
         watchdog.probe(() -> {});
         assertThat(watchdog.isSilent()).isFalse();
+    }
+
+    @Test
+    void inALargerSiteOnlyTheReplicasOfItsOwnShardsCount() throws IOException {
+        List<InetAddressAndPort> site = site(7);
+        watchdog.placeAmong(site, site.get(1));
+        tick(DiskWatchdog.PATIENCE_TICKS);
+
+        for (Health health : List.of(Health.UNFIT, Health.UNHEARD)) {
+            for (int out : List.of(0, 2, 3, 4, 5, 6)) {
+                site.forEach(node -> watchdog.hear(node, node.equals(site.get(out)) ? health : Health.SOUND));
+                assertThat(watchdog.isSilent()).as("%s is %s", out, health).isEqualTo(out == 4 || out == 5);
+            }
+        }
+    }
+
+    @Test
+    void aStalledNodeThatHearsNobodyIsSilent() throws IOException {
+        List<InetAddressAndPort> site = site(3);
+        watchdog.placeAmong(site, site.get(0)).forEach(other -> watchdog.hear(other, Health.UNHEARD));
+        tick(DiskWatchdog.PATIENCE_TICKS);
+
+        assertThat(watchdog.isSilent()).isTrue();
+    }
+
+    @Test
+    void readsThatEndAreNoStallThoughOneIsAlwaysUnderWay() {
+        for (int read = 0; read < 100; read++) {
+            watchdog.beginOrEndRead();
+            tickWhileSyncing(DiskWatchdog.PATIENCE_TICKS - 1);
+            assertThat(watchdog.isStalled()).isFalse();
+            watchdog.beginOrEndRead();
+        }
+    }
+
+    /** A channel takes the lock on its set of threads before each read. */
+    @Test
+    @Timeout(60)
+    void aDiskThatSyncsIsStalledWhileAReadOfCassandrasHangs(@TempDir Path dir) throws Exception {
+        Patches.install();
+        FileHooks.aroundReads(watchdog::beginOrEndRead);
+        Path file = Files.writeString(dir.resolve("data"), "rows");
+        FileChannel channel = FileChannel.open(file);
+        try (ChannelProxy data = new ChannelProxy(new File(file), channel)) {
+            // A lambda that named the class would have JUnit load it before it is patched.
+            ObjLongConsumer<ByteBuffer> read = data::read;
+            Thread reader = new Thread(() -> read.accept(ByteBuffer.allocate(4), 0L));
+            synchronized (
+                    FBUtilities.getProtectedField(channel.getClass(), "threads").get(channel)) {
+                reader.start();
+                while (Stream.of(reader.getStackTrace())
+                        .noneMatch(frame -> frame.getClassName().endsWith("NativeThreadSet"))) {
+                    Thread.sleep(10);
+                }
+                tickWhileSyncing(DiskWatchdog.PATIENCE_TICKS);
+                assertThat(watchdog.isStalled()).isTrue();
+            }
+            reader.join();
+        }
+        tick(1);
+        assertThat(watchdog.isStalled()).isFalse();
+    }
+
+    private static List<InetAddressAndPort> site(int nodes) throws IOException {
+        List<InetAddressAndPort> site = new ArrayList<>();
+        while (site.size() < nodes) {
+            site.add(InetAddressAndPort.getByName("127.0.0." + (site.size() + 1)));
+        }
+        return site;
+    }
+
+    private void tickWhileSyncing(int times) {
+        for (int i = 0; i < times; i++) {
+            watchdog.probe(() -> {});
+            watchdog.tick();
+        }
     }
 
     private void tick(int times) {

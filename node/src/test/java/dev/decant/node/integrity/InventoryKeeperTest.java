@@ -5,18 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.decant.node.StorageEngine;
 import dev.decant.node.bulk.ChangeRecorder;
 import dev.decant.node.changes.ChangeLogFolder;
+import dev.decant.node.internals.Patches;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.commitlog.CommitLog;
+import org.apache.cassandra.db.compaction.OperationType;
+import org.apache.cassandra.db.compaction.writers.CompactionAwareWriter;
+import org.apache.cassandra.db.compaction.writers.DefaultCompactionWriter;
 import org.apache.cassandra.db.lifecycle.LifecycleTransaction;
+import org.apache.cassandra.io.sstable.ISSTableScanner;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
+import org.apache.cassandra.io.util.File;
 import org.apache.cassandra.notifications.SSTableListChangedNotification;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -37,6 +44,7 @@ class InventoryKeeperTest {
     static void startCassandra(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
         disk = dir;
         run = Files.createDirectory(dir.resolve("run"));
+        Patches.install();
         StorageEngine.start(dir);
         ChangeRecorder.start(new ChangeLogFolder(dir.resolve("changes"), 1 << 20, ChangeLogFolder.History.FOUNDING));
         keeper = new InventoryKeeper(disk, new Inventory(disk, run));
@@ -84,6 +92,44 @@ class InventoryKeeperTest {
         assertIsNeeded(onlySSTable());
     }
 
+    /** The inputs may be gone by the time of the notice, and a start after a kill deletes them in any case. */
+    @Test
+    void anOutputThatIsDeletedWithinItsCompactionsCommitIsMissed() {
+        List<Path> needed = new CopyOnWriteArrayList<>();
+        table.getTracker().unsubscribe(keeper);
+        table.getTracker().subscribe((notification, sender) -> {
+            if (notification instanceof SSTableListChangedNotification committed) {
+                committed.removed.forEach(input -> new File(input.getFilename()).tryDelete());
+                missingWithout(onlySSTable()).ifPresent(needed::add);
+            }
+        });
+        table.getTracker().subscribe(keeper);
+        writeAndFlush();
+        writeAndFlush();
+
+        table.forceMajorCompaction();
+
+        assertThat(needed).containsExactly(onlySSTable());
+    }
+
+    @Test
+    void aCompactionThatIsAbortedInItsCommitNeedsItsInputAgain() throws IOException {
+        writeAndFlush();
+        SSTableReader input = table.getLiveSSTables().iterator().next();
+        try (LifecycleTransaction compaction = table.getTracker().tryModify(input, OperationType.COMPACTION);
+                CompactionAwareWriter writer =
+                        new DefaultCompactionWriter(table, table.getDirectories(), compaction, Set.of(input));
+                ISSTableScanner rows = input.getScanner()) {
+            rows.forEachRemaining(writer::append);
+            writer.prepareToCommit();
+            assertThat(missingAtAStart()).isEmpty();
+        }
+        LifecycleTransaction.waitForDeletions();
+
+        assertThat(missingAtAStart()).isEmpty();
+        assertIsNeeded(Path.of(input.getFilename()));
+    }
+
     @Test
     void theRowsOfASegmentThatIsDeletedUnderTheNodeAreFlushed() throws Exception {
         write();
@@ -126,10 +172,19 @@ class InventoryKeeperTest {
         return disk.resolve("commitlog").resolve(names.get(names.size() - 1));
     }
 
-    private static void assertIsNeeded(Path file) throws IOException {
-        Path away = Files.move(file, disk.resolve("away"));
-        assertThat(missingAtAStart()).contains(file);
-        Files.move(away, file);
+    private static void assertIsNeeded(Path file) {
+        assertThat(missingWithout(file)).contains(file);
+    }
+
+    private static Optional<Path> missingWithout(Path file) {
+        try {
+            Path away = Files.move(file, disk.resolve("away"));
+            Optional<Path> missing = missingAtAStart();
+            Files.move(away, file);
+            return missing;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static Optional<Path> missingAtAStart() {

@@ -40,6 +40,24 @@ class InventoryTest {
     }
 
     @Test
+    void aCommitNeedsAllItsInputsOrAllItsOutputsUntilItHasEnded() throws IOException {
+        for (String name : List.of("a", "b", "c", "d")) {
+            Files.createFile(disk.resolve(name));
+        }
+        // Which has the whole list written again.
+        Files.delete(file);
+        inventory.exchange(List.of("a", "b"), List.of("c", "d"));
+        assertThat(file).content().endsWith(" 3 ~a,b>c,d\n");
+
+        Files.delete(disk.resolve("d"));
+        assertThat(new Inventory(disk, run).missing("")).isEmpty();
+        Files.delete(disk.resolve("a"));
+        assertThat(new Inventory(disk, run).missing("")).contains(disk.resolve("d"));
+        inventory.add(List.of("c"));
+        assertThat(new Inventory(disk, run).missing("")).isEmpty();
+    }
+
+    @Test
     void aDiskOfTheLastReleaseLacksNothing(@TempDir Path old) throws IOException {
         Inventory none = new Inventory(old, afterAReboot);
         assertThat(none.isCurrent()).isTrue();
