@@ -15,5 +15,6 @@ What the check needs is the time of the node's end, and the last beat is only a 
 If the shell was killed too, or the node had not beaten for 10 s and so was paused, the last beat counts as before.
 
 **Tests.** `DiskContinuityMarkerTest.norIsOneThatComesWhileTheBeatIsHeldUp`, and `aChangeDuringALongPauseIsNotTheNodesOwn`.
+On real nodes, 24 kills amid writes and moves, on an overloaded machine, left 24 intact disks. That is too few to have shown the old fault.
 
 **Cost.** One small process for each node, and a zombie for each start in the same process. A change in a pause of under 10 s that ends in a kill no longer shows by its time, like one under a running node. The inventory and the checksums show those.

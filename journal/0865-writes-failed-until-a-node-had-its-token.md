@@ -6,6 +6,6 @@
 
 **Fix.** A patch leaves the look-up out while the node knows no token. The write is stored and acknowledged, as it would be a moment later.
 
-**Test.** `PatchesTest.aNodeThatKnowsNoTokenYetTakesAWrite`.
+**Test.** `PatchesTest.aNodeThatKnowsNoTokenYetTakesAWrite`. A real node that started as damaged amid writes logged none.
 
 **Cost.** One more patched class.

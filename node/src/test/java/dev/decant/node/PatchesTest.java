@@ -4,9 +4,11 @@ import static java.util.Comparator.comparing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import dev.decant.node.bulk.ChangeRecorder;
 import dev.decant.node.bulk.RowTable;
 import dev.decant.node.changes.ChangeLogFolder;
+import dev.decant.node.internals.CommitLogInternals;
 import dev.decant.node.internals.MessageHooks;
 import dev.decant.node.internals.Patches;
 import dev.decant.protocol.row.Storage;
@@ -25,13 +27,20 @@ import jdk.jfr.consumer.RecordingFile;
 import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.Mutation;
+import org.apache.cassandra.db.commitlog.AbstractCommitLogService;
+import org.apache.cassandra.db.commitlog.CommitLog;
+import org.apache.cassandra.db.commitlog.CommitLogSegment;
+import org.apache.cassandra.db.commitlog.SharedSyncService;
 import org.apache.cassandra.db.partitions.PartitionUpdate;
 import org.apache.cassandra.net.Message;
 import org.apache.cassandra.net.NoPayload;
 import org.apache.cassandra.net.Verb;
 import org.apache.cassandra.utils.ByteBufferUtil;
+import org.apache.cassandra.utils.FBUtilities;
+import org.apache.cassandra.utils.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -65,17 +74,51 @@ class PatchesTest {
     @Test
     void aNodeThatKnowsNoTokenYetTakesAWrite() throws Exception {
         RowTable table = StorageEngine.createRowTable();
-        Mutation write = new Mutation(PartitionUpdate.singleRowUpdate(
-                table.store().metadata(),
-                table.partition(new Storage("0".repeat(32), "hot", 1), 0),
-                table.row(0, ByteBufferUtil.bytes("key"), 1, ByteBuffer.allocate(1))));
         // The answer goes nowhere. With its real types, JUnit would load them before they are patched.
         BiPredicate<Object, Object> none = (message, to) -> false;
         MessageHooks.filterOutbound(none::test);
 
-        MessageHooks.handle(Message.out(Verb.MUTATION_REQ, write));
+        MessageHooks.handle(Message.out(Verb.MUTATION_REQ, writeTo(table)));
 
         assertThat(table.store().getCurrentMemtable().isClean()).isFalse();
+    }
+
+    /** Two requests for a sync that one has served leave such a wake-up behind. */
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aSectionOfTheCommitLogIsSyncedBeforeTheNextBegins() {
+        RowTable table = StorageEngine.createRowTable();
+        CommitLog.instance.add(writeTo(table));
+
+        SharedSyncService.withOneSync(() -> {
+            int end = CommitLog.instance.add(writeTo(table)).position;
+            Object segment = Iterables.getLast(CommitLogInternals.activeSegments(CommitLog.instance));
+            Object service = field(CommitLog.class, "executor", CommitLog.instance);
+            ((Semaphore) field(AbstractCommitLogService.class, "haveWork", service)).release(1);
+            while ((int) field(CommitLogSegment.class, "lastMarkerOffset", segment) < end) {
+                Thread.onSpinWait();
+            }
+            assertThat((int) field(CommitLogSegment.class, "lastSyncedOffset", segment))
+                    .isGreaterThanOrEqualTo(end);
+        });
+    }
+
+    /** A segment holds its lock throughout a sync. */
+    private static Object field(Class<?> type, String name, Object owner) {
+        try {
+            synchronized (owner) {
+                return FBUtilities.getProtectedField(type, name).get(owner);
+            }
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static Mutation writeTo(RowTable table) {
+        return new Mutation(PartitionUpdate.singleRowUpdate(
+                table.store().metadata(),
+                table.partition(new Storage("0".repeat(32), "hot", 1), 0),
+                table.row(0, ByteBufferUtil.bytes("key"), 1, ByteBuffer.allocate(1))));
     }
 
     /** The JVM's flight recorder sees every write and sync. */

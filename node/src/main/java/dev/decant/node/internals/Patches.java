@@ -18,10 +18,12 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import org.apache.cassandra.config.Config.CommitLogSync;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.cql3.UntypedResultSet;
 import org.apache.cassandra.db.ConsistencyLevel;
 import org.apache.cassandra.db.Directories;
+import org.apache.cassandra.db.commitlog.CommitLog;
 import org.apache.cassandra.db.commitlog.CommitLogPosition;
 import org.apache.cassandra.db.lifecycle.SSTableSet;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
@@ -75,6 +77,7 @@ public final class Patches {
                 "AbstractMutationVerbHandler",
                 "isOutOfRangeMutation",
                 "isEndpointValidForWrite");
+        redirect(CommitLogPosition.class, "AbstractCommitLogService$SyncRunnable", "run", "sync");
         redirect(SchemaChangeListener.class, "SystemDistributedKeyspace", "processSilent", "process");
         redirect(
                 IStreamReader.class,
@@ -117,6 +120,14 @@ public final class Patches {
 
     public static int write(FileChannel file, ByteBuffer bytes) throws IOException {
         return write((WritableByteChannel) file, bytes);
+    }
+
+    /**
+     * When its thread wakes once too often, Cassandra ends a section of the commit log without syncing it, and later writes
+     * two at once. A loss of power could tear the first and leave the second, which looks like damage to synced writes.
+     */
+    public static void sync(CommitLog log, boolean flush) throws IOException {
+        log.sync(flush || DatabaseDescriptor.getCommitLogSync() == CommitLogSync.batch);
     }
 
     /**
