@@ -9,6 +9,7 @@ The logs of those runs are gone, so the cause was looked for with a burst of TLS
 | 555dafc | 1,900 | 1,731 | 0 | 169, all after 11.9 s |
 | 555dafc | 2,600 | 1,045 | 620 | 935, all after 15.9 s |
 | ec9d096c's listener | 2,600 | 1,980 | 614 | 6, as the room filled |
+| with the fix, and room for 1,485 | 2,000 | 1,485 | 515 | 0 |
 
 **Causes.** In TLS 1.3 a client sends its request before the server has seen the end of the handshake. A close from then on is a request with an unknown outcome, where an earlier one is only a reason to try another server.
 

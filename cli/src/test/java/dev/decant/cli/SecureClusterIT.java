@@ -259,9 +259,32 @@ class SecureClusterIT {
         assertNodeHasFewerThan(30, "ClientResourceLimits\\$Allocator");
     }
 
+    @Test
+    void aServerKeepsFewOfTheSessionsThatStrangersLeave() throws IOException {
+        String tickets = "jdk.tls.client.enableSessionTicketExtension";
+        ClusterProcess server = cluster.process("us-west-server-1");
+        System.setProperty(tickets, "false");
+        SSLContext withoutTickets = cluster.file().tls().orElseThrow();
+        System.clearProperty(tickets);
+        for (int i = 0; i < 250; i++) {
+            try (SSLSocket socket = (SSLSocket) withoutTickets
+                    .getSocketFactory()
+                    .createSocket(server.address(), ServiceProcess.Kind.SERVER.port(0))) {
+                socket.setTcpNoDelay(true);
+                socket.setEnabledProtocols(new String[] {"TLSv1.2"});
+                socket.getSession().invalidate();
+            }
+        }
+        assertHasFewerThan(server, 200, "ssl\\.SSLSessionImpl .*");
+    }
+
     private static void assertNodeHasFewerThan(int objects, String classes) throws IOException {
+        assertHasFewerThan(node, objects, classes);
+    }
+
+    private static void assertHasFewerThan(ClusterProcess member, int objects, String classes) throws IOException {
         String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-        Process histogram = new ProcessBuilder(jcmd, String.valueOf(node.pid()), "GC.class_histogram").start();
+        Process histogram = new ProcessBuilder(jcmd, String.valueOf(member.pid()), "GC.class_histogram").start();
         assertThat(histogram.inputReader().lines())
                 .filteredOn(line -> line.matches(".*(" + classes + ")"))
                 .isNotEmpty()

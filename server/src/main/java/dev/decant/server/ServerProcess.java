@@ -56,6 +56,9 @@ public final class ServerProcess {
     private static final Duration LONGEST_START = Duration.ofSeconds(30);
     private static final Duration START_POLL = Duration.ofMillis(20);
 
+    /** The JDK would keep 20,480 for a day: one for each handshake of TLS 1.2 that asks for no ticket, whoever makes it. */
+    private static final int MOST_TLS_SESSIONS = 128;
+
     public enum Role {
         SERVER,
         MOVER;
@@ -210,6 +213,7 @@ public final class ServerProcess {
         try {
             return SslContextBuilder.forServer(new File(tls.certificate()), new File(tls.key()))
                     .protocols("TLSv1.3", "TLSv1.2")
+                    .sessionCacheSize(MOST_TLS_SESSIONS)
                     .build();
         } catch (SSLException e) {
             throw new IllegalArgumentException("cannot use " + tls + ": " + e.getMessage(), e);

@@ -15,7 +15,12 @@ public final class PortLogLimit extends Filter<ILoggingEvent> {
 
     private static final Duration WINDOW = Duration.ofMinutes(1);
     private static final String INTERNODE = "org.apache.cassandra.net.InboundConnectionInitiator";
-    private static final List<String> LOGGERS = List.of(INTERNODE, "org.apache.cassandra.transport.", "io.netty.");
+
+    /** A peer that has missed a rotation fails every handshake that this node begins, several times a second. */
+    private static final String OUTBOUND = "org.apache.cassandra.net.OutboundConnectionInitiator";
+
+    private static final List<String> LOGGERS =
+            List.of(INTERNODE, OUTBOUND, "org.apache.cassandra.transport.", "io.netty.");
 
     private final Map<String, Integer> written = new HashMap<>();
     private long windowBeganAt = System.nanoTime();

@@ -35,6 +35,7 @@ final class RequestAdmission {
     private final ResourceBudget scansAndBatches;
     private final ResourceBudget bodies;
     private final ResourceBudget answers;
+    private final ResourceBudget pages;
     private int judged;
     private int slow;
 
@@ -46,6 +47,7 @@ final class RequestAdmission {
         scansAndBatches = new ResourceBudget(loop, "scans and batches", scansAndBatches(heapBytes), LONG_WAIT);
         bodies = new ResourceBudget(loop, "large requests", bytes, LONG_WAIT);
         answers = new ResourceBudget(loop, ANSWERS, 2 * bytes, Duration.ZERO);
+        pages = new ResourceBudget(loop, ANSWERS, bytes / 8, Duration.ZERO);
     }
 
     static long scansAndBatches(long heapBytes) {
@@ -69,8 +71,10 @@ final class RequestAdmission {
 
     /** What one request holds. */
     final class Share {
-        /** Requests that need no token share one room. */
         private String token = "";
+
+        /** Requests that need no token share a small room of their own. */
+        private ResourceBudget answerRoom = pages;
 
         private @Nullable ResourceBudget lane;
         private long bodyBytes;
@@ -79,6 +83,7 @@ final class RequestAdmission {
         /** Always the lane first and then the bytes, so that no two requests wait for each other. */
         CompletableFuture<Void> enter(Grant grant, Route.Lane which, long length) {
             token = grant.actor();
+            answerRoom = answers;
             ResourceBudget wanted =
                     switch (which) {
                         case CONTROL -> control;
@@ -106,13 +111,13 @@ final class RequestAdmission {
         }
 
         boolean holdAnswer(long bytes) {
-            boolean fits = answers.tryTake(token, bytes);
+            boolean fits = answerRoom.tryTake(token, bytes);
             answerBytes += fits ? bytes : 0;
             return fits;
         }
 
         void releaseAnswer() {
-            answers.giveBack(token, answerBytes);
+            answerRoom.giveBack(token, answerBytes);
             answerBytes = 0;
         }
 

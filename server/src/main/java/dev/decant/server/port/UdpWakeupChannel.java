@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -27,6 +28,11 @@ import java.util.regex.Pattern;
  */
 public final class UdpWakeupChannel implements WakeupChannel {
     private static final Pattern ADDRESS = Pattern.compile("([0-9a-f]{32})@(.+):([0-9]{1,5})");
+
+    /** The kernel drops what comes meanwhile. A wake-up that is lost with it only costs time. */
+    private static final Duration REST = Duration.ofMillis(100);
+
+    private static final int WRONG_BEFORE_A_REST = 50;
 
     private final List<Runnable> listeners = new ArrayList<>();
     private final byte[] ownDatagram;
@@ -42,7 +48,7 @@ public final class UdpWakeupChannel implements WakeupChannel {
         this.channel = new Bootstrap()
                 .group(loop.netty())
                 .channel(NioDatagramChannel.class)
-                .handler(new WakeupReceiver())
+                .handler(new WakeupReceiver(loop))
                 .bind(host, 0)
                 .syncUninterruptibly()
                 .channel();
@@ -77,10 +83,23 @@ public final class UdpWakeupChannel implements WakeupChannel {
     }
 
     private final class WakeupReceiver extends SimpleChannelInboundHandler<DatagramPacket> {
+        private final NettyLoop loop;
+        private int wrong;
+
+        WakeupReceiver(NettyLoop loop) {
+            this.loop = loop;
+        }
+
         @Override
         protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
             if (MessageDigest.isEqual(ownDatagram, ByteBufUtil.getBytes(packet.content()))) {
                 listeners.forEach(Runnable::run);
+            } else if (++wrong == WRONG_BEFORE_A_REST) {
+                context.channel().config().setAutoRead(false);
+                loop.after(REST, () -> {
+                    wrong = 0;
+                    context.channel().config().setAutoRead(true);
+                });
             }
         }
     }

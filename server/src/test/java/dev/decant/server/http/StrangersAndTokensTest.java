@@ -307,6 +307,21 @@ class StrangersAndTokensTest {
     }
 
     @Test
+    void pagesThatStrangersDoNotReadTakeLittleRoomAndNoneOfTheClients() {
+        RequestAdmission admission = new RequestAdmission(loop, HEAP_BYTES);
+        int page = 16 << 10;
+        int unread = 0;
+        while (admission.new Share().holdAnswer(page)) {
+            unread += page;
+        }
+        RequestAdmission.Share client = admission.new Share();
+        client.enter(new Grant("shop", Role.READER, ""), Route.Lane.DOCUMENT, 0).join();
+
+        assertThat(unread).isLessThanOrEqualTo(HEAP_BYTES / 64);
+        assertThat(client.holdAnswer(HEAP_BYTES / 4)).isTrue();
+    }
+
+    @Test
     void aStrangerIsToldToCloseAfterAFewAnswers() throws IOException {
         RawClient stranger = connect();
         int answers = 1;

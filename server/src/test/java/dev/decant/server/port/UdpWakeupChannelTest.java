@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
 import java.time.Clock;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,6 +29,29 @@ class UdpWakeupChannelTest {
             wakeups.acquire();
             loop.netty().submit(() -> {}).sync();
             assertThat(wakeups.availablePermits()).isZero();
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void readsOnlySoManyWrongDatagramsInASecond() {
+        try (NettyLoop loop = new NettyLoop(Clock.systemUTC())) {
+            UdpWakeupChannel channel = new UdpWakeupChannel(loop, InetAddress.getLoopbackAddress());
+            UdpWakeupChannel visitor = new UdpWakeupChannel(loop, InetAddress.getLoopbackAddress());
+            CompletableFuture<Long> wokenAt = new CompletableFuture<>();
+            channel.onWakeup(() -> wokenAt.complete(loop.nanos()));
+
+            String guessed = "0".repeat(32) + channel.address().substring(32);
+            long sentAt = CompletableFuture.supplyAsync(
+                            () -> {
+                                Collections.nCopies(140, guessed).forEach(visitor::wake);
+                                visitor.wake(channel.address());
+                                return loop.nanos();
+                            },
+                            loop)
+                    .join();
+
+            assertThat(Duration.ofNanos(wokenAt.join() - sentAt)).isGreaterThan(Duration.ofMillis(150));
         }
     }
 }
