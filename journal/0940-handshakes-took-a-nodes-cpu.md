@@ -22,4 +22,6 @@ What exceeds the budget is the one thread that accepts and closes connections. T
 or from any unknown address if the flood has many. Those with the flood's address that have authenticated are not touched. A node serves the newest of an address first, since its callers give up after seconds and try again.
 A server keeps to their order, since its clients wait: that is the delay of up to 10 s in 0713. To lift it, a client would have to prove something before TLS, which no HTTP or CQL client does.
 
+Under a flood of 100 connections on each of CQL and bulk from their own address, a server and a mover were restarted, a table moved in 11 s, and none of 3,648 requests failed.
+
 **Cost.** Under a flood from its own address a peer's new connection may fail, where it used to be slow. A handshake takes one more hop between threads. Neither was measured.

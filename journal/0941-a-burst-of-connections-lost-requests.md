@@ -17,6 +17,9 @@ The logs of those runs are gone, so the cause was looked for with a burst of TLS
 2. A full server closed its oldest stranger, which in a burst is the one that is furthest along.
 3. With few strangers it closed the longest idle client, though under load that one has been answered just now and is about to be used.
 
+A second run of that upgrade with TLS, on a machine with a load of about 290, agrees. 1,196 connections were closed before the first restart, when every process was of 555dafc and requests took 12 s.
+While the nodes, the movers and the servers changed, none of 53,883 requests failed.
+
 **Fix.** When the room is full the largest group of strangers pays (`StrangerRoom`), which in a burst is those whose hello has had no answer. A client is closed only after a second of idleness.
 Once clients have seven eighths of the room, each answer says that its connection closes.
 
