@@ -10,4 +10,4 @@ A handshake that was under way then takes longer than a lease, and is repeated, 
 
 **Tests.** `CatalogRestartsTest`, and `CassandraStoreIT.theRegistryOfAStockCatalog…`.
 
-**Cost.** On a stock catalog, a mover finishes no handshake and moves no watermark of the repair in its first 11 s, nor for as long after such a restart.
+**Cost.** On a stock catalog, a mover finishes no handshake and moves no watermark of the repair in its first 11 s, nor for as long after such a restart. The lease of a server that is dead is waited out only after that.
