@@ -7,10 +7,10 @@ X3 to X10 of [the promises](../docs/promises.md) are all about a node that has l
 | X3, a frozen coordinator | fixed: 0541, 0730 |
 | X4, two old disks and a reboot | fixed: 0524, 0841 |
 | X5, a copy from the last 10 ms | fixed: 0844 |
-| X5, a file deleted as the node dies | fixed: 0521 |
+| X5, a file deleted as the node dies | fixed: 0521, 0861 |
 | X5, the machine's memory | fixed as far as it can be: 0840, 0842 |
 | X5, one of several disks | cannot pass unnoticed, by reading: see below |
-| X6, an index before its checksums | see 0529, and the README's known issues for what is left of it |
+| X6, an index before its checksums | fixed: 0529, 0860 |
 | X6, synced writes dropped under a running node | gives no wrong answer, by reading: see below |
 | X6, bad memory | no fix is possible: it can change a check as well as what is checked. A document's own checksum still keeps changed bytes from clients |
 | X7, `--founding` | fixed: 0523 |
