@@ -3,7 +3,7 @@
 // A site is cut off and retired, and serves on. The cut heals while the one node that still has the fence is paused, and an emptied node starts.
 // That one has no marker, and took the retired site's schema and writes.
 'use strict';
-const {fs, cluster, of, east, west, sleep, decant, must, range, now, say, call, until, table, batch, write, kill, listens, promise, probe} = require('./lib');
+const {fs, dir, cluster, of, east, west, sleep, decant, must, range, now, say, call, until, table, batch, write, kill, listens, promise, probe} = require('./lib');
 
 probe('emptied-node-hears-a-retired-site', async () => {
   const lost = cluster().sites[2], [far] = of('server', lost), [emptied] = of('storage'), [knowing] = of('storage', west.site);
@@ -22,9 +22,10 @@ probe('emptied-node-hears-a-retired-site', async () => {
   for (const site of [east.site, west.site]) await kill(of('mover', site)[0]);
   await kill(emptied);
   fs.rmSync(emptied.dataDir, {recursive: true});
-  await sleep(20); // Until the link has dropped the notices that it held.
+  fs.rmSync(`${fs.readFileSync(`${dir}/conf/${emptied.name}/node.properties`, 'utf8').match(/^run\.dir=(.*)/m)[1]}/fenced`, {force: true});
   process.kill(now(knowing).pid, 'SIGSTOP');
   try {
+    await sleep(40); // Nobody sends any more, and the link drops the notices that it holds after 30 s.
     decant('cluster', 'heal');
     decant('cluster', 'start', emptied.name);
     for (const i of range(50)) {

@@ -176,6 +176,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
                     retiredSites(),
                     PeerRequests.resolve(config.neighbours()),
                     PeerRequests.resolve(config.distant()),
+                    config.runDir(),
                     disk == DiskState.INTACT);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -42,6 +42,7 @@ import org.apache.cassandra.io.sstable.CorruptSSTableException;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.schema.ColumnMetadata;
 import org.apache.cassandra.schema.CompressionParams;
+import org.apache.cassandra.schema.Schema;
 import org.apache.cassandra.schema.TableMetadata;
 import org.apache.cassandra.utils.ByteBufferUtil;
 import org.apache.cassandra.utils.FBUtilities;
@@ -70,7 +71,10 @@ public record RowTable(ColumnFamilyStore store, ColumnMetadata cellColumn) {
     }
 
     public static RowTable of(String keyspace) {
-        ColumnFamilyStore store = ColumnFamilyStore.getIfExists(keyspace, NAME);
+        // Cassandra's own look-up fails on a keyspace that it does not have.
+        ColumnFamilyStore store = Schema.instance.getKeyspaceMetadata(keyspace) == null
+                ? null
+                : ColumnFamilyStore.getIfExists(keyspace, NAME);
         if (store == null) {
             throw new Unavailable("it has no table " + keyspace + ".rows");
         }

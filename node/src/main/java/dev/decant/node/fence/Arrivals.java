@@ -1,5 +1,6 @@
 package dev.decant.node.fence;
 
+import dev.decant.protocol.port.Unavailable;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.streaming.StreamReceiver;
 
 /**
  * The rows from other nodes that are on their way into this one's tables. A filter alone makes no fence, since what it has
@@ -36,6 +38,17 @@ public final class Arrivals {
             underWay.remove(arrival);
             arrival.end().complete(null);
         }
+    }
+
+    /** Adds a stream's files to their table, or deletes them and fails the stream. */
+    void letIn(InetAddressAndPort sender, StreamReceiver files) {
+        letIn(List.of(files), any -> sender, passed -> {
+            if (passed.isEmpty()) {
+                files.abort();
+                throw new Unavailable("the site of " + sender + " is retired");
+            }
+            files.finished();
+        });
     }
 
     /** From then on, nothing is stored that comes from a site which was retired as this was called. */

@@ -5,7 +5,10 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.decant.bulk.NodeFence;
 import dev.decant.node.internals.EchoQuery;
+import dev.decant.node.internals.Patches;
 import dev.decant.protocol.port.Unavailable;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +52,7 @@ public final class FenceKeeper implements NodeFence {
     private final List<InetAddressAndPort> neighbours;
     private final Map<InetAddressAndPort, String> peers;
     private final FenceInquiry<InetAddressAndPort> inquiry;
+    private final FenceCopy copy;
     private final Set<InetAddressAndPort> beingAsked = ConcurrentHashMap.newKeySet();
     private volatile boolean isSure;
     private volatile BooleanSupplier isToldToGoOn = () -> false;
@@ -58,14 +62,18 @@ public final class FenceKeeper implements NodeFence {
             RetiredSites retired,
             List<InetAddressAndPort> neighbours,
             List<InetAddressAndPort> distant,
-            boolean isDiskIntact) {
+            Path runDir,
+            boolean isDiskIntact)
+            throws IOException {
         this.retired = retired;
         this.neighbours = neighbours;
         this.peers = Stream.concat(neighbours.stream(), distant.stream()).collect(toMap(it -> it, retired::siteOf));
         this.inquiry = new FenceInquiry<>(retired.ownSite(), peers);
+        this.copy = new FenceCopy(runDir, isDiskIntact, Set.copyOf(peers.values()));
         this.isSure = isDiskIntact;
         FENCES.answerLaterWith(
                 (from, question) -> confirm(Fences.of(question).sites()).thenApply(Fences::bytes));
+        Patches.finishStreamsWith(retired.arrivals()::letIn);
         RetiredSiteFilter.install(this::isShutOut, retired::contains);
     }
 
@@ -111,6 +119,7 @@ public final class FenceKeeper implements NodeFence {
     private CompletableFuture<Fences> confirm(Set<String> sites) {
         return retired.add(sites).thenCompose(added -> {
             Fences own = own();
+            copy.add(own.sites());
             return retired.arrivals().endOfThoseFromRetiredSites().thenApply(ended -> own);
         });
     }
@@ -123,10 +132,11 @@ public final class FenceKeeper implements NodeFence {
         return retired.contains(peer) || (!isSure && !retired.siteOf(peer).equals(retired.ownSite()));
     }
 
-    private void tick() {
+    void tick() {
         // A marker may have come with the schema, or a keyspace from someone who did not know of it.
-        retired.add(Set.of()).exceptionally(triedAgainNextTime -> null).join();
-        if (isSure) {
+        retired.add(copy.sites()).exceptionally(triedAgainNextTime -> null).join();
+        copy.add(retired.names());
+        if (isSure || !retired.names().containsAll(copy.sites())) {
             return;
         }
         if (inquiry.isOver(retired.names())) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.apache.cassandra.config.Config.CommitLogSync;
 import org.apache.cassandra.config.DatabaseDescriptor;
@@ -27,15 +28,20 @@ import org.apache.cassandra.db.commitlog.CommitLog;
 import org.apache.cassandra.db.commitlog.CommitLogPosition;
 import org.apache.cassandra.db.lifecycle.SSTableSet;
 import org.apache.cassandra.db.rows.UnfilteredRowIterator;
+import org.apache.cassandra.db.streaming.CassandraStreamReceiver;
 import org.apache.cassandra.db.streaming.IStreamReader;
 import org.apache.cassandra.dht.Token;
 import org.apache.cassandra.io.compress.BufferType;
 import org.apache.cassandra.io.sstable.SSTableMultiWriter;
 import org.apache.cassandra.io.sstable.format.bti.ScrubPartitionIterator;
 import org.apache.cassandra.io.util.DataPosition;
+import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.net.ForwardingInfo;
 import org.apache.cassandra.schema.SchemaChangeListener;
 import org.apache.cassandra.service.StorageService;
+import org.apache.cassandra.streaming.StreamReceiver;
+import org.apache.cassandra.streaming.StreamSession;
+import org.apache.cassandra.utils.FBUtilities;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
@@ -56,6 +62,9 @@ public final class Patches {
     private static final Set<String> FILE_HOOKS = Set.of("newWriteChannel", "open", "read", "checkpoint", "build");
 
     private static volatile UnaryOperator<UnfilteredRowIterator> ofStreams = UnaryOperator.identity();
+
+    private static volatile BiConsumer<InetAddressAndPort, StreamReceiver> atEndOfStream =
+            (sender, files) -> files.finished();
 
     private Patches() {}
 
@@ -79,6 +88,7 @@ public final class Patches {
                 "isEndpointValidForWrite");
         redirect(CommitLogPosition.class, "AbstractCommitLogService$SyncRunnable", "run", "sync");
         redirect(SchemaChangeListener.class, "SystemDistributedKeyspace", "processSilent", "process");
+        redirect(StreamReceiver.class, "StreamReceiveTask$OnCompletionRunnable", "run", "finished");
         redirect(
                 IStreamReader.class,
                 "CassandraStreamReader",
@@ -161,6 +171,16 @@ public final class Patches {
 
     public static Directories.DataDirectory getWriteableLocation(Directories folders, long streamedBytes) {
         return folders.getWriteableLocation(0);
+    }
+
+    /** A stream that has all its files cannot be aborted, and adds them whenever its thread comes to it. This does so instead. */
+    public static void finishStreamsWith(BiConsumer<InetAddressAndPort, StreamReceiver> finisher) {
+        atEndOfStream = finisher;
+    }
+
+    public static void finished(StreamReceiver files) {
+        Object session = Stages.read(FBUtilities.getProtectedField(CassandraStreamReceiver.class, "session"), files);
+        atEndOfStream.accept(((StreamSession) session).peer, files);
     }
 
     /** @param neighbour any other class of the same package, since to name the class itself would load it */

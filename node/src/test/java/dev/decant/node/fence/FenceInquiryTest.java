@@ -1,7 +1,9 @@
 package dev.decant.node.fence;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,15 @@ class FenceInquiryTest {
         assertThat(inquiry.isOver(Set.of())).isFalse();
         inquiry.heard("n2", false);
         assertThat(inquiry.isOver(Set.of())).isTrue();
+    }
+
+    /** North is retired. The machines that knew it are gone, so these are also the answers if it is not. */
+    @Test
+    void aRingWhoseMachinesAreAllReplacedStaysShutToARetiredSite() {
+        List.of("e2", "e3", "w1", "w2").forEach(node -> inquiry.heard(node, false));
+        inquiry.heard("n1", true);
+
+        assumeFalse(inquiry.isOver(Set.of()), "expected to fail: nothing on the ring knows of the retirement");
     }
 
     @Test

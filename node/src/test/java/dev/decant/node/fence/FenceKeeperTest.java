@@ -83,12 +83,12 @@ class FenceKeeperTest {
         MessageHooks.filterOutbound((message, to) -> false);
     }
 
-    FenceKeeperTest() throws IOException {
+    FenceKeeperTest(@TempDir Path runDir) throws IOException {
         MessagingService.instance().inboundSink.clear();
         WriteHook.markWritesOf(Set.of(peer), retired.arrivals());
         batches.install();
         MessageHooks.beforeHandling(Verb.MUTATION_REQ, write -> afterTheFilter.pass());
-        keeper = new FenceKeeper(retired, List.of(), List.of(peer), /* isDiskIntact= */ true);
+        keeper = new FenceKeeper(retired, List.of(), List.of(peer), runDir, /* isDiskIntact= */ true);
         keeper.caughtUp();
         WriteHook.onPurge((storage, micros) -> atTheMemtable.pass());
     }
