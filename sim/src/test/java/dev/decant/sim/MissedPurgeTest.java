@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MissedPurgeTest {
     private static final TableRef TABLE = TableRef.named("t");
 
-    private final World world = new World(1, List.of("east"), Map.of("hot", true));
+    private final World world = new World(1, List.of("east"), Map.of("hot", true, "stock", false));
     private final Deployment deployment =
             new Deployment(world, new Deployment.Shape(1, 2, Duration.ofSeconds(10), Limits.STANDARD));
 
@@ -65,11 +65,24 @@ class MissedPurgeTest {
     }
 
     @Test
-    void anOldDiskThatReturnsAfterEveryReplicaSaidNoLosesTheRowsToo() {
-        ask(server -> server.tables().create("t", "hot", 4, Optional.empty(), "test"));
-        world.runFor(Duration.ofSeconds(5));
-        Storage storage = ask(server -> server.tables().describe("t")).primary().orElseThrow();
+    void soDoesOneOfAStockRing() {
+        Storage storage = create("stock");
+        ask(server -> server.documents().put(TABLE, Key.of("k"), "{}".getBytes(UTF_8)));
+        world.store()
+                .setFaultInjector(
+                        call -> Optional.of(CallOutcome.SKIMPED).filter(toAQuorum -> call.verb() == Call.Verb.PURGE));
         ask(server -> server.tables().delete(TABLE, Duration.ZERO, Optional.empty(), "test"));
+        world.runFor(Duration.ofMinutes(5));
+        assertThat(holdersOf(storage)).isOne();
+
+        world.store().setFaultInjector(call -> Optional.empty());
+        world.runFor(Duration.ofMinutes(30));
+        assertThat(holdersOf(storage)).isZero();
+    }
+
+    @Test
+    void anOldDiskThatReturnsAfterEveryReplicaSaidNoLosesTheRowsToo() {
+        Storage storage = createAndDelete();
         world.runFor(Duration.ofMinutes(20));
 
         world.store().ring("hot").wipe(0);
@@ -77,7 +90,30 @@ class MissedPurgeTest {
         assertThat(holdersOf(storage)).isPositive();
         world.runFor(Duration.ofMinutes(20));
 
-        assumeTrue(holdersOf(storage) == 0, "expected to fail: nothing remembers a purge that every replica had");
+        assertThat(holdersOf(storage)).isZero();
+    }
+
+    @Test
+    void aWriteThatLandsHoursAfterTheSecondPurgeIsErased() {
+        Storage storage = createAndDelete();
+        world.runFor(Duration.ofHours(3));
+        world.store().plant(storage, Row.document(Key.of("k"), new Version(1L << 52, 1), new byte[2]));
+        assertThat(holdersOf(storage)).isPositive();
+        world.runFor(Duration.ofHours(3));
+
+        assertThat(holdersOf(storage)).isZero();
+        assertThat(world.store().visible(0, MetadataPartition.ofSite("graves"))).hasSize(1);
+    }
+
+    @Test
+    void aCopyThatNoRecordNamesIsErasedToo() {
+        Storage storage = createAndDelete();
+        world.runFor(Duration.ofMinutes(20));
+        world.store().loseSitePartitions(0);
+        world.store().plant(storage, Row.document(Key.of("k"), new Version(1L << 52, 1), new byte[2]));
+        world.runFor(Duration.ofMinutes(30));
+
+        assumeTrue(holdersOf(storage) == 0, "expected to fail: nothing remembers the purge");
     }
 
     /** A note outlives the name of its table by as long as its node is away. */
@@ -103,6 +139,18 @@ class MissedPurgeTest {
         assertThat(holdersOf(first)).isZero();
         Optional<Row> live = ask(server -> server.documents().get(TABLE, Key.of("k")));
         assertThat(live).isPresent();
+    }
+
+    private Storage create(String placement) {
+        ask(server -> server.tables().create("t", placement, 4, Optional.empty(), "test"));
+        world.runFor(Duration.ofSeconds(5));
+        return ask(server -> server.tables().describe("t")).primary().orElseThrow();
+    }
+
+    private Storage createAndDelete() {
+        Storage storage = create("hot");
+        ask(server -> server.tables().delete(TABLE, Duration.ZERO, Optional.empty(), "test"));
+        return storage;
     }
 
     private long holdersOf(Storage storage) {

@@ -11,18 +11,25 @@ import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.protocol.support.RecordCodec;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Deletes a retired storage, and once more later for writes that were still on their way. */
+/**
+ * Deletes a retired storage, and once more later for writes that were still on their way. A write may be held up for any
+ * time, and an old disk come back at any time, so it then keeps looking, each time after twice as long.
+ */
 public final class TwoPassPurger implements StoragePurger {
-    /** Storages that await their second purge, by the time at which it is due. */
+    /** Every purged storage, by the time at which its next look is due. */
     private static final MetadataPartition SECOND_PURGES = MetadataPartition.ofSite("graves");
 
     private static final int ENTRIES_PER_POLL = 256;
+
+    /** Of ten minutes, that makes 20 years. */
+    private static final int MOST_DOUBLINGS = 20;
 
     private final Ports ports;
     private final Settings settings;
@@ -31,6 +38,9 @@ public final class TwoPassPurger implements StoragePurger {
     private final StorageEraser eraser;
     private final MissedPurges missed;
     private final PeriodicTask polls;
+
+    /** A run of polls goes on behind the rows that it has erased. */
+    private String pollFrom = "";
 
     public TwoPassPurger(Ports ports, Settings settings, MoverMembership membership, Pacer pacer) {
         this.pacer = pacer;
@@ -50,9 +60,7 @@ public final class TwoPassPurger implements StoragePurger {
     /** The first site writes tombstones unasked, for the rows that no quorum shows. The others only if they see rows. */
     @Override
     public CompletableFuture<Void> purge(String subject, Storage storage, boolean first) {
-        long due =
-                ports.loop().wallMicros() + settings.limits().secondPurgeAfter().toMillis() * 1000;
-        MetadataRow entry = new MetadataRow(HexFormat.of().toHexDigits(due) + storage.id(), 1, encode(storage));
+        MetadataRow entry = entry(storage, ports.loop().wallMicros() + waitMicros(1), 1);
         return erase(storage, first)
                 .thenCompose(found -> ports.metadata().write(SECOND_PURGES, List.of(entry)))
                 .thenRun(() -> ports.events().record(Event.STORAGE_PURGED, subject, storage.toString()));
@@ -65,30 +73,58 @@ public final class TwoPassPurger implements StoragePurger {
 
     private CompletableFuture<Void> runDueSecondPurges() {
         String now = HexFormat.of().toHexDigits(ports.loop().wallMicros());
-        return ports.metadata().read(SECOND_PURGES, "", ENTRIES_PER_POLL).thenCompose(entries -> {
+        return ports.metadata().read(SECOND_PURGES, pollFrom, ENTRIES_PER_POLL).thenCompose(entries -> {
             List<MetadataRow> due = entries.stream()
-                    .filter(entry -> entry.key().compareTo(now) < 0 && membership.owns(entry.key()))
+                    .filter(entry -> entry.key().compareTo(now) < 0)
                     .toList();
-            return Async.forEach(due, 1, entry -> Async.bestEffort(purgeAgain(entry)));
+            pollFrom = due.size() < ENTRIES_PER_POLL
+                    ? ""
+                    : MetadataReads.after(due.get(due.size() - 1).key());
+            return Async.forEach(
+                    due, 1, entry -> membership.owns(entry.key()) ? Async.bestEffort(purgeAgain(entry)) : Async.done());
         });
     }
 
     private CompletableFuture<Void> purgeAgain(MetadataRow entry) {
         Storage storage = RecordCodec.read(entry.value(), RecordCodec.In::storage);
-        boolean gone = !settings.placements().open().contains(storage.placement());
-        CompletableFuture<Boolean> found = Safeguard.PURGE_AGAIN.holds()
-                ? erase(storage, false).thenCompose(any -> missed.note(storage).thenApply(noted -> any))
-                : CompletableFuture.completedFuture(false);
-        return (gone ? found.exceptionally(failure -> false) : found).thenCompose(stragglers -> {
-            if (stragglers) {
-                ports.events().record(Event.STRAGGLERS_PURGED, "", storage.toString());
-            }
+        CompletableFuture<Void> filed = (Safeguard.PURGE_AGAIN.holds() ? eraseStragglers(storage) : Async.done())
+                .thenCompose(erased -> ports.metadata().write(SECOND_PURGES, List.of(next(entry, storage))));
+        // The ring of a removed placement may be gone for good.
+        boolean isRemoved = !settings.placements().open().contains(storage.placement());
+        return (isRemoved ? Async.bestEffort(filed) : filed).thenCompose(done -> {
             polls.hurry();
             return ports.metadata().erase(SECOND_PURGES, entry.key(), entry.key(), entry.stamp());
         });
     }
 
-    private static byte[] encode(Storage storage) {
-        return RecordCodec.out().storage(storage).seal();
+    private CompletableFuture<Void> eraseStragglers(Storage storage) {
+        // The replicas of a ring that Decant does not run cannot be asked one by one, so all get the tombstones again.
+        return erase(storage, !ports.changeLog().covers(storage.placement())).thenCompose(found -> {
+            if (found) {
+                ports.events().record(Event.STRAGGLERS_PURGED, "", storage.toString());
+            }
+            return missed.note(storage);
+        });
+    }
+
+    /** Unless the last look was far overdue, movers that both take it file the same row. */
+    private MetadataRow next(MetadataRow last, Storage storage) {
+        long look = last.stamp() + 1;
+        long wait = waitMicros(look);
+        long wasDue = HexFormat.fromHexDigitsToLong(last.key(), 0, 2 * Long.BYTES);
+        long now = ports.loop().wallMicros();
+        return entry(storage, (wasDue + wait > now ? wasDue : now) + wait, look);
+    }
+
+    private long waitMicros(long look) {
+        return (settings.limits().secondPurgeAfter().toMillis() * 1000) << Math.min(look - 1, MOST_DOUBLINGS);
+    }
+
+    /** The stamp counts the looks, since earlier versions read no longer value. */
+    private static MetadataRow entry(Storage storage, long dueMicros, long look) {
+        return new MetadataRow(
+                HexFormat.of().toHexDigits(dueMicros) + storage.id(),
+                look,
+                RecordCodec.out().storage(storage).seal());
     }
 }
