@@ -122,9 +122,10 @@ public final class TwoPassPurger implements StoragePurger {
 
     /** The stamp counts the looks, since earlier versions read no longer value. */
     private static MetadataRow entry(Storage storage, long dueMicros, long look) {
-        return new MetadataRow(
-                HexFormat.of().toHexDigits(dueMicros) + storage.id(),
-                look,
-                RecordCodec.out().storage(storage).seal());
+        return new MetadataRow(HexFormat.of().toHexDigits(dueMicros) + storage.id(), look, encode(storage));
+    }
+
+    private static byte[] encode(Storage storage) {
+        return RecordCodec.out().storage(storage).seal();
     }
 }
