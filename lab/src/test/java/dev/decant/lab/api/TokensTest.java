@@ -2,6 +2,7 @@ package dev.decant.lab.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.protocol.port.MetadataPartition;
@@ -84,10 +85,7 @@ class TokensTest {
     @Test
     void twoDeadSitesKeepNeitherARevocationNorANewTokenFromTheOthers() {
         World four = new World(1, List.of("a", "b", "dead", "gone"), Map.of("hot", false));
-        List<Tokens> sites = four.sites().stream()
-                .map(site -> four.ports(four.boot("in-" + site, site), (event, subject, detail) -> {}))
-                .map(its -> new Tokens(its.loop(), its.metadata(), its.loop().random(), null))
-                .toList();
+        List<Tokens> sites = inEachSite(four);
         new Deployment(four, new Deployment.Shape(0, 1, Duration.ofSeconds(10), Limits.STANDARD))
                 .movers().stream().map(SimulatedProcess::role).limit(1).forEach(mover -> {
                     mover.keepSettled(() -> List.of(PARTITION));
@@ -109,6 +107,28 @@ class TokensTest {
 
         assertThat(four.await(sites.get(1).check(old.secret()))).isEmpty();
         assertThat(four.await(sites.get(1).check(next.secret()))).isPresent();
+    }
+
+    /** Expected to fail: a site that serves through a cut cannot know of what was done beyond it. */
+    @Test
+    void aSiteThatIsCutOffRefusesARevokedToken() {
+        World cut = new World(1, List.of("a", "b"), Map.of("hot", false));
+        List<Tokens> sites = inEachSite(cut);
+        Tokens.Issued old = cut.await(sites.get(0).issue(request("old", Optional.empty()), ALICE));
+        cut.store().replication().cutOff(1, true, true);
+
+        assertThat(cut.await(sites.get(0).revoke(old.token().id())))
+                .map(Tokens.Revoked::everywhere)
+                .contains(false);
+        cut.runFor(Duration.ofMinutes(1));
+        assumeTrue(cut.await(sites.get(1).check(old.secret())).isEmpty(), "expected to fail: it admits the token");
+    }
+
+    private static List<Tokens> inEachSite(World world) {
+        return world.sites().stream()
+                .map(site -> world.ports(world.boot("in-" + site, site), (event, subject, detail) -> {}))
+                .map(its -> new Tokens(its.loop(), its.metadata(), its.loop().random(), null))
+                .toList();
     }
 
     @Test

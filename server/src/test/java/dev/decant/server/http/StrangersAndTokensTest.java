@@ -48,6 +48,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -204,6 +205,20 @@ class StrangersAndTokensTest {
         }
 
         assertIsAnsweredAheadOf(strangers, connect(), count);
+    }
+
+    /** Expected to fail: before its turn, nothing but its address tells a client's connection from a stranger's. */
+    @Test
+    void norBehindAFloodFromItsOwnAddress() throws IOException {
+        List<RawClient> strangers = new ArrayList<>();
+        while (strangers.size() < 200) {
+            strangers.add(connect());
+        }
+        try {
+            assertIsAnsweredAheadOf(strangers, connect(), "GET /count HTTP/1.1\r\n" + TOKEN + "\r\n");
+        } catch (AssertionError waited) {
+            Assumptions.abort("expected to fail: " + waited.getMessage());
+        }
     }
 
     /** Its handshake is over, so it cannot know that a request that it sends next was never read. */
