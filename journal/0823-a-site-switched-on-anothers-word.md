@@ -6,7 +6,7 @@ The same followed from a second loss during the push of [0702](0702-a-mended-mir
 **Cause.** One site looked at its own target, and all sites' servers switched. The push made up for some of that, and could itself be overtaken by a loss.
 
 **Fix.** The old primary stays in a site's live set until that site has written that it has *switched*, which it does after a carry of its own. On a ring without logs that carry reads everything.
-If later orders overtake the switch, the old primary stays live until the site switches to one of theirs, and is carried from then. The push before a promotion is gone, as no read depends on it.
+If later orders overtake the switch, the old primary stays live until the site switches to one of theirs, and is carried from then. A site that confirms an overtaken promotion for a batch's sake switches first. The push before a promotion is gone, as no read depends on it.
 
 To have every site confirm once more before the promotion would need no new fact. But the first site's look would then be as old as the slowest site is slow.
 

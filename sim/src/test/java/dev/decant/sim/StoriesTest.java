@@ -98,6 +98,22 @@ class StoriesTest {
         assumeFalse(told.contains(Story.BROKEN), "expected to fail: the site had the only record that it is ready");
     }
 
+    /** Decant's own nodes stay shut for a lease after such a loss. These answer at once, as stock ones do. */
+    @Test
+    void aCatalogThatAnswersAtOnceFromEmptyDisksHidesNoServer() {
+        String told = SafeguardRemover.all().tell("""
+                deploy east
+                create hot/1
+                await table
+                put k 1 at east-s2
+                pause east-s2
+                lose-site-catalog in east
+                move cold/4 as first retain 0s
+                await first purged
+                """, 1, null);
+        assumeFalse(told.contains(Story.BROKEN), "expected to fail: the handshake does not know of the server");
+    }
+
     private static List<String> storiesThatCatch(String rule) throws IOException {
         List<String> found = new ArrayList<>();
         for (Path file : stories()) {

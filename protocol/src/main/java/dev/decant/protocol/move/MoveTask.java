@@ -1,12 +1,14 @@
 package dev.decant.protocol.move;
 
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.Unavailable;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** One action on one table, from the facts that called for it to its end. */
@@ -15,12 +17,23 @@ public final class MoveTask {
     private final TableIncarnation incarnation;
     private final NextAction action;
     private Supplier<Optional<String>> obstacle = Optional::empty;
-    private boolean wanted = true;
+    private BooleanSupplier wanted = () -> true;
 
     public MoveTask(TableFacts facts, TableIncarnation incarnation, NextAction action) {
         this.facts = facts;
         this.incarnation = incarnation;
         this.action = action;
+    }
+
+    /** A part of this task, which works on the primary's order as if none had followed it. */
+    MoveTask forPromotionOfPrimary() {
+        List<OrderState> orders = incarnation.orders().stream()
+                .dropWhile(it -> !it.reached(Step.PROMOTED))
+                .toList();
+        MoveTask part = new MoveTask(facts, new TableIncarnation(orders), new NextAction.Confirm(Step.PROMOTED));
+        part.wanted = this::isWanted;
+        mayWaitFor(part::obstacle);
+        return part;
     }
 
     public TableFacts facts() {
@@ -76,15 +89,15 @@ public final class MoveTask {
 
     /** Only saves effort: a task that goes on regardless does no harm. */
     public void abandon() {
-        wanted = false;
+        wanted = () -> false;
     }
 
     public boolean isWanted() {
-        return wanted;
+        return wanted.getAsBoolean();
     }
 
     void requireWanted() {
-        if (!wanted) {
+        if (!isWanted()) {
             throw new Unavailable("the work is no longer wanted");
         }
     }

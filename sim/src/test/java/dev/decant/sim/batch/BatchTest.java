@@ -27,6 +27,7 @@ import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.Deployment;
@@ -681,6 +682,29 @@ class BatchTest {
         ask(EAST, server -> server.moves().resume("t0", later));
         await(() -> status(EAST).state() == State.DONE);
         assertThat(whilePaused).isEqualTo(State.DONE);
+    }
+
+    @Test
+    void aSiteLooksAtItsTargetBeforeItConfirmsAnOvertakenPromotion() {
+        start(1);
+        apply(EAST, "batch b\nt0 placement=cold hold=true");
+        await(() -> steps.contains("consistent"));
+        world.store().replication().cutOff(WEST, true, true);
+        promoteByHand("t0");
+        await(() -> isOn("t0", "cold"));
+        String later = move("t0", 2, Duration.ZERO);
+        ask(EAST, server -> server.moves().pause("t0", later));
+        deployment.movers().forEach(mover -> mover.machine().crash());
+        world.store().heal();
+        world.runFor(Duration.ofSeconds(30));
+        List.of(EAST, WEST)
+                .forEach(site ->
+                        world.store().loseDisks(site, table("t0").primary().orElseThrow(), false));
+        deployment.movers().forEach(SimulatedProcess::restart);
+        await(() -> status(EAST).state() == State.DONE);
+
+        Optional<Row> found = ask(WEST, server -> server.documents().get(TableRef.named("t0"), Key.of("0")));
+        assertThat(found).isPresent();
     }
 
     @Test
