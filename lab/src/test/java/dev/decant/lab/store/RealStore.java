@@ -110,7 +110,8 @@ final class RealStore implements Subject, AutoCloseable {
     }
 
     /** Repeats a call for as long as it fails: the store may be away for a while, but may not answer wrongly. */
-    <T> T callUntilAnswered(int site, Function<Ports, CompletableFuture<T>> call) {
+    @Override
+    public <T> T callUntilAnswered(int site, Function<Ports, CompletableFuture<T>> call) {
         Instant deadline = Instant.now().plus(PATIENCE);
         while (true) {
             try {

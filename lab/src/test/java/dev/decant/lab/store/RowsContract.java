@@ -170,7 +170,8 @@ abstract class RowsContract {
 
         assertThat(Samples.all(
                         HashRange.ALL,
-                        range -> subject.call(0, ports -> ports.rows().gather(storage, range, 30))))
+                        range -> subject.callUntilAnswered(
+                                0, ports -> ports.rows().gather(storage, range, 30))))
                 .isEqualTo(rows);
         assertThat(Samples.scan(subject, 0, storage)).isEqualTo(rows);
     }

@@ -16,4 +16,9 @@ interface Subject {
 
     /** Runs the steps while the sites do not hear each other, and returns when they do again. */
     void whileCut(Runnable steps);
+
+    /** For a call that needs every node, some of which a real store may still take for dead after a cut. */
+    default <T> T callUntilAnswered(int site, Function<Ports, CompletableFuture<T>> call) {
+        return call(site, call);
+    }
 }
