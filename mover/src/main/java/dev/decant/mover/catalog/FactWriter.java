@@ -82,7 +82,8 @@ public final class FactWriter implements FactRecorder {
     }
 
     /** A notification that gets ahead of its facts is a look in vain, and the table's mover looks again by itself. */
-    private CompletableFuture<Void> record(String table, List<Fact> facts) {
+    @Override
+    public CompletableFuture<Void> record(String table, List<Fact> facts) {
         CompletableFuture<Void> recorded = catalog.record(table, facts);
         notifications.tell(table);
         return recorded;
