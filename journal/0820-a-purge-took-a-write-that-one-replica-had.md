@@ -15,3 +15,5 @@ To wait for every replica in any case would leave every old copy on the disks wh
 
 **Cost.** After a retirement, for good, one site reads each old copy once more, through CQL and across the sites, as background work. Stock nodes must allow reads at `ALL`, and `decant doctor` says so.
 There is a new kind of pass, which is not offered to other movers.
+
+On two sites of three nodes, 100 writes lay on one node when their site was retired. With that node down the move rested at `dropped`, and said why. Once it was back the move purged, and all 100 were read.

@@ -12,4 +12,4 @@ The carry from superseded targets and its 10 s are gone. The carry before the pu
 **Cost.** One read across the sites in each promotion. In a cut a move still shows `promoted`, but no site that has yet to switch confirms it, and its clients need both rings until the cut heals or the other site is retired.
 A cancel with a dead destination is 10 s quicker.
 
-The case `move-after-a-lost-site-drops-its-writes` waits for a site to confirm a promotion while the other's catalog is down, so that it writes to the new storage alone. That can no longer happen, and the case ends unsure.
+The case `move-after-a-lost-site-drops-its-writes` waits for a site to confirm a promotion while the other's catalog is down, so that it writes to the new storage alone. That can no longer happen, and the case ends unsure. A copy that waits only for `promoted` says ok.
