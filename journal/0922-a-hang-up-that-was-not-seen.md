@@ -18,14 +18,14 @@ The end of TLS is only bytes to the kernel, so with TLS the loop still polls onc
 
 **Tests.** `HttpListenerTest.aHandlerLearnsOfAHangUpBehindPipelinedRequests` and `…OfTheEndOfTls…`; `DocumentWritesTest.aPlainWriteIsNotSentAgain…` and `aReservedWriteWhoseCallWasGivenUp…`.
 
-**Cost.** A system call for each write. The turn of the loop is now only for TLS, but there for reserved writes too. Servers and movers now load JNA, as nodes do, and read one private field of the JDK; they do not start without either.
+**Cost.** A system call for each write. The turn of the loop is now only for TLS, but there for reserved writes too. Servers and movers now load JNA, as nodes do, and read one private field of the JDK; they did not start without either until [0930](0930-a-server-did-not-start-without-native-code.md).
 A client that half-closes and then waits has its write dropped, as before.
 
 ## What is left
 
 Say that a client gives up at time G, and then writes again. A try is sent to storage only if no hang-up had reached the server's machine at some moment L, and its version was chosen before L.
 
-**If L is after G,** the hang-up was held up: in a proxy, in the network, or behind more pipelined bytes than the socket takes. An end of TLS that lies unread behind pipelined requests, on a socket that stays open, counts as held up too: to find it the server would have to keep all of them in memory.
+**If L is after G,** the hang-up was held up: in a proxy, in the network, or behind more pipelined bytes than the socket takes. An end of TLS that lies unread behind pipelined requests, on a socket that stays open, counts as held up too: to find it the server would have to keep all of them in memory. [0931](0931-an-end-of-tls-behind-pipelined-requests.md) does so up to 32 KiB.
 No server can mend the rest. Take two runs. In one, client A sends a put, which is held up;
 A gives up, retries, and writes a later value; the put then arrives. In the other, A does the same but its first put is lost, and at that last moment client B sends the same bytes as a new put, and waits. The servers get the same bytes at the same
 times in both. The API requires that B's put goes above all that was acknowledged before it, so A's does too. Only something in the request can tell the runs apart, and that is what a reservation is.

@@ -87,6 +87,9 @@ class RestoreIT {
 
     @Test
     void aRestoreThatStoppedAsItSentItsCreationGoesOnThoughTheTableHasMoved() throws IOException {
+        // So great a version is taken only while the floor is known.
+        giveTheKey("0" + "f".repeat(31));
+        client.documents("r:saved").put("k", "{}").execute();
         backUpAndRestore();
         moveUntilTheCreationIsPruned();
         keepProgressLines(1);
@@ -153,15 +156,17 @@ class RestoreIT {
 
     @Test
     void anExportToAFullStandardOutputFails() throws Exception {
-        Process export = new ProcessBuilder(
+        ProcessBuilder command = new ProcessBuilder(
                         "../decant",
                         "doc",
                         "export",
                         "r:saved",
                         "--dir",
                         cluster.dir().toString())
-                .redirectOutput(new File("/dev/full"))
-                .start();
+                .redirectOutput(new File("/dev/full"));
+        // Or the script would start a second build, under the one that runs this test.
+        command.environment().put("DECANT_BUILT", "1");
+        Process export = command.start();
 
         assertThat(export.getErrorStream()).asString(UTF_8).contains("cannot write");
         assertThat(export.waitFor()).isEqualTo(FAILED.code());

@@ -6,6 +6,8 @@ import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.SelectableChannel;
+import java.util.Optional;
+import java.util.function.Consumer;
 import sun.misc.Unsafe;
 
 /** Asks the kernel whether a socket's peer has closed or reset it. Java learns that only after all that was sent before. */
@@ -15,24 +17,29 @@ public final class HangUp {
 
     private static final int POLLFD_BYTES = 8;
 
-    static {
-        Native.register(Platform.C_LIBRARY_NAME);
-    }
-
     private final Unsafe unsafe;
     private final Class<?> socketClass;
     private final long descriptorAt;
 
-    /** Fails if this JDK keeps its descriptors elsewhere, so make one at the start. */
-    public HangUp() {
+    private HangUp() throws ReflectiveOperationException {
+        if (!Platform.isLinux()) {
+            throw new UnsupportedOperationException("this is not Linux");
+        }
+        Native.register(HangUp.class, Platform.C_LIBRARY_NAME);
+        Field theUnsafe = Unsafe.class.getDeclaredField("theUnsafe");
+        theUnsafe.setAccessible(true);
+        unsafe = (Unsafe) theUnsafe.get(null);
+        socketClass = Class.forName("sun.nio.ch.SocketChannelImpl");
+        descriptorAt = unsafe.objectFieldOffset(socketClass.getDeclaredField("fdVal"));
+    }
+
+    /** There is none if JNA has no folder to unpack and run its library in, or this JDK hides its descriptors. */
+    public static Optional<HangUp> find(Consumer<Throwable> ifNone) {
         try {
-            Field theUnsafe = Unsafe.class.getDeclaredField("theUnsafe");
-            theUnsafe.setAccessible(true);
-            unsafe = (Unsafe) theUnsafe.get(null);
-            socketClass = Class.forName("sun.nio.ch.SocketChannelImpl");
-            descriptorAt = unsafe.objectFieldOffset(socketClass.getDeclaredField("fdVal"));
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("cannot find a socket's descriptor in this JDK", e);
+            return Optional.of(new HangUp());
+        } catch (ReflectiveOperationException | RuntimeException | Error e) {
+            ifNone.accept(e);
+            return Optional.empty();
         }
     }
 
@@ -45,7 +52,7 @@ public final class HangUp {
                 .order(ByteOrder.nativeOrder())
                 .putInt(unsafe.getInt(socketClass.cast(socket), descriptorAt))
                 .putShort(PEER_HAS_CLOSED);
-        return Platform.isLinux() && poll(request.array(), 1, 0) > 0;
+        return poll(request.array(), 1, 0) > 0;
     }
 
     private static native int poll(byte[] requests, long count, int millis);

@@ -23,6 +23,7 @@ import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.access.ReservationSecrets;
 import dev.decant.server.api.DocumentWrites;
+import dev.decant.server.http.Caller;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
@@ -37,6 +38,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,6 +134,23 @@ class DocumentWritesTest {
 
         assertThatThrownBy(() -> world.await(written)).hasMessageContaining("hung up");
         assertThat(sent).hasSize(1);
+    }
+
+    /** Both count up from a version that is ahead of their clock, so only their random tags told them apart. */
+    @Test
+    void aBatchsWriteGoesAboveAnEarlierOneThatHasYetToLand() {
+        world.await(one.write(TABLE, KEY, DOCUMENT, null, () -> true));
+        for (int batches = 0; batches < 20; batches++) {
+            AtomicLong latest = new AtomicLong();
+            CompletableFuture<Void> heldUp = new CompletableFuture<>();
+            CompletableFuture<Version> first = two.write(TABLE, KEY, DOCUMENT, null, heardAfter(heldUp), latest);
+            world.runFor(Duration.ofSeconds(1));
+
+            Version second = world.await(two.write(TABLE, KEY, null, null, () -> true, latest));
+            heldUp.complete(null);
+
+            assertThat(second).isGreaterThan(world.await(first));
+        }
     }
 
     @Test
@@ -235,6 +254,20 @@ class DocumentWritesTest {
         }
 
         assertThat(world.await(two.documents().get(TABLE, KEY))).contains(first);
+    }
+
+    private static Caller heardAfter(CompletableFuture<Void> heard) {
+        return new Caller() {
+            @Override
+            public boolean isConnected() {
+                return true;
+            }
+
+            @Override
+            public CompletableFuture<Void> hearOut() {
+                return heard;
+            }
+        };
     }
 
     private static List<byte[]> textsOfOneChecksum(Version version) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,7 @@ final class BatchOpExecutor {
     private final DocumentJsonWriter answer = new DocumentJsonWriter().add("{\"results\":[");
     private final CompletableFuture<Reply> reply = new CompletableFuture<>();
     private final List<CompletableFuture<Result>> results = new ArrayList<>();
-    private final Map<Name, Long> reservedMicros = new HashMap<>();
+    private final Map<Name, AtomicLong> latestMicros = new HashMap<>();
     private int written;
     private int gets = FIRST_GETS;
     private long bytesRead;
@@ -152,21 +153,25 @@ final class BatchOpExecutor {
     }
 
     private CompletableFuture<Result> write(BatchOp op, byte @Nullable [] document) {
-        return writes.write(op.table(), op.key(), document, op.reservation(), call.caller())
+        return writes.write(op.table(), op.key(), document, op.reservation(), call.caller(), latestMicrosOf(op))
                 .thenApply(BatchOpExecutor::stored);
     }
 
     /** Above the batch's earlier reservations for the key, so that their writes apply in order. */
     private CompletableFuture<Result> reserve(BatchOp op) {
-        Name name = new Name(op.table().name(), op.key());
+        AtomicLong latest = latestMicrosOf(op);
         return documents
-                .reserve(op.table(), op.key(), reservedMicros.getOrDefault(name, 0L))
+                .reserve(op.table(), op.key(), latest.get())
                 .thenCompose(reservation -> {
-                    reservedMicros.put(name, reservation.version().micros());
+                    latest.set(reservation.version().micros());
                     return writes.sign(reservation);
                 })
                 .thenApply(text ->
                         json -> json.add("\"status\":200,\"reservation\":").addText(text));
+    }
+
+    private AtomicLong latestMicrosOf(BatchOp op) {
+        return latestMicros.computeIfAbsent(new Name(op.table().name(), op.key()), name -> new AtomicLong());
     }
 
     private Result read(Optional<Row> found, boolean itsTurn) {

@@ -19,6 +19,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -61,8 +62,28 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
      */
     public CompletableFuture<Version> write(
             TableRef table, Key key, byte @Nullable [] document, @Nullable String reservation, Caller caller) {
-        return (reservation == null ? documents.reserve(table, key, 0) : open(reservation, table, key, document))
-                .thenCompose(it -> caller.hearOut().thenApply(heard -> it))
+        return write(table, key, document, reservation, caller, new AtomicLong());
+    }
+
+    /**
+     * One of a batch's writes to a key. It goes above the earlier ones, even those that failed and may yet land.
+     *
+     * @param latestMicros the greatest timestamp that they were given, which this one raises
+     */
+    public CompletableFuture<Version> write(
+            TableRef table,
+            Key key,
+            byte @Nullable [] document,
+            @Nullable String reservation,
+            Caller caller,
+            AtomicLong latestMicros) {
+        return (reservation == null
+                        ? documents.reserve(table, key, latestMicros.get())
+                        : open(reservation, table, key, document))
+                .thenCompose(it -> {
+                    latestMicros.accumulateAndGet(it.version().micros(), Math::max);
+                    return caller.hearOut().thenApply(heard -> it);
+                })
                 .thenCompose(it -> document == null
                         ? documents.delete(it, caller::isConnected)
                         : documents.put(it, document, caller::isConnected));

@@ -9,7 +9,7 @@ public interface Caller {
     /** False if the end of the socket had reached this machine before this call, or the end of TLS has been read. */
     boolean isConnected();
 
-    /** Done once an end of TLS that is in the socket now has been read, unless a pipelined request lies before it. */
+    /** Done once an end of TLS that is in the socket now has been read, unless long pipelined requests lie before it. */
     default CompletableFuture<Void> hearOut() {
         return Async.done();
     }

@@ -29,6 +29,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Cal
     private static final int MOST_ANSWERS_TO_A_STRANGER = 32;
     private static final Duration SILENCE_IN_A_HANDSHAKE = Duration.ofSeconds(10);
 
+    /** How much of the pipelined requests is read to find an end behind them. */
+    private static final int READ_AHEAD_BYTES = 2 * RequestDecoder.READ_BYTES;
+
+    /** Or a client that trickles bytes, or records that hold none, would keep its write waiting. */
+    private static final int MOST_POLLS = 16;
+
     private final HttpListener listener;
     private final Channel channel;
     private final InetAddress address;
@@ -261,19 +267,39 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Cal
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         return isOpen()
                 && (tls == null || !tls.sslCloseFuture().isDone())
-                && !listener.hangUp().hasReached(((AbstractNioChannel.NioUnsafe) channel.unsafe()).ch());
+                && listener.hangUp()
+                        .filter(it -> it.hasReached(((AbstractNioChannel.NioUnsafe) channel.unsafe()).ch()))
+                        .isEmpty();
+    }
+
+    @Override
+    public CompletableFuture<Void> hearOut() {
+        if (channel.pipeline().get(SslHandler.class) == null
+                && listener.hangUp().isPresent()) {
+            return Async.done();
+        }
+        CompletableFuture<Void> heard = new CompletableFuture<>();
+        readOn(heard, MOST_POLLS);
+        return heard;
     }
 
     /** A task that is scheduled from within a task runs only after the loop has polled again. */
-    @Override
-    public CompletableFuture<Void> hearOut() {
-        if (channel.pipeline().get(SslHandler.class) == null) {
-            return Async.done();
-        }
-        CompletableFuture<Void> polled = new CompletableFuture<>();
+    private void readOn(CompletableFuture<Void> heard, int pollsLeft) {
+        long reads = guard.reads();
+        Runnable afterThePoll = () -> {
+            if (guard.reads() == reads || pollsLeft == 1) {
+                heard.complete(null);
+            } else {
+                readOn(heard, pollsLeft - 1);
+            }
+        };
         EventLoop loop = channel.eventLoop();
-        loop.execute(() -> loop.schedule(() -> polled.complete(null), 0, TimeUnit.NANOSECONDS));
-        return polled;
+        loop.execute(() -> {
+            if (isOpen() && decoder.waitingBytes() < READ_AHEAD_BYTES) {
+                channel.read();
+            }
+            loop.schedule(afterThePoll, 0, TimeUnit.NANOSECONDS);
+        });
     }
 
     boolean isIdle() {

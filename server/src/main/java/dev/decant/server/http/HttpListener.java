@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.LoggerFactory;
 
 /** A process's HTTP port, from the first connection to the last answer. */
 public final class HttpListener {
@@ -53,7 +54,10 @@ public final class HttpListener {
     private final Set<ClientConnection> connections = new HashSet<>();
     private final StrangerRoom<ClientConnection> strangers = new StrangerRoom<>();
     private final StrangerTurns turns;
-    private final HangUp hangUp = new HangUp();
+    private final Optional<HangUp> hangUp = HangUp.find(why -> LoggerFactory.getLogger("http")
+            .atWarn()
+            .addKeyValue("reason", why.toString())
+            .log("no-hang-up-probe"));
     private final String run;
     private final long heapBytes;
     private int mostConnections;
@@ -246,7 +250,7 @@ public final class HttpListener {
         return strangers;
     }
 
-    HangUp hangUp() {
+    Optional<HangUp> hangUp() {
         return hangUp;
     }
 

@@ -16,7 +16,7 @@ import java.util.List;
  * bytes become a hundred, and all of this happens before anybody has shown a token.
  */
 final class RequestDecoder extends HttpRequestDecoder {
-    /** The most that is read from a socket at once, and so the most that waits here. */
+    /** The most that is read from a socket at once, and so the most that waits here, unless a write reads ahead. */
     static final int READ_BYTES = 16 << 10;
 
     private static final int LINE_BYTES = 8 << 10;
@@ -47,6 +47,10 @@ final class RequestDecoder extends HttpRequestDecoder {
     @Override
     public void handlerAdded(ChannelHandlerContext added) {
         context = added;
+    }
+
+    int waitingBytes() {
+        return actualReadableBytes();
     }
 
     /** Goes on with the bytes that have waited. */

@@ -28,6 +28,7 @@ final class SocketGuard extends ChannelDuplexHandler {
 
     private int smallUnsent;
     private boolean hasBegun;
+    private long reads;
 
     SocketGuard(ClientConnection connection, StrangerTurns turns) {
         this.connection = connection;
@@ -41,6 +42,10 @@ final class SocketGuard extends ChannelDuplexHandler {
 
     boolean hasBegun() {
         return hasBegun;
+    }
+
+    long reads() {
+        return reads;
     }
 
     boolean awaitsItsTurn() {
@@ -59,6 +64,7 @@ final class SocketGuard extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext current, Object bytes) {
+        reads++;
         if (awaitsItsTurn() || (connection.isStranger() && turns.isResting())) {
             held.add(bytes);
             turns.runLater(connection.address(), hasBegun, turn);

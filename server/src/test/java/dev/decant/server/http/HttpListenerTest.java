@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The HTTP layer on a real socket, with handlers that only echo or wait. */
@@ -143,8 +144,9 @@ class HttpListenerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aHandlerLearnsOfTheEndOfTlsThoughTheSocketStaysOpen(boolean ends, @TempDir Path folder) throws Exception {
+    @CsvSource({"true, 0", "false, 0", "true, 1", "true, 100", "false, 100", "false, 600"})
+    void aHandlerLearnsOfTheEndOfTlsThoughTheSocketStaysOpen(boolean ends, int pipelined, @TempDir Path folder)
+            throws Exception {
         KeyStore.PrivateKeyEntry identity = newIdentity(folder.resolve("keys"));
         X509Certificate certificate = (X509Certificate) identity.getCertificate();
         SslContext server = SslContextBuilder.forServer(identity.getPrivateKey(), certificate)
@@ -157,14 +159,56 @@ class HttpListenerTest {
         try (RawClient raw = new RawClient(secure)) {
             Socket tls =
                     client.context().getSocketFactory().createSocket(raw.socket, "localhost", secure.getPort(), false);
-            tls.getOutputStream().write(get("/stall").getBytes(ISO_8859_1));
+            String behind = put("x".repeat(50));
+            tls.getOutputStream().write((get("/stall") + behind.repeat(Math.min(1, pipelined))).getBytes(ISO_8859_1));
             waiting.acquire();
+            tls.getOutputStream().write(behind.repeat(pipelined).getBytes(ISO_8859_1));
             if (ends) {
                 tls.shutdownOutput();
             }
             release.complete(null);
 
             assertThat(wasConnected.get()).isEqualTo(!ends);
+            if (!ends && pipelined > 0) {
+                RawClient answers = new RawClient(tls);
+                answers.receive();
+                for (int i = 0; i <= pipelined; i++) {
+                    assertThat(answers.receive().body()).isEqualTo("x".repeat(50));
+                }
+            }
+        }
+    }
+
+    /** As where no folder for temporary files lets a library be written and run. */
+    @Test
+    void aServerWithoutNativeCodeStartsAndStillLearnsOfAHangUp() throws Exception {
+        Process server = new ProcessBuilder(
+                        System.getProperty("java.home") + "/bin/java",
+                        "-Xmx128m",
+                        "-Djna.nounpack=true",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        WithoutNativeCode.class.getName())
+                .redirectErrorStream(true)
+                .start();
+
+        String output = new String(server.getInputStream().readAllBytes(), UTF_8);
+
+        assertThat(server.waitFor()).as(output).isZero();
+    }
+
+    static final class WithoutNativeCode {
+        private WithoutNativeCode() {}
+
+        public static void main(String[] arguments) throws Exception {
+            Thread.currentThread().setUncaughtExceptionHandler((thread, failure) -> {
+                System.err.println(failure);
+                System.exit(1);
+            });
+            HttpListenerTest test = new HttpListenerTest();
+            assertThat(test.listener.hangUp()).isEmpty();
+            test.aHandlerLearnsOfAHangUpThatCameWhileTheLoopStoodStill();
+            System.exit(0);
         }
     }
 
