@@ -41,4 +41,4 @@ Expected to fail: `DocumentWritesTest.aPlainTryThatWasHeldUpBehindAFastClock…`
 | Drop every write that has waited through a pause of its server | A pause that is shorter than the bound, or one in the proxy, does the same harm. And clients that still wait would fail, which the demo shows that they do not |
 | Versions count up from the key's, with no clock | After a retry the later write would win. But of two sites' crossing writes the one with more updates would win, and not the later |
 | Each server takes the fastest clock of its site | It narrows the second case only. One wrong clock would then make all of a site's writes beat the other sites' |
-| Store the version first, then look, then store the document | The second server could know. But every write would be two durable ones, and every key would need a second cell that moves and repairs carry |
+| Store the version first, then look, then store the document | The second server could know. But every write would be two durable ones, and every key would need a second cell that moves and repairs carry. Tried in [0933](0933-noting-a-version-before-its-row.md) |

@@ -8,6 +8,6 @@ That failed where the only folder for temporary files was `noexec` or read-only,
 **Fix.** The process logs `no-hang-up-probe` with the reason, and falls back on the check of [0640](0640-all-tries-of-a-write-have-one-version.md): its loop polls once more before a write is sent on.
 Other systems than Linux, which had been left with neither check, do the same.
 
-**Test.** `HttpListenerTest.aServerWithoutNativeCodeStartsAndStillLearnsOfAHangUp`.
+**Test.** `HttpListenerTest.aServerWithoutNativeCodeStartsAndStillLearnsOfAHangUp`. By hand, a server and a mover that were denied the library took a put and ran a move.
 
 **Cost.** Such a server misses a hang-up that comes between that poll and the send, or lies behind more than 32 KiB of pipelined requests.

@@ -16,6 +16,7 @@ A reviewer who wrote none of it read [0920](0920-a-restore-filled-a-rivals-table
 **What stays.**
 - A client that half-closes and then waits, as `nc -N` does. 555dafc answered none of 40 such requests, but stored all 20 puts. Now it stores none of them. The API promises nothing for a write without an answer,
   and a server cannot tell a half-close from a close, so this is the price of dropping a write that was given up. The API's page now says so.
+- A row that was already on its way: [0933](0933-noting-a-version-before-its-row.md).
 - The 400 for an `Idempotency-Key` on a repair. The API names that header for moves only, and forbids ignoring what a client asks for.
 
 **The changed tests.**
