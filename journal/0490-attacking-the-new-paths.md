@@ -36,7 +36,7 @@ Two of a site's three nodes, with 384 MiB of heap, ended with `OutOfMemoryError`
 | **keep only the latest writes for hints, up to a sixteenth of the heap** | nothing rests on hints. A replica that misses a flood may stay behind until a read or the periodic repair finds it. Writes under 4 KiB take no new path |
 
 Wrong guesses: the networking pool's "used" size grew to 1.6 GB, and looked like the leak, but the dump had no such buffers. And the first `WriteFloodIT`, with a cut both ways and the serial collector, passed without any fix.
-It now fails without the bound. **No test fails without the larger direct memory.** `WriteFloodIT` may pass by itself on a machine too slow to flood.
+It now fails without the bound. **No test fails without the larger direct memory** (until [0868](0868-no-test-needed-the-larger-direct-memory.md)). `WriteFloodIT` may pass by itself on a machine too slow to flood.
 
 ## Finding 2: an empty node caught up from nobody
 

@@ -13,5 +13,6 @@ A compaction of the catalog was even read while it was written, with no check at
 Reading the data through, and looking each key up, would have needed no patch. It would double the cost of every flush and compaction.
 
 **Tests.** `WrittenChecksumsTest`: a row index that changes under its writer, and each component of an SSTable that is written as a load is. The second look at a received load has no test. On a real node it refused a load whose row index was changed as it was linked in, and the move went on.
+A real node whose row index was changed during a flush started again, and came back by itself.
 
 **Cost.** Three more of Cassandra's classes are patched. A CRC for each page of an index as it is written, and a received load's indexes are read once more, from the page cache.

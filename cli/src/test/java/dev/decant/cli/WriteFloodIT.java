@@ -3,9 +3,13 @@ package dev.decant.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.tools.attach.VirtualMachine;
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.ClusterShape;
 import dev.decant.cluster.LocalCluster;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -16,6 +20,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.management.MBeanServerConnection;
+import javax.management.ObjectName;
+import javax.management.remote.JMXConnector;
+import javax.management.remote.JMXConnectorFactory;
+import javax.management.remote.JMXServiceURL;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +67,25 @@ class WriteFloodIT {
 
             assertThat(cluster.processes(Role.STORAGE)).allMatch(node -> cluster.isRunning(node.name()));
             assertThat(written).hasValueGreaterThan(WRITES / 2);
+            assertHalfOfItsDirectMemoryIsLeft(cluster.processes(Role.STORAGE).get(0));
+        }
+    }
+
+    /** Its buffers for the commit log and hints do not shrink with the heap, and eight times as many threads may write. */
+    private static void assertHalfOfItsDirectMemoryIsLeft(ClusterProcess node) throws Exception {
+        System.setProperty("sun.tools.attach.attachTimeout", "120000");
+        VirtualMachine jvm = VirtualMachine.attach(String.valueOf(node.pid()));
+        try (JMXConnector connector = JMXConnectorFactory.connect(new JMXServiceURL(jvm.startLocalManagementAgent()))) {
+            MBeanServerConnection beans = connector.getMBeanServerConnection();
+            long used =
+                    (long) beans.getAttribute(new ObjectName("java.nio:type=BufferPool,name=direct"), "TotalCapacity");
+            long set = Long.parseLong(ManagementFactory.getPlatformMXBean(beans, HotSpotDiagnosticMXBean.class)
+                    .getVMOption("MaxDirectMemorySize")
+                    .getValue());
+            long limit = set == 0 ? (long) HEAP_MIB << 20 : set;
+            assertThat(used).as("direct memory in use").isLessThan(limit / 2);
+        } finally {
+            jvm.detach();
         }
     }
 
