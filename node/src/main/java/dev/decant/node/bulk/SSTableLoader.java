@@ -2,6 +2,7 @@ package dev.decant.node.bulk;
 
 import com.google.common.collect.AbstractIterator;
 import dev.decant.bulk.BulkNode.Load;
+import dev.decant.bulk.BulkNode.OfferedSSTable;
 import dev.decant.bulk.BulkNode.Option;
 import dev.decant.bulk.BulkNode.Tally;
 import dev.decant.bulk.NodeConnections;
@@ -64,16 +65,18 @@ final class SSTableLoader {
         byToken.forEach((key, range) -> partitions.put(key, () -> partition(table, rows, range, digests)));
         DataDisks.unchecked(() -> {
             StagedSSTable staged = StagedSSTable.empty(table.store(), load.expectedBytes());
-            boolean filled = false;
+            OfferedSSTable offer = null;
             try {
-                filled = staged.fill(table.compressedWith(compression), partitions);
+                if (staged.fill(table.compressedWith(compression), partitions)) {
+                    offer = staged.seal(site.self(), load.to(), digests.blocks());
+                }
             } finally {
-                if (!filled) {
+                if (offer == null) {
                     staged.close();
                 }
             }
-            if (filled) {
-                replicator.deliver(staged, staged.seal(site.self(), load.to(), digests.blocks()), load.targets());
+            if (offer != null) {
+                replicator.deliver(staged, offer, load.targets());
             }
         });
         return rows.tally();
