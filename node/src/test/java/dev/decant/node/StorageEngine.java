@@ -2,6 +2,7 @@ package dev.decant.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.decant.node.bulk.RowTable;
 import dev.decant.node.bulk.WriteHook;
 import dev.decant.node.internals.CommitLogInternals;
@@ -9,12 +10,14 @@ import dev.decant.node.internals.GroupCommit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.cql3.statements.schema.CreateTableStatement;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.Keyspace;
+import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.db.commitlog.CommitLog;
 import org.apache.cassandra.schema.KeyspaceMetadata;
 import org.apache.cassandra.schema.KeyspaceParams;
@@ -54,6 +57,16 @@ public final class StorageEngine {
         Keyspace.setInitialized();
         // Or a compaction of the schema could still be under way when the test's folder is deleted.
         Keyspace.open("system_schema").getColumnFamilyStores().forEach(ColumnFamilyStore::disableAutoCompaction);
+        awaitItsOwnIndex();
+    }
+
+    /** Cassandra builds that in the background, and then flushes a note of it, which could outlast a short test. */
+    private static void awaitItsOwnIndex() {
+        ColumnFamilyStore notes = Keyspace.open("system").getColumnFamilyStore(SystemKeyspace.BUILT_INDEXES);
+        while (notes.getLiveSSTables().isEmpty()) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+        }
+        notes.forceBlockingFlush(ColumnFamilyStore.FlushReason.UNIT_TESTS);
     }
 
     public static RowTable createRowTable() {

@@ -29,11 +29,6 @@ class GroupCommitTest {
     @BeforeAll
     static void startCassandra(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
         StorageEngine.start(dir);
-        // Cassandra builds an index of its own in the background, and notes that in this table.
-        while (shown("system") == 0) {
-            Thread.onSpinWait();
-        }
-        table().forceBlockingFlush(ColumnFamilyStore.FlushReason.UNIT_TESTS);
     }
 
     @Test
