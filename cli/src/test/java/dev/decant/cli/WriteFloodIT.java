@@ -72,6 +72,7 @@ class WriteFloodIT {
     }
 
     /** Its buffers for the commit log and hints do not shrink with the heap, and eight times as many threads may write. */
+    @SuppressWarnings("BanJNDI") // the address is of this test's own node
     private static void assertHalfOfItsDirectMemoryIsLeft(ClusterProcess node) throws Exception {
         System.setProperty("sun.tools.attach.attachTimeout", "120000");
         VirtualMachine jvm = VirtualMachine.attach(String.valueOf(node.pid()));
