@@ -7,6 +7,7 @@ import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
+import dev.decant.operations.tables.MoveStatus;
 import dev.decant.operations.tables.TableStatus;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
@@ -137,6 +138,27 @@ class ExpiryTest {
         ids.forEach(id -> ask(server -> server.moves().status("t", id)));
         world.runFor(RETAIN.multipliedBy(2));
         assertThat(table().storages()).containsExactly(last);
+    }
+
+    /** A cancel goes back to where its move came from, so that must not change when the move is pruned. */
+    @Test
+    void aRollbackThatIsPrunedStillSaysWhereItCameFrom() {
+        create();
+        moveTo(2, RETAIN);
+        List<MoveStatus> rollbacks = new ArrayList<>();
+        for (int rollback = 0; rollback < 6; rollback++) {
+            String id = table().move().orElseThrow().id();
+            ask(server -> server.moves().cancel("t", id, true, "test"));
+            rollbacks.add(table().move().orElseThrow());
+        }
+        world.runFor(Duration.ofSeconds(30));
+
+        assertThat(world.await(earlier().catalog().load("t")).orders()).hasSizeLessThan(6);
+        for (MoveStatus before : rollbacks) {
+            MoveStatus after = world.await(
+                    deployment.servers().get(0).ask(server -> server.moves().status("t", before.id())));
+            assertThat(after.from()).isEqualTo(before.from());
+        }
     }
 
     /** That version kept no record that the first table of the name is gone, and its files of orders have expired. */

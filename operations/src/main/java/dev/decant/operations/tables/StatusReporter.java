@@ -94,9 +94,16 @@ final class StatusReporter {
     /** The storage that was primary before the order. Empty if the order is no move. */
     static Optional<Storage> from(TableFacts facts, OrderState move) {
         return facts.incarnationOf(move.rank())
+                .filter(incarnation -> !isPruned(move, incarnation))
                 .flatMap(incarnation -> incarnation.primaryBelow(move.rank()))
                 .or(move.order()::from)
                 .filter(from -> !move.order().isDeletion() && move.order().kind() != Order.Kind.EXPIRY);
+    }
+
+    /** Rollbacks are pruned from between other orders, so the nearest one below need not be the one before it. */
+    private static boolean isPruned(OrderState move, TableIncarnation incarnation) {
+        return incarnation.top().rank().isAbove(move.rank())
+                && incarnation.find(move.rank()).isEmpty();
     }
 
     static boolean isUndoable(TableFacts facts, OrderState move, Storage from) {
