@@ -272,9 +272,16 @@ public final class ScenarioRun {
 
     /** The requests that have ended since the last sample. Those to the table of mixed sizes count only if they failed. */
     public Stats sample() {
-        Stats sample = traffic.sample();
-        total = total.plus(sample);
-        return sample.plusFailuresOf(mixedSizes.sample());
+        return sampleApart().all();
+    }
+
+    /** @param usual without the table of mixed sizes, for a check that its failures would make easier to meet */
+    public record Sample(Stats usual, Stats all) {}
+
+    public Sample sampleApart() {
+        Stats usual = traffic.sample();
+        total = total.plus(usual);
+        return new Sample(usual, usual.plusFailuresOf(mixedSizes.sample()));
     }
 
     /** Lets this many seconds pass, in the short or the long form. */

@@ -9,7 +9,6 @@ import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.faults.ScenarioTable;
 import dev.decant.lab.load.Move;
 import dev.decant.lab.load.RetryingCalls;
-import dev.decant.lab.load.Stats;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,11 +101,11 @@ public final class CrashScenarios {
             victims.parallelStream().forEach(run.faultCluster()::kill);
             run.pass(2, 15);
             run.faultCluster().revive(victims);
-            Stats meanwhile = run.sample();
-            run.expect(meanwhile.in(site).failed() > 0, "the dead site's clients noticed nothing");
+            ScenarioRun.Sample meanwhile = run.sampleApart();
+            run.expect(meanwhile.usual().in(site).failed() > 0, "the dead site's clients noticed nothing");
             run.expectServed(
                     "in another site while " + site + " was down",
-                    meanwhile.in(run.sites().get(0)),
+                    meanwhile.all().in(run.sites().get(0)),
                     0.999);
             run.pass(2, 20);
         }

@@ -17,7 +17,7 @@ public final class Overload {
         run.traffic().rate(3 * capacity);
         run.sample();
         run.pass(seconds, seconds);
-        Stats crush = run.sample();
+        Stats crush = run.sampleApart().usual();
         run.traffic().rate(run.rate());
         double served = served(crush) / seconds;
         run.note("offered %.0f a second, three times capacity, and served %.0f: %s"
@@ -51,7 +51,7 @@ public final class Overload {
             run.traffic().rate(rate);
             run.sample();
             run.pass(STEP_SECONDS, 2 * STEP_SECONDS);
-            best = Math.max(best, served(run.sample()) / run.form().of(STEP_SECONDS, 2 * STEP_SECONDS));
+            best = Math.max(best, served(run.sampleApart().usual()) / run.form().of(STEP_SECONDS, 2 * STEP_SECONDS));
         } while (best > 0.7 * rate);
         return Math.max(best, run.rate());
     }
