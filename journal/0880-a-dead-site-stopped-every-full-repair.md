@@ -24,7 +24,7 @@ A stand-in stores its progress under names of its own, ends no request, and move
 **Test.** `DeadSiteTest`, with four sites, and `AgreementTest.aDeadSiteDoesNotKeepTheOthersApartWhereNoLogListsTheWrite`, which was expected to fail. All of `DeadSiteTest` fails without the fix.
 Once by hand, on four real sites with one dead: 3,000 writes of a cut, which their log had dropped, were in the two other sites 56 s after the mover started. The reads at `QUORUM` have been checked only in the simulator.
 
-**Cost.** From 20 s into an absence or a cut, in a cluster of three sites or more, each site reads the tables once for each other site, within the same rates as before. When the site is back the real repair reads them again.
+**Cost.** From 20 s into an absence or a cut, in a cluster of three sites or more, each site reads the tables once for each other site, within the same rates as before. When the site is back the real repair reads them again. Since [0891](0891-every-cut-began-a-reading-of-the-tables.md) that begins after an hour.
 A new partition, `stuck-repairs`, which older movers ignore and each mover reads every 10 s.
 
 **What stays.** Cassandra has no read at a quorum of some sites. So the catalog and rings without change logs need a majority of all replicas, which two dead sites of four do not leave, and with one dead the farthest site may need a second pass.

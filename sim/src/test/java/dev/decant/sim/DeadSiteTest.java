@@ -2,6 +2,7 @@ package dev.decant.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Limits;
@@ -125,6 +126,32 @@ class DeadSiteTest {
         world.runFor(Limits.STANDARD.fullRepairRest());
 
         assertHasKeys(WEST);
+    }
+
+    /** A difference that no log lists shows whether they are read. */
+    @Test
+    void anAbsenceShorterThanThePeriodicRepairsRestHasNoTableRead() {
+        deploy(true);
+        KEYS.forEach(key -> put(EAST, key));
+        world.runFor(Duration.ofMinutes(1));
+        world.store().ring("hot").wipe(WEST);
+
+        kill(NORTH);
+        world.runFor(Duration.ofMinutes(10));
+
+        assertThat(KEYS).noneMatch(key -> isIn(WEST, key));
+    }
+
+    @Test
+    void aRingWithoutChangeLogsIsRepairedWhileHalfOfTheSitesAreDead() {
+        deploy(false);
+        kill(SOUTH);
+        kill(NORTH);
+
+        writeInACut();
+        world.runFor(Duration.ofMinutes(2));
+
+        assumeTrue(KEYS.stream().allMatch(key -> isIn(WEST, key)), "expected to fail: half is no majority");
     }
 
     @Test

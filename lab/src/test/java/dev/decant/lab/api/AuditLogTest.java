@@ -1,16 +1,20 @@
 package dev.decant.lab.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.protocol.port.Ports;
 import dev.decant.server.access.AuditLog;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.World;
+import dev.decant.sim.store.Ring;
+import dev.decant.sim.store.Store;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The audit record on the simulator's store. */
@@ -53,10 +57,39 @@ class AuditLogTest {
         assertThat(world.await(east.ofTable("t", "", 10)).entries()).isEqualTo(entries);
     }
 
+    @Test
+    void whatALongCutKeptFromASiteReachesItWhileAThirdIsDead() {
+        World three = new World(1, List.of("east", "west", "south"), Map.of("hot", true));
+        List<AuditLog> logs = Stream.of("east", "west")
+                .map(site -> three.ports(three.boot("server-in-" + site, site), (event, subject, detail) -> {}))
+                .map(it -> new AuditLog(it.loop(), it.metadata()))
+                .toList();
+        new Deployment(three, new Deployment.Shape(0, 1, Duration.ofSeconds(10), Limits.STANDARD))
+                .movers()
+                .get(0)
+                .role()
+                .afterSettling(logs.get(0)::settle);
+        three.store().ring(Store.CATALOG).setHealth(2, Ring.Health.DEAD);
+        three.store().replication().cutOff(1, true, true);
+        three.await(logs.get(1).record(entry(0)));
+        three.runFor(Duration.ofMinutes(1));
+        three.store().replication().loseHints();
+        three.store().replication().cutOff(1, false, false);
+        three.runFor(Duration.ofMinutes(15));
+
+        assumeFalse(
+                three.await(logs.get(0).ofAll("", 10)).entries().isEmpty(),
+                "expected to fail: the record is settled only with every site");
+    }
+
     private AuditLog.Entry record(AuditLog log, int daysAhead) {
-        Instant at = Instant.ofEpochMilli(ports.loop().wallMicros() / 1000).plus(Duration.ofDays(daysAhead));
-        AuditLog.Entry entry = new AuditLog.Entry(at, "alice", "DELETE /v1/tables/t", "t", "", null, "id", "server");
+        AuditLog.Entry entry = entry(daysAhead);
         world.await(log.record(entry));
         return entry;
+    }
+
+    private AuditLog.Entry entry(int daysAhead) {
+        Instant at = Instant.ofEpochMilli(ports.loop().wallMicros() / 1000).plus(Duration.ofDays(daysAhead));
+        return new AuditLog.Entry(at, "alice", "DELETE /v1/tables/t", "t", "", null, "id", "server");
     }
 }

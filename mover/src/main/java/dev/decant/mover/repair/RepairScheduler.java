@@ -174,13 +174,15 @@ public final class RepairScheduler {
         all.put("sheets among most", () -> new MetadataRepair(amongMost, () -> furtherPartitions.get(), Async::done));
         List<RepairContext> standIns = new ArrayList<>(List.of(amongMost));
         context.otherSites().forEach(site -> standIns.add(context.toOneSite(site)));
+        // Where the logs do the work, the periodic repair rests this long anyway, so a shorter cut has no table read.
+        boolean isPeriodicDue = context.absence().hasLasted(context.limits().fullRepairRest());
         for (RepairContext standIn : standIns) {
             String suffix = standIn.reach().suffix();
             all.put("requests" + suffix, () -> new RequestStandIn(standIn, urgent));
             for (String placement : settings.placements().names()) {
                 boolean hasLogs = ports.changeLog().covers(placement);
                 // Where it takes no rows, the one among most still mends each table's facts.
-                if (hasLogs || standIn.equals(amongMost)) {
+                if ((hasLogs && isPeriodicDue) || standIn.equals(amongMost)) {
                     all.put(
                             "all of " + placement + " " + hasLogs + suffix,
                             () -> new PeriodicRepair(standIn, placement, hasLogs, slow, urgent));

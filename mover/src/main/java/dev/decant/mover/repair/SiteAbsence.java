@@ -25,6 +25,7 @@ final class SiteAbsence {
     private final Settings settings;
     private long settledAt;
     private long toldAt;
+    private long allPresentAt;
     private boolean isCut;
     private boolean isRepairStuck;
 
@@ -32,11 +33,16 @@ final class SiteAbsence {
         this.ports = ports;
         this.settings = settings;
         this.settledAt = ports.loop().nanos();
+        this.allPresentAt = settledAt;
         this.toldAt = settledAt - TELL_EVERY.toNanos();
     }
 
     boolean isSiteAway() {
         return hasThirdSite() && (isRepairStuck || (isCut && isLongAgo(settledAt)));
+    }
+
+    boolean hasLasted(Duration time) {
+        return isSiteAway() && ports.loop().nanos() - allPresentAt > time.toNanos();
     }
 
     boolean isLongAgo(long nanos) {
@@ -49,6 +55,7 @@ final class SiteAbsence {
         boolean hasHealed = isCut && hasSettled;
         isCut = !hasSettled;
         settledAt = hasSettled ? ports.loop().nanos() : settledAt;
+        allPresentAt = isSiteAway() ? allPresentAt : ports.loop().nanos();
         return hasHealed;
     }
 
