@@ -32,3 +32,4 @@ To distrust every step forward would keep R3 in the first run only, and only unt
 Nobody then publishes that site's time, or notes a setback, and a mover that starts later sees the setback less the time for which none ran. `clocksThatAreSetRightWhileNoMoverRuns…` is expected to fail.
 The same holds for a server whose own clock is right among others that are ahead. If the servers restart too, no fix is possible: a stop of 11 minutes in which the clocks go back by 10 looks like a stop of one.
 Servers that run through the step could note it themselves. That was not built, as each of them would have to poll the site's time. Clocks that are slewed back slowly are not noticed either.
+It was built later: [0892](0892-servers-tell-their-sites-time.md).

@@ -143,28 +143,86 @@ class AgreementTest {
         assertThat(agreedMicros()).isBetween(watch.wallMicros() - 60_000_000, watch.wallMicros());
     }
 
-    @Test
-    void theAgreementIsSoonRecentAgainAfterClocksAreSetRight() {
+    /** Where only some sites' clocks were ahead, the times that were given never were. */
+    @ParameterizedTest(name = "sites that were ahead: {0}")
+    @ValueSource(ints = {1, 2, 3})
+    void theAgreementIsSoonRecentAgainAfterClocksAreSetRight(int sites) {
         deploy(true);
-        setAhead(site -> true, AHEAD);
+        IntPredicate ahead = site -> List.of(WEST, EAST, SOUTH).indexOf(site) < sites;
+        setAhead(ahead, AHEAD);
         world.runFor(Duration.ofMinutes(2));
 
-        setAhead(site -> true, AHEAD.negated());
+        setAhead(ahead, AHEAD.negated());
         world.runFor(Duration.ofSeconds(40));
 
         assertThat(agreedMicros()).isBetween(watch.wallMicros() - 30_000_000, watch.wallMicros());
     }
 
+    @ParameterizedTest(name = "servers in each site: {0}, {1} s after the movers died")
+    @CsvSource({"1,0", "2,0", "2,3", "2,300", "3,300"})
+    void clocksThatAreSetRightWhileNoMoverRunsLeaveNoClaimOfAWriteThatWasStillToCome(int servers, int seconds) {
+        deploy(true, servers);
+        long written = strandAWriteWhileAllAreAhead();
+        deployment.movers().forEach(mover -> mover.machine().crash());
+        world.runFor(Duration.ofSeconds(seconds));
+
+        setAhead(site -> true, AHEAD.negated());
+        for (int passed = 1; passed < 20; passed++) {
+            world.runFor(Duration.ofMinutes(1));
+            assertThat(List.of(agreedByWatch(), agreedMicros()))
+                    .as("after %d minutes", passed)
+                    .allMatch(agreed -> agreed <= written);
+        }
+
+        deployment.movers().forEach(mover -> mover.restart());
+        world.runFor(Duration.ofMinutes(1));
+        assertThat(agreedByWatch()).isLessThanOrEqualTo(written);
+        world.store().heal();
+        world.runFor(Duration.ofMinutes(2));
+        assertThat(agreedMicros()).isBetween(watch.wallMicros() - 60_000_000, watch.wallMicros());
+    }
+
     @Test
-    void clocksThatAreSetRightWhileNoMoverRunsLeaveNoClaimOfAWriteThatWasStillToCome() {
-        deploy(true);
+    void aServerWhoseClockIsRightAmongOthersThatAreAheadClaimsNoWriteWhileNoMoverRuns() {
+        deploy(true, 3);
+        deployment.serversOf(WEST).get(0).machine().clocks().stepWall(-AHEAD.toNanos());
         long written = strandAWriteWhileAllAreAhead();
         deployment.movers().forEach(mover -> mover.machine().crash());
 
-        setAhead(site -> true, AHEAD.negated());
-        world.runFor(AHEAD.multipliedBy(2));
+        for (int passed = 1; passed < 20; passed++) {
+            world.runFor(Duration.ofMinutes(1));
+            assertThat(agreedByWatch()).as("after %d minutes", passed).isLessThanOrEqualTo(written);
+        }
+    }
 
-        assumeTrue(agreedByWatch() <= written, "expected to fail: nobody has noted the setback");
+    /** No fix is possible: that looks like a shorter stop. */
+    @Test
+    void clocksThatAreSetRightWhileNothingRunsLeaveNoClaimOfAWriteThatWasStillToCome() {
+        deploy(true);
+        long written = strandAWriteWhileAllAreAhead();
+        deployment.movers().forEach(mover -> mover.machine().crash());
+        deployment.servers().forEach(server -> server.machine().crash());
+
+        setAhead(site -> true, AHEAD.negated());
+        world.runFor(AHEAD.plusMinutes(1));
+        deployment.servers().forEach(server -> server.restart());
+        world.runFor(Duration.ofMinutes(1));
+
+        assumeTrue(agreedByWatch() <= written, "expected to fail: nobody has seen the setback");
+    }
+
+    /** No fix is possible: a slew slows the monotonic clock too, so it looks like right clocks in a shorter time. */
+    @Test
+    void clocksThatAreSlewedRightInACutLeaveNoClaimOfAWriteThatWasStillToCome() {
+        deploy(true);
+        long written = strandAWriteWhileAllAreAhead();
+
+        for (long left = AHEAD.toSeconds(); left > 0; left--) {
+            setAhead(site -> true, Duration.ofSeconds(-1));
+            world.runFor(Duration.ofSeconds(3));
+        }
+
+        assumeTrue(agreedByWatch() <= written, "expected to fail: no clock has gone back");
     }
 
     private long strandAWriteWhileAllAreAhead() {

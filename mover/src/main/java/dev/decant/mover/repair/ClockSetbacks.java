@@ -7,6 +7,7 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.RecordCodec;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,9 @@ record ClockSetbacks(Ports ports, Limits limits) {
     /** Under the keys of the parts. */
     private static final MetadataPartition PARTITION = MetadataPartition.ofSite("agreement-setbacks");
 
+    /** A part that nothing holds back is younger than this. */
+    private static final long RECENT_MICROS = Duration.ofSeconds(30).toNanos() / 1000;
+
     /**
      * @param partMicros what the part said at the last setback
      * @param highestMicros no part was given a later time before that
@@ -32,10 +36,15 @@ record ClockSetbacks(Ports ports, Limits limits) {
             return RecordCodec.read(row.value(), in -> new Setback(row.stamp(), in.number(), in.number(), in.number()));
         }
 
-        /** A part that waits may have gone back with its other nodes, while one still stands at a time from before. */
-        boolean isOverFor(RepairWatermark part) {
+        /**
+         * A part that is given anew goes back, or keeps up with the time if other sites' clocks had held it right. One that waits
+         * may have done so with its other nodes, while one still stands at a time from before.
+         */
+        boolean isOverFor(RepairWatermark part, long nowMicros) {
+            boolean keepsUp = part.micros() != partMicros && Math.abs(nowMicros - part.micros()) < RECENT_MICROS;
             return part.micros() > highestMicros
-                    || (part.micros() < partMicros && part.waitingFor().isEmpty());
+                    || ((part.micros() < partMicros || keepsUp)
+                            && part.waitingFor().isEmpty());
         }
 
         MetadataRow toRow(String key) {
@@ -80,7 +89,7 @@ record ClockSetbacks(Ports ports, Limits limits) {
                                         part.micros(),
                                         Math.max(highest, last.highestMicros()))
                                 .toRow(row.key()));
-                    } else if (last.micros() > 0 && last.isOverFor(part)) {
+                    } else if (last.micros() > 0 && last.isOverFor(part, toMicros)) {
                         changed.add(new Setback(last.stamp() + 1, 0, 0, 0).toRow(row.key()));
                     }
                 }

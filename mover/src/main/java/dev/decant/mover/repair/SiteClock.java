@@ -8,6 +8,7 @@ import dev.decant.protocol.lease.ServerRegistry.Server;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
  * a time that its own clock has passed, and in every site half of the clocks: the servers' and one mover's. A few that are slow
  * hold nothing back. A whole site that is slow does, but so does its own part of the agreement.
  */
-final class SiteClock {
+public final class SiteClock {
     /** By site, a time that half of its clocks have passed, in the form of a {@link RepairWatermark}. */
     static final MetadataPartition PARTITION = MetadataPartition.everywhere("site-clocks");
 
@@ -28,8 +29,9 @@ final class SiteClock {
     private final ServerRegistry registry;
     private final HeartbeatTable sites;
     private long passedMicros;
+    private long ownStamp;
 
-    SiteClock(Ports ports, Settings settings) {
+    public SiteClock(Ports ports, Settings settings) {
         this.ports = ports;
         this.settings = settings;
         this.registry = new ServerRegistry(ports, settings.limits());
@@ -62,19 +64,45 @@ final class SiteClock {
         return 2 * limits.lately().toNanos() / 1000;
     }
 
-    /** Tells the other sites. A setback is noted first, as only the old row shows it. */
+    /** Tells the other sites. */
     CompletableFuture<Void> publish() {
         return MetadataReads.line(ports, PARTITION, settings.site())
                 .thenCompose(last -> passedHere()
-                        .thenCompose(passed -> new ClockSetbacks(ports, settings.limits())
-                                .note(
-                                        last.map(it -> RepairWatermark.of(it).micros())
-                                                .orElse(0L),
-                                        passed)
-                                .thenCompose(noted -> sites.write(
-                                        settings.site(),
-                                        last.map(MetadataRow::stamp).orElse(0L) + 1,
-                                        new RepairWatermark(passed, Optional.empty()).toBytes()))));
+                        .thenCompose(passed -> publish(
+                                last.map(MetadataRow::stamp).orElse(0L) + 1,
+                                last.map(it -> RepairWatermark.of(it).micros()).orElse(0L),
+                                passed)));
+    }
+
+    /** A server's part. Once the site's row stands still it writes that, until somebody else does again. */
+    public CompletableFuture<Void> publishIfNoMoverDoes() {
+        return sites.read()
+                .thenCompose(all -> all.stream()
+                        .filter(it -> it.row().key().equals(settings.site()))
+                        .filter(it -> it.row().stamp() == ownStamp
+                                || it.still().toNanos() / 1000 > ageMicros(settings.limits()))
+                        .findFirst()
+                        .map(last -> passedByServers().thenCompose(passed -> {
+                            ownStamp = last.row().stamp() + 1;
+                            return publish(ownStamp, passedBy(last), passed);
+                        }))
+                        .orElse(Async.done()));
+    }
+
+    /** A setback is noted first, as only the old row shows it. */
+    private CompletableFuture<Void> publish(long stamp, long lastMicros, long micros) {
+        return new ClockSetbacks(ports, settings.limits())
+                .note(lastMicros, micros)
+                .thenCompose(noted ->
+                        sites.write(settings.site(), stamp, new RepairWatermark(micros, Optional.empty()).toBytes()));
+    }
+
+    /** No earlier than a mover would say, so that taking over does not look like a setback. */
+    private CompletableFuture<Long> passedByServers() {
+        return registry.read().thenApply(servers -> {
+            List<Long> clocks = clocksOf(servers).stream().sorted().toList();
+            return clocks.isEmpty() ? ports.loop().wallMicros() : clocks.get(clocks.size() / 2);
+        });
     }
 
     private CompletableFuture<Long> passedHere() {
@@ -93,8 +121,7 @@ final class SiteClock {
                 .thenApply(all -> all.stream()
                         .filter(it -> !it.row().key().equals(settings.site())
                                 && settings.sites().contains(it.row().key()))
-                        .mapToLong(it -> RepairWatermark.of(it.row()).micros()
-                                + it.still().toNanos() / 1000)
+                        .mapToLong(SiteClock::passedBy)
                         .min()
                         .orElse(Long.MAX_VALUE));
     }
@@ -107,6 +134,10 @@ final class SiteClock {
                 timed.stream().filter(it -> !it.leaseEndsWithin(it.still())).toList();
         return (alive.isEmpty() ? timed : alive)
                 .stream().map(SiteClock::passedBy).toList();
+    }
+
+    private static long passedBy(HeartbeatTable.Seen site) {
+        return RepairWatermark.of(site.row()).micros() + site.still().toNanos() / 1000;
     }
 
     private static long passedBy(Server server) {

@@ -9,6 +9,7 @@ import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.pacing.BackgroundControl;
 import dev.decant.mover.repair.RepairRequests;
+import dev.decant.mover.repair.SiteClock;
 import dev.decant.operations.batch.BatchCommands;
 import dev.decant.operations.plan.PlanCommands;
 import dev.decant.operations.plan.TableSurveyor;
@@ -24,6 +25,7 @@ import dev.decant.protocol.lease.ServerLease;
 import dev.decant.protocol.lease.ViewCache;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
+import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -39,6 +41,7 @@ public final class ServerRole {
     private final TableUsage usage;
     private final SiteRegistry sites;
     private final PeriodicTask sitePolls;
+    private final PeriodicTask tellingTime;
     private final PlacementRegistry placements;
     private final PlanCommands plans;
     private final BatchCommands batches;
@@ -62,6 +65,9 @@ public final class ServerRole {
         tables = new TableCommands(ports, settings, commandQueue);
         moves = new MoveCommands(ports, settings, catalogAccess, commandQueue);
         repairs = new RepairRequests(ports, settings, catalogAccess.catalog());
+        SiteClock clock = new SiteClock(ports, settings);
+        tellingTime =
+                new PeriodicTask(ports, limits::lately, () -> isReady() ? clock.publishIfNoMoverDoes() : Async.done());
 
         placements = settings.placements();
         StorageSizer sizer = new StorageSizer(ports, limits, placements);
@@ -78,6 +84,7 @@ public final class ServerRole {
         placements.routine().start();
         usage.routine().start();
         cache.routine().start();
+        tellingTime.start();
         lease.start();
     }
 
@@ -88,6 +95,7 @@ public final class ServerRole {
     /** Gives up the lease, so that no handshake waits for this server. Requests still under way will fail. */
     public CompletableFuture<Void> stop() {
         sitePolls.stop();
+        tellingTime.stop();
         placements.routine().stop();
         usage.routine().stop();
         cache.routine().stop();
