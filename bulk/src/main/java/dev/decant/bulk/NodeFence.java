@@ -2,7 +2,7 @@ package dev.decant.bulk;
 
 import java.util.List;
 
-/** The one call that a storage node takes on its bulk port even while it catches up, since that may wait for a lost site. */
+/** The only calls that a storage node takes on its bulk port even while it catches up, since that may wait for a lost site. */
 public interface NodeFence {
 
     /**
@@ -10,4 +10,10 @@ public interface NodeFence {
      * repeated, and come late: a fence only grows.
      */
     void fence(List<String> sites);
+
+    /** Empty, unless no node of the ring in this site has anything left that would show a fence. Then it names this run. */
+    String doubt();
+
+    /** Ends that doubt. The sites are all that were retired at some time after it was voiced. */
+    void vouch(String doubt, List<String> retired);
 }

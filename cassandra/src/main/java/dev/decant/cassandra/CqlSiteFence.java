@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** {@link SiteFence} by a call to Decant's own storage nodes. Of any other ring it checks that an operator has done it. */
 final class CqlSiteFence implements SiteFence {
@@ -43,8 +44,28 @@ final class CqlSiteFence implements SiteFence {
     public CompletableFuture<Void> fence(Collection<String> sites) {
         return onEveryRing(ring -> {
             requireOwnOrFencedByHand(ring, sites, Unavailable::new);
-            config.ring(ring).bulkCredentials().ifPresent(access -> fence(ring, access, sites));
+            config.ring(ring)
+                    .bulkCredentials()
+                    .ifPresent(access -> onAnyNode(ring, access, node -> node.fence(List.copyOf(sites))));
         });
+    }
+
+    @Override
+    public CompletableFuture<Void> vouch(Supplier<CompletableFuture<List<String>>> retired) {
+        Consumer<NodeFence> endDoubt = node -> {
+            String doubt = node.doubt();
+            if (!doubt.isEmpty()) {
+                node.vouch(
+                        doubt,
+                        CompletableFuture.supplyAsync(retired, loop)
+                                .thenCompose(it -> it)
+                                .join());
+            }
+        };
+        return onEveryRing(ring -> config.ring(ring)
+                .bulkCredentials()
+                .filter(access -> !ring.equals(config.catalogRing()))
+                .ifPresent(access -> onAnyNode(ring, access, endDoubt)));
     }
 
     CompletableFuture<Void> requireFenceable(Collection<String> sites) {
@@ -53,12 +74,12 @@ final class CqlSiteFence implements SiteFence {
     }
 
     /** Any one node will do, since it sees to the others. */
-    private void fence(String ring, RpcCredentials access, Collection<String> sites) {
+    private void onAnyNode(String ring, RpcCredentials access, Consumer<NodeFence> call) {
         Set<String> failures = new LinkedHashSet<>();
         try (RpcClient client = new RpcClient(access, beforeBulkCall)) {
             for (RpcAddress node : config.ring(ring).bulkAddresses()) {
                 try {
-                    client.dial(NodeFence.class, node).fence(List.copyOf(sites));
+                    call.accept(client.dial(NodeFence.class, node));
                     return;
                 } catch (Unavailable e) {
                     failures.add(e.getMessage());

@@ -3,6 +3,7 @@ package dev.decant.node;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import dev.decant.node.bulk.StatusGossip.RingMember;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -86,6 +88,13 @@ public record NodeConfig(
                 .filter(member -> distant.contains(member.address()))
                 .collect(groupingBy(RingMember::site, TreeMap::new, mapping(RingMember::address, toList())))
                 .values();
+    }
+
+    Set<String> distantSites() {
+        return members.stream()
+                .filter(member -> distant.contains(member.address()))
+                .map(RingMember::site)
+                .collect(toSet());
     }
 
     boolean hasPeers() {

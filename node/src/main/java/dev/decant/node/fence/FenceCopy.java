@@ -9,26 +9,51 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The fenced sites once more, in {@code run.dir}, for when every disk that had their marker is lost. */
-final class FenceCopy {
+/**
+ * The fenced sites once more, in {@code run.dir}, for when every disk that had their marker is lost. A fence
+ * cannot be undone, so the first line ties the file to its node and its cluster.
+ */
+public final class FenceCopy {
     private static final Logger LOG = LoggerFactory.getLogger(FenceCopy.class);
 
     private final Path file;
     private final Set<String> sites = new TreeSet<>();
+    private final String owner;
+    private final boolean wasFound;
+    private boolean isWritten;
     private boolean hasWarned;
 
     /** @param isDiskIntact then the disk knows best, and the file may be of an earlier ring */
-    FenceCopy(Path runDir, boolean isDiskIntact, Set<String> ofPeers) throws IOException {
+    public FenceCopy(Path runDir, boolean isDiskIntact, String node, List<String> secrets, Set<String> ofPeers)
+            throws IOException {
         file = runDir.resolve("fenced");
         if (isDiskIntact) {
             Files.deleteIfExists(file);
-        } else if (Files.exists(file)) {
-            sites.addAll(List.of(new String(Files.readAllBytes(file), UTF_8).split("\n", -1)));
-            sites.retainAll(ofPeers);
         }
+        List<String> owners = (secrets.isEmpty() ? List.of("") : secrets)
+                .stream()
+                        .map(secret -> UUID.nameUUIDFromBytes((node + " " + secret).getBytes(UTF_8))
+                                .toString()
+                                .substring(0, 8))
+                        .toList();
+        owner = owners.get(0);
+        List<String> lines = Files.exists(file)
+                ? new String(Files.readAllBytes(file), UTF_8).lines().toList()
+                : List.of();
+        wasFound = !lines.isEmpty() && owners.contains(lines.get(0));
+        if (wasFound) {
+            lines.stream().skip(1).filter(ofPeers::contains).forEach(sites::add);
+        }
+    }
+
+    /** Then no fence was made that it lacks, unless it is an old one. */
+    boolean wasFound() {
+        return wasFound;
     }
 
     synchronized Set<String> sites() {
@@ -38,10 +63,16 @@ final class FenceCopy {
     /** A failure holds up no fence, and the next call tries again. */
     synchronized void add(Set<String> more) {
         Set<String> all = new TreeSet<>(sites);
-        if (all.addAll(more)) {
+        if (all.addAll(more) || !isWritten) {
             try {
                 Path draft = file.resolveSibling(file.getFileName() + ".new");
-                Files.move(Files.write(draft, all), file, ATOMIC_MOVE);
+                Files.move(
+                        Files.write(
+                                draft,
+                                Stream.concat(Stream.of(owner), all.stream()).toList()),
+                        file,
+                        ATOMIC_MOVE);
+                isWritten = true;
                 sites.addAll(more);
             } catch (IOException e) {
                 if (!hasWarned) {

@@ -12,13 +12,23 @@ import java.util.concurrent.ConcurrentHashMap;
  * every site that remains, so one neighbour that is sure will do. Otherwise it needs all of its neighbours, and every site
  * that it does not know to be retired: any one of those may itself be retired, and not know it.
  *
+ * <p>If all of this site's nodes are <em>blank</em>, so may those of every other site that remains be, and then only the catalog
+ * knows.
+ *
  * @param <P> a node
  */
 final class FenceInquiry<P> {
+    /** What a node's word about its fences is worth. */
+    enum Knowledge {
+        SURE,
+        UNSURE,
+        /** It has neither a schema nor a note in {@code run.dir}, and no mover has vouched for it. */
+        BLANK
+    }
+
     private final String ownSite;
     private final Map<String, List<P>> peersBySite;
-    /** Whether each peer that has answered was sure. */
-    private final Map<P, Boolean> answers = new ConcurrentHashMap<>();
+    private final Map<P, Knowledge> answers = new ConcurrentHashMap<>();
 
     FenceInquiry(String ownSite, Map<P, String> siteOfPeer) {
         this.ownSite = ownSite;
@@ -26,8 +36,15 @@ final class FenceInquiry<P> {
     }
 
     /** Only once the peer's fences are this node's too. */
-    void heard(P peer, boolean wasSure) {
-        answers.put(peer, wasSure);
+    void heard(P peer, Knowledge knowledge) {
+        answers.put(peer, knowledge);
+    }
+
+    /** Whether a blank node must wait for a mover's word, even once this is over. */
+    boolean leavesBlank(Set<String> retired) {
+        return peersBySite.keySet().stream().anyMatch(site -> !site.equals(ownSite) && !retired.contains(site))
+                && peersBySite.getOrDefault(ownSite, List.of()).stream()
+                        .allMatch(node -> answers.getOrDefault(node, Knowledge.BLANK) == Knowledge.BLANK);
     }
 
     boolean isOver(Set<String> retired) {
@@ -40,6 +57,6 @@ final class FenceInquiry<P> {
     }
 
     private boolean hasSureNode(List<P> nodes) {
-        return nodes.stream().anyMatch(node -> answers.getOrDefault(node, false));
+        return nodes.stream().anyMatch(node -> answers.get(node) == Knowledge.SURE);
     }
 }

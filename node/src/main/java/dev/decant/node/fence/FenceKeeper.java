@@ -4,16 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 
 import dev.decant.bulk.NodeFence;
+import dev.decant.node.fence.FenceInquiry.Knowledge;
 import dev.decant.node.internals.EchoQuery;
 import dev.decant.node.internals.Patches;
 import dev.decant.protocol.port.Unavailable;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -23,6 +24,8 @@ import java.util.stream.Stream;
 import org.apache.cassandra.concurrent.ExecutorFactory;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.utils.FBUtilities;
+import org.apache.cassandra.utils.NoSpamLogger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes this node's fence, and keeps it whole. Nodes tell each other whom they have fenced, and each adds what it hears: so a
@@ -30,20 +33,24 @@ import org.apache.cassandra.utils.FBUtilities;
  */
 public final class FenceKeeper implements NodeFence {
     private static final EchoQuery FENCES = new EchoQuery("decant.fences");
+    private static final NoSpamLogger NOW_AND_THEN =
+            NoSpamLogger.getLogger(LoggerFactory.getLogger(FenceKeeper.class), 10, TimeUnit.SECONDS);
     private static final long TICK_MILLIS = 250;
 
-    /** @param isSure false from a node that may have lost its markers, and from one of an earlier release, which sends nothing */
-    private record Fences(boolean isSure, Set<String> sites) {
-        private static final String SURE = "sure";
-
+    /** @param knowledge unsure from a node of an earlier release, which sends nothing */
+    private record Fences(Knowledge knowledge, Set<String> sites) {
         static Fences of(byte[] bytes) {
             List<String> lines = List.of(new String(bytes, UTF_8).split("\n", -1));
-            return new Fences(lines.get(0).equals(SURE), Set.copyOf(lines.subList(1, lines.size())));
+            Knowledge knowledge = Stream.of(Knowledge.values())
+                    .filter(it -> it.name().equalsIgnoreCase(lines.get(0)))
+                    .findAny()
+                    .orElse(Knowledge.UNSURE);
+            return new Fences(knowledge, Set.copyOf(lines.subList(1, lines.size())));
         }
 
         byte[] bytes() {
             List<String> lines = new ArrayList<>(sites);
-            lines.add(0, isSure ? SURE : "unsure");
+            lines.add(0, knowledge.name().toLowerCase(Locale.ROOT));
             return String.join("\n", lines).getBytes(UTF_8);
         }
     }
@@ -54,7 +61,9 @@ public final class FenceKeeper implements NodeFence {
     private final FenceInquiry<InetAddressAndPort> inquiry;
     private final FenceCopy copy;
     private final Set<InetAddressAndPort> beingAsked = ConcurrentHashMap.newKeySet();
+    private final String run = UUID.randomUUID().toString();
     private volatile boolean isSure;
+    private volatile boolean needsWord;
     private volatile BooleanSupplier isToldToGoOn = () -> false;
 
     /** Call it before the node listens. */
@@ -62,14 +71,16 @@ public final class FenceKeeper implements NodeFence {
             RetiredSites retired,
             List<InetAddressAndPort> neighbours,
             List<InetAddressAndPort> distant,
-            Path runDir,
-            boolean isDiskIntact)
-            throws IOException {
+            FenceCopy copy,
+            boolean isDiskIntact,
+            boolean holdsCatalog) {
         this.retired = retired;
         this.neighbours = neighbours;
         this.peers = Stream.concat(neighbours.stream(), distant.stream()).collect(toMap(it -> it, retired::siteOf));
         this.inquiry = new FenceInquiry<>(retired.ownSite(), peers);
-        this.copy = new FenceCopy(runDir, isDiskIntact, Set.copyOf(peers.values()));
+        this.copy = copy;
+        // No mover can run before the catalog does.
+        this.needsWord = !holdsCatalog && !copy.wasFound();
         this.isSure = isDiskIntact;
         FENCES.answerLaterWith(
                 (from, question) -> confirm(Fences.of(question).sites()).thenApply(Fences::bytes));
@@ -115,13 +126,29 @@ public final class FenceKeeper implements NodeFence {
         }
     }
 
+    @Override
+    public String doubt() {
+        return knowledge() == Knowledge.BLANK ? run : "";
+    }
+
+    @Override
+    public void vouch(String doubt, List<String> sites) {
+        confirm(Set.copyOf(sites)).join();
+        if (doubt.equals(run)) {
+            needsWord = false;
+        }
+    }
+
     /** Adds these, and gives all of this node's fences once nothing more can come through them. */
     private CompletableFuture<Fences> confirm(Set<String> sites) {
-        return retired.add(sites).thenCompose(added -> {
-            Fences own = own();
-            copy.add(own.sites());
-            return retired.arrivals().endOfThoseFromRetiredSites().thenApply(ended -> own);
-        });
+        // A peer may ask before the first tick.
+        return retired.add(copy.sites())
+                .thenCompose(noted -> retired.add(sites))
+                .thenCompose(added -> {
+                    Fences own = own();
+                    note(own);
+                    return retired.arrivals().endOfThoseFromRetiredSites().thenApply(ended -> own);
+                });
     }
 
     /** A member that the configuration lists as no peer is one that an operator has given up. */
@@ -135,11 +162,13 @@ public final class FenceKeeper implements NodeFence {
     void tick() {
         // A marker may have come with the schema, or a keyspace from someone who did not know of it.
         retired.add(copy.sites()).exceptionally(triedAgainNextTime -> null).join();
-        copy.add(retired.names());
+        note(own());
         if (isSure || !retired.names().containsAll(copy.sites())) {
             return;
         }
-        if (inquiry.isOver(retired.names())) {
+        if (knowledge() == Knowledge.BLANK && inquiry.leavesBlank(retired.names()) && !isToldToGoOn.getAsBoolean()) {
+            NOW_AND_THEN.info("Hearing no other site until a neighbour or a mover of this one says who is retired");
+        } else if (inquiry.isOver(retired.names())) {
             isSure = true;
             return;
         }
@@ -150,7 +179,7 @@ public final class FenceKeeper implements NodeFence {
         exchange(peer)
                 .thenAccept(answer -> {
                     if (answer.isPresent() || (isToldToGoOn.getAsBoolean() && !neighbours.contains(peer))) {
-                        inquiry.heard(peer, answer.filter(Fences::isSure).isPresent());
+                        inquiry.heard(peer, answer.map(Fences::knowledge).orElse(Knowledge.UNSURE));
                     }
                 })
                 .whenComplete((heard, failure) -> beingAsked.remove(peer));
@@ -164,6 +193,17 @@ public final class FenceKeeper implements NodeFence {
     }
 
     private Fences own() {
-        return new Fences(isSure, retired.names());
+        return new Fences(knowledge(), retired.names());
+    }
+
+    private Knowledge knowledge() {
+        return isSure ? Knowledge.SURE : needsWord && !retired.knowsOfRows() ? Knowledge.BLANK : Knowledge.UNSURE;
+    }
+
+    /** A blank node writes no note, or it would not be blank after a restart. */
+    private void note(Fences own) {
+        if (own.knowledge() != Knowledge.BLANK) {
+            copy.add(own.sites());
+        }
     }
 }

@@ -59,7 +59,7 @@ class FenceGapsTest {
 
     FenceGapsTest(@TempDir Path runDir) throws IOException {
         this.runDir = runDir;
-        keeper = new FenceKeeper(retired, List.of(), List.of(peer), runDir, /* isDiskIntact= */ true);
+        keeper = start(/* isDiskIntact= */ true);
     }
 
     @Test
@@ -88,22 +88,35 @@ class FenceGapsTest {
 
     @Test
     void aNodeThatHasLostItsMarkerFencesAgainThoughNobodyTellsIt() throws IOException {
-        keeper.fence(List.of(site));
-        String marker = FenceMarkers.nameOf(retired.names());
-        Schema.instance.transform(schema -> schema.without(marker));
-        assertThat(retired.contains(peer)).isFalse();
-
-        new FenceKeeper(retired, List.of(), List.of(peer), runDir, /* isDiskIntact= */ false).tick();
+        fenceAndLoseTheMarker();
+        start(/* isDiskIntact= */ false).tick();
 
         assertThat(retired.contains(peer)).isTrue();
     }
 
     @Test
+    void itDoesSoBeforeItFirstAnswers() throws IOException {
+        fenceAndLoseTheMarker();
+        start(/* isDiskIntact= */ false).fence(List.of());
+
+        assertThat(retired.contains(peer)).isTrue();
+    }
+
+    @Test
+    void theNoteOfAnotherClusterOrNodeFencesNobody() throws IOException {
+        keeper.fence(List.of(site));
+
+        assertThat(noted("node", "new", "secret")).contains(site);
+        assertThat(noted("node", "another")).isEmpty();
+        assertThat(noted("another", "secret")).isEmpty();
+    }
+
+    @Test
     void aRingThatIsFoundedAnewForgetsTheFencesOfTheLast() throws IOException {
         keeper.fence(List.of(site));
-        new FenceKeeper(retired, List.of(), List.of(peer), runDir, /* isDiskIntact= */ true);
+        start(/* isDiskIntact= */ true);
 
-        assertThat(new FenceCopy(runDir, false, Set.of(site)).sites()).isEmpty();
+        assertThat(noted("node", "secret")).isEmpty();
     }
 
     @Test
@@ -111,6 +124,22 @@ class FenceGapsTest {
         assertThatThrownBy(() -> RowTable.of("decant_lost"))
                 .isInstanceOf(Unavailable.class)
                 .hasMessageContaining("decant_lost");
+    }
+
+    private FenceKeeper start(boolean isDiskIntact) throws IOException {
+        FenceCopy copy = new FenceCopy(runDir, isDiskIntact, "node", List.of("secret"), Set.of(site));
+        return new FenceKeeper(retired, List.of(), List.of(peer), copy, isDiskIntact, /* holdsCatalog= */ false);
+    }
+
+    private Set<String> noted(String node, String... secrets) throws IOException {
+        return new FenceCopy(runDir, false, node, List.of(secrets), Set.of(site)).sites();
+    }
+
+    private void fenceAndLoseTheMarker() {
+        keeper.fence(List.of(site));
+        String marker = FenceMarkers.nameOf(retired.names());
+        Schema.instance.transform(schema -> schema.without(marker));
+        assertThat(retired.contains(peer)).isFalse();
     }
 
     /** Cassandra's own task gets its last file from the peer, and is then aborted in vain. */

@@ -88,7 +88,13 @@ class FenceKeeperTest {
         WriteHook.markWritesOf(Set.of(peer), retired.arrivals());
         batches.install();
         MessageHooks.beforeHandling(Verb.MUTATION_REQ, write -> afterTheFilter.pass());
-        keeper = new FenceKeeper(retired, List.of(), List.of(peer), runDir, /* isDiskIntact= */ true);
+        keeper = new FenceKeeper(
+                retired,
+                List.of(),
+                List.of(peer),
+                new FenceCopy(runDir, true, "node", List.of(), Set.of()),
+                /* isDiskIntact= */ true,
+                /* holdsCatalog= */ true);
         keeper.caughtUp();
         WriteHook.onPurge((storage, micros) -> atTheMemtable.pass());
     }

@@ -7,6 +7,7 @@ import dev.decant.protocol.support.Async;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Fences one ring after another, each with a call that may fail. Where calls can fail, fences also spread by chance. */
 public record SimulatedSiteFence(StoreConnection session, List<String> sites) implements SiteFence {
@@ -31,6 +32,12 @@ public record SimulatedSiteFence(StoreConnection session, List<String> sites) im
                             }
                             exchange.answer(null);
                         }));
+    }
+
+    /** A simulated ring never forgets a fence. */
+    @Override
+    public CompletableFuture<Void> vouch(Supplier<CompletableFuture<List<String>>> retired) {
+        return Async.done();
     }
 
     @Override
