@@ -20,6 +20,7 @@ import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
 import dev.decant.operations.tables.MoveStatus;
 import dev.decant.operations.tables.TableStatus;
+import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
@@ -49,6 +50,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -725,6 +727,57 @@ class BatchTest {
 
         assertThat(pausedMoves()).isZero();
         assertThat(tablesOn("cold")).isZero();
+    }
+
+    /** The pause has crossed the promotion, and no driver is left to lift it. */
+    @Test
+    void aBatchThatLostItsLinesLeavesNoPromotedMovePaused() {
+        start(1);
+        apply(EAST, "batch b\nt0 placement=cold retain=1m\nt1 placement=cold hold=true");
+        await(() -> status(EAST).progress().moves().promoted() == 1);
+        deployment.movers().forEach(mover -> mover.machine().crash());
+        String promoted = table("t0").move().orElseThrow().id();
+        ask(EAST, server -> server.moves().toggleTo("t0", promoted, /* a batch's first pause */ 4097));
+        eraseSharedItems(9);
+        world.store().loseSitePartitions(EAST);
+        world.runFor(Duration.ofSeconds(1));
+        deployment.movers().forEach(SimulatedProcess::restart);
+        await(() -> status(EAST).hasEnded());
+        world.runFor(Duration.ofMinutes(5));
+
+        assertThat(table("t0").storages()).extracting(Storage::placement).containsExactly("cold");
+    }
+
+    /** With no retention, a site that has every confirmation and not the rollback would expire the copy that it goes back to. */
+    @Test
+    void noSiteHearsOfAnOvertakenConfirmationBeforeTheRollbackThatOvertookIt() {
+        start(1);
+        apply(EAST, "batch b\nt0 placement=cold retain=0s hold=true");
+        await(() -> steps.contains("consistent"));
+        deployment.movers().stream().filter(it -> it.site() == EAST).forEach(it -> it.machine().crash());
+        promoteByHand("t0");
+        world.runFor(Duration.ofMinutes(2));
+        assertThat(isOn("t0", "cold")).isTrue();
+        deployment.movers().forEach(mover -> mover.machine().crash());
+        world.store().replication().cutOff(WEST, true, true);
+        String id = table("t0").move().orElseThrow().id();
+        ask(EAST, server -> server.moves().cancel("t0", id, true, "test"));
+        world.runFor(Duration.ofSeconds(30));
+        world.store().replication().loseHints();
+        world.store().replication().cutOff(WEST, false, false);
+        List<SimulatedProcess<?>> east = deployment.movers().stream().filter(it -> it.site() == EAST).<SimulatedProcess<?>>map(it -> it).toList();
+        IntSupplier facts = () -> world.store().visible(EAST, Catalog.partitionOf("t0")).size();
+        int switchedAndConfirmed = facts.getAsInt() + 2;
+        east.forEach(SimulatedProcess::restart);
+        world.runUntil(() -> facts.getAsInt() >= switchedAndConfirmed, Duration.ofMinutes(2));
+        east.forEach(it -> it.machine().crash());
+        world.runFor(Duration.ofSeconds(1));
+        deployment.movers().stream().filter(it -> it.site() == WEST).forEach(SimulatedProcess::restart);
+        world.runFor(Duration.ofMinutes(1));
+        east.forEach(SimulatedProcess::restart);
+        world.runFor(Duration.ofMinutes(5));
+
+        assertThat(table("t0").storages()).extracting(Storage::placement).containsExactly("hot");
     }
 
     @Test
