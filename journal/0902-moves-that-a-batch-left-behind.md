@@ -9,6 +9,6 @@ One that is promoted, and has the batch's pause on it, is resumed. The plan can 
 
 The lines themselves cannot come back: 555dafc stored them in one site only.
 
-**Test.** That one. It now also asks that no table has moved.
+**Test.** That one. It now also asks that no table has moved. `aBatchThatLostItsLinesLeavesNoPromotedMovePaused` shows the resume.
 
 **Cost.** Such a batch's running moves are cancelled too, where they used to go on unreported. Each mover keeps the names of the batches that have ended.

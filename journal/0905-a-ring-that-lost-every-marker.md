@@ -1,6 +1,6 @@
 # A ring that lost every marker
 
-**Fixed for lost disks. Open for lost machines.**
+**Fixed for lost disks.** For lost machines, see [0910](0910-a-replaced-ring-took-a-retired-sites-rows.md).
 
 **How it showed.** By reading. If every remaining site loses all its disks of one ring, no marker is left. The nodes then took the retired site for a source and caught up from it, unless a mover fenced again first.
 With the fence in place, on a real cluster, a node answered bulk calls for the lost keyspace with a `NullPointerException`, which a move showed as its reason to wait.
@@ -15,7 +15,7 @@ The ring still needs `decant init`, on purpose. All its documents are gone, and 
 
 **Cost.** A new file `fenced` in `run.dir`, once a site is retired.
 
-**What stays.** If every `run.dir` is lost too, and the configuration still lists the retired site, the ring takes that site's stale rows until a mover fences again, every 15 s. `FenceInquiryTest.aRingWhoseMachinesAreAllReplaced…` is expected to fail.
+**What stays.** If every `run.dir` is lost too, and the configuration still lists the retired site, the ring takes that site's stale rows until a mover fences again, every 15 s. `FenceInquiryTest.aCatalogWhoseMachinesAreAllReplaced…` is expected to fail.
 
 - For the catalog's ring no fix is possible. The remaining sites then hold nothing at all, and are as they would be after the same loss with no retirement, where they must catch up from that site.
 - For another ring the catalog knows. The nodes could wait for a mover's word, with a challenge, since a mover that wakes may bring an old one. That was not built.

@@ -11,7 +11,6 @@ import dev.decant.node.catchup.RunStatus;
 import dev.decant.node.catchup.StaleDiskDetector;
 import dev.decant.node.changes.ChangeLogFolder;
 import dev.decant.node.compaction.Compactor;
-import dev.decant.node.fence.FenceCopy;
 import dev.decant.node.fence.FenceKeeper;
 import dev.decant.node.fence.RetiredSites;
 import dev.decant.node.integrity.DiskErrorHandler;
@@ -177,12 +176,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
                     retiredSites(),
                     PeerRequests.resolve(config.neighbours()),
                     PeerRequests.resolve(config.distant()),
-                    new FenceCopy(
-                            config.runDir(),
-                            disk == DiskState.INTACT,
-                            config.name(),
-                            config.secrets(),
-                            config.distantSites()),
+                    config.readFenceCopy(),
                     disk == DiskState.INTACT,
                     !config.lease().isZero());
         } catch (IOException e) {

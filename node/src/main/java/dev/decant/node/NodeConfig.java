@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import dev.decant.node.bulk.StatusGossip.RingMember;
+import dev.decant.node.fence.FenceCopy;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -90,11 +91,12 @@ public record NodeConfig(
                 .values();
     }
 
-    Set<String> distantSites() {
-        return members.stream()
+    FenceCopy readFenceCopy() throws IOException {
+        Set<String> distantSites = members.stream()
                 .filter(member -> distant.contains(member.address()))
                 .map(RingMember::site)
                 .collect(toSet());
+        return new FenceCopy(runDir, name, secrets, distantSites);
     }
 
     boolean hasPeers() {

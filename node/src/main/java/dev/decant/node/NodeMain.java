@@ -68,6 +68,10 @@ public final class NodeMain {
         Inventory inventory = new Inventory(config.dataDir(), config.runDir());
         DiskCheck check = new DiskCheck(config.dataDir(), marker, progress, inventory, config.hasPeers());
         boolean isFounding = config.founding() && isEmpty(config.dataDir());
+        if (isFounding) {
+            // Before anything is on the disk, as the next start is then no founding.
+            config.readFenceCopy().clear();
+        }
         DiskState disk = isFounding ? DiskState.INTACT : check.run(marker.judge());
         owner.claim();
         VersionCheck.mark(config.dataDir());

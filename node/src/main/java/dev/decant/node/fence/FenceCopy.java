@@ -28,13 +28,8 @@ public final class FenceCopy {
     private boolean isWritten;
     private boolean hasWarned;
 
-    /** @param isDiskIntact then the disk knows best, and the file may be of an earlier ring */
-    public FenceCopy(Path runDir, boolean isDiskIntact, String node, List<String> secrets, Set<String> ofPeers)
-            throws IOException {
+    public FenceCopy(Path runDir, String node, List<String> secrets, Set<String> ofPeers) throws IOException {
         file = runDir.resolve("fenced");
-        if (isDiskIntact) {
-            Files.deleteIfExists(file);
-        }
         List<String> owners = (secrets.isEmpty() ? List.of("") : secrets)
                 .stream()
                         .map(secret -> UUID.nameUUIDFromBytes((node + " " + secret).getBytes(UTF_8))
@@ -49,6 +44,13 @@ public final class FenceCopy {
         if (wasFound) {
             lines.stream().skip(1).filter(ofPeers::contains).forEach(sites::add);
         }
+    }
+
+    /** For a ring that is founded: the file may be of an earlier one, and this one has no fence yet. */
+    public synchronized void clear() throws IOException {
+        Files.deleteIfExists(file);
+        sites.clear();
+        add(Set.of());
     }
 
     /** Then no fence was made that it lacks, unless it is an old one. */

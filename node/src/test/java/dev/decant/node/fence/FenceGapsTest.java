@@ -114,7 +114,7 @@ class FenceGapsTest {
     @Test
     void aRingThatIsFoundedAnewForgetsTheFencesOfTheLast() throws IOException {
         keeper.fence(List.of(site));
-        start(/* isDiskIntact= */ true);
+        new FenceCopy(runDir, "node", List.of("secret"), Set.of(site)).clear();
 
         assertThat(noted("node", "secret")).isEmpty();
     }
@@ -127,12 +127,12 @@ class FenceGapsTest {
     }
 
     private FenceKeeper start(boolean isDiskIntact) throws IOException {
-        FenceCopy copy = new FenceCopy(runDir, isDiskIntact, "node", List.of("secret"), Set.of(site));
+        FenceCopy copy = new FenceCopy(runDir, "node", List.of("secret"), Set.of(site));
         return new FenceKeeper(retired, List.of(), List.of(peer), copy, isDiskIntact, /* holdsCatalog= */ false);
     }
 
     private Set<String> noted(String node, String... secrets) throws IOException {
-        return new FenceCopy(runDir, false, node, List.of(secrets), Set.of(site)).sites();
+        return new FenceCopy(runDir, node, List.of(secrets), Set.of(site)).sites();
     }
 
     private void fenceAndLoseTheMarker() {

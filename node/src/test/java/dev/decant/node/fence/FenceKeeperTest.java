@@ -92,7 +92,7 @@ class FenceKeeperTest {
                 retired,
                 List.of(),
                 List.of(peer),
-                new FenceCopy(runDir, true, "node", List.of(), Set.of()),
+                new FenceCopy(runDir, "node", List.of(), Set.of()),
                 /* isDiskIntact= */ true,
                 /* holdsCatalog= */ true);
         keeper.caughtUp();

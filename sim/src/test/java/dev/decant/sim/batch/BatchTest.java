@@ -754,7 +754,9 @@ class BatchTest {
         start(1);
         apply(EAST, "batch b\nt0 placement=cold retain=0s hold=true");
         await(() -> steps.contains("consistent"));
-        deployment.movers().stream().filter(it -> it.site() == EAST).forEach(it -> it.machine().crash());
+        deployment.movers().stream()
+                .filter(it -> it.site() == EAST)
+                .forEach(it -> it.machine().crash());
         promoteByHand("t0");
         world.runFor(Duration.ofMinutes(2));
         assertThat(isOn("t0", "cold")).isTrue();
@@ -765,8 +767,12 @@ class BatchTest {
         world.runFor(Duration.ofSeconds(30));
         world.store().replication().loseHints();
         world.store().replication().cutOff(WEST, false, false);
-        List<SimulatedProcess<?>> east = deployment.movers().stream().filter(it -> it.site() == EAST).<SimulatedProcess<?>>map(it -> it).toList();
-        IntSupplier facts = () -> world.store().visible(EAST, Catalog.partitionOf("t0")).size();
+        List<SimulatedProcess<?>> east = deployment.movers().stream()
+                .filter(it -> it.site() == EAST)
+                .<SimulatedProcess<?>>map(it -> it)
+                .toList();
+        IntSupplier facts =
+                () -> world.store().visible(EAST, Catalog.partitionOf("t0")).size();
         int switchedAndConfirmed = facts.getAsInt() + 2;
         east.forEach(SimulatedProcess::restart);
         world.runUntil(() -> facts.getAsInt() >= switchedAndConfirmed, Duration.ofMinutes(2));

@@ -17,6 +17,7 @@ import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.World;
@@ -113,6 +114,36 @@ class PlacementTest {
         create(EAST, "t", "hot");
         MoveRequest request = new MoveRequest(Optional.of("cold"), Optional.empty(), BRIEFLY, Optional.empty());
         pauseThroughARemoval(server -> server.moves().start(TableRef.named("t"), request, "test"));
+    }
+
+    /** The mover that saw the placement closed was paused, and others have since seen it open. */
+    @Test
+    void aCreationThatIsSentElsewhereLateKeepsTheWritesOfTheFirst() {
+        create(EAST, "t", "cold");
+        world.runFor(Duration.ofSeconds(15));
+        for (int site : List.of(EAST, WEST)) {
+            ask(site, server -> server.documents().put(TableRef.named("t"), Key.of("k" + site), new byte[] {'{', '}'}));
+        }
+        Ports ports = world.ports(world.boot("paused", "west"), (event, subject, detail) -> {});
+        CatalogAccess access = CatalogAccess.open(ports, Limits.STANDARD, "paused");
+        Order first = world.await(access.catalog().load("t"))
+                .current()
+                .orElseThrow()
+                .top()
+                .order();
+        OrderRank rank = first.rank().rival(ports.loop());
+        Order rival = new Order(
+                rank,
+                first.kind(),
+                Optional.empty(),
+                Optional.of(rank.newStorage("hot", 1)),
+                first.terms(),
+                first.origin());
+        world.await(access.factWriter().place("t", new Fact.Reached(rival, Step.MIRRORING)));
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(table("t").storages()).extracting(Storage::placement).containsExactly("hot");
+        assertThat(world.store().visible(WEST, rival.target().orElseThrow())).hasSize(2);
     }
 
     /** The order is for the table t on cold. */
