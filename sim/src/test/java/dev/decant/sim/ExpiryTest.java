@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.mover.catalog.CatalogAccess;
+import dev.decant.mover.catalog.FactWriter;
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
@@ -177,6 +178,18 @@ class ExpiryTest {
     @Test
     void anOldTableThatHasRowsAndWasNeverPrunedIsRetained() {
         bringBackFirstTable(true, false);
+        assertThat(deletedTables()).hasSize(1);
+    }
+
+    /** A server that has not heard of the next table yet may still acknowledge a first write to this one. */
+    @Test
+    void anEmptyTableThatNoPurgeCanHavePrunedIsRetained() {
+        FactWriter facts = earlier().factWriter();
+        Order first = creationOf(1);
+        world.await(facts.record("t", new Fact.Reached(first, Step.PROMOTED)));
+        world.await(facts.place("t", new Fact.Reached(creationOf(2), Step.MIRRORING)));
+        world.runFor(Duration.ofMinutes(1));
+
         assertThat(deletedTables()).hasSize(1);
     }
 

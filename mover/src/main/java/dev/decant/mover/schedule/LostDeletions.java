@@ -6,6 +6,7 @@ import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.HashRange;
@@ -37,7 +38,7 @@ final class LostDeletions {
                 .thenCompose(facts -> facts.lackingDeletion().stream()
                         .filter(it -> it.number() == number)
                         .findFirst()
-                        .map(ended -> wasPurged(table, ended).thenCompose(purged -> standIn(table, ended, purged)))
+                        .map(ended -> wasPurged(facts, ended).thenCompose(purged -> standIn(table, ended, purged)))
                         .orElse(Async.done()));
     }
 
@@ -53,10 +54,14 @@ final class LostDeletions {
     }
 
     /** An order is filed with its first fact when it is given, and with all of them when it is pruned. Files expire. */
-    private CompletableFuture<Boolean> wasPurged(String table, TableIncarnation ended) {
+    private CompletableFuture<Boolean> wasPurged(TableFacts facts, TableIncarnation ended) {
+        // Only a later table's purge prunes it. Before one, a server might also still be writing to it.
+        if (facts.orders().noneMatch(it -> it.rank().incarnation() > ended.number() && it.reached(Step.PURGED))) {
+            return CompletableFuture.completedFuture(false);
+        }
         return catalogAccess
                 .history()
-                .findInAnySite(table, ended.top().order().moveId())
+                .findInAnySite(facts.table(), ended.top().order().moveId())
                 .thenCompose(filed -> filed.map(it ->
                                 CompletableFuture.completedFuture(it.facts().size() > 1))
                         .orElseGet(() -> Async.map(ended.storages(settings.sites()), this::isEmptyEverywhere)
