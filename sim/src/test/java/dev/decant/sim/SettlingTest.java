@@ -105,6 +105,28 @@ class SettlingTest {
     }
 
     @Test
+    void aPromotionThatASiteCannotTakeNamesThatSiteAlone() {
+        create(1);
+        Order.Terms held = new Order.Terms(Duration.ZERO, true, 0, "");
+        MoveRequest request = new MoveRequest(Optional.of("cold"), Optional.empty(), held, Optional.empty());
+        String id = ask(EAST, server -> server.moves().start(TableRef.named("t0"), request, "test"))
+                .id();
+        world.runFor(Duration.ofMinutes(1));
+        world.store().ring("catalog").setHealth(WEST, Ring.Health.DEAD);
+        ask(EAST, server -> server.moves().promote("t0", id));
+
+        world.runFor(Duration.ofSeconds(10));
+        for (int seconds = 0; seconds < 90; seconds++) {
+            assertThat(ask(EAST, server -> server.moves().status("t0", id)).waitingFor())
+                    .get()
+                    .asString()
+                    .contains("west to confirm", "both of its rings")
+                    .doesNotContain("east");
+            world.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    @Test
     void aStrandedWriteDoesNotWaitForItsTablesLoad() {
         create(1);
         world.store()

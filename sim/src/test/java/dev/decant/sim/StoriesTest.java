@@ -61,11 +61,21 @@ class StoriesTest {
                 }));
     }
 
+    /**
+     * The mover forgets too, or it might write the promotion anew. The first reads race the servers' news of the cancel,
+     * and may meet the dead ring, but none may be stale.
+     */
     @Test
     void aForgottenPromotionIsReadAfterACancelWhoseDestinationIsDead() throws IOException {
         String story = Files.readString(STORIES.resolve("a-promotion-is-forgotten.txt"))
-                .replace("\nheal\n", "\nheal\nkill cold in west\nkill cold in east\n");
-        assertThat(SafeguardRemover.all().tell(story, 1, null)).isEqualTo(story);
+                .replace("\nheal\n", "\nheal\nkill cold in west\nkill cold in east\n")
+                .replace(
+                        "\nforget-facts in west\n",
+                        "\ncrash west-m1\nwait 10s\nforget-facts in west\nrecover west-m1\n")
+                .replace("\nawait back promoted\n", "\nawait back promoted\nget k at * &\nwait 1s\n");
+        for (long seed = 1; seed <= SEEDS; seed++) {
+            assertThat(SafeguardRemover.all().tell(story, seed, null)).isEqualTo(story);
+        }
     }
 
     @Test
@@ -81,21 +91,73 @@ class StoriesTest {
     }
 
     @Test
-    void aTableWhoseCreationsPromotionIsForgottenIsStillFound() {
-        String told = SafeguardRemover.all().tell("""
-                deploy east,west
-                trap *-m1 write promoted held
+    void aTableWhoseCreationsPromotionIsForgottenStillShowsItsPrimary() throws IOException {
+        String story = Files.readString(STORIES.resolve("a-creations-promotion-is-forgotten.txt"))
+                .replace("get k at east-s2", "table at east-s2");
+        String told = SafeguardRemover.all().tell(story, 1, null);
+        assumeFalse(told.contains("primary none"), "expected to fail: the site had the only record that it is ready");
+    }
+
+    /** Servers of earlier versions switch at the promotion, as all do without this rule. The put shows that west's have. */
+    @Test
+    void aWriteToTheNewCopyAloneOutlivesTheSiteThatAloneKnewOfThePromotion() {
+        String story = """
+                deploy east,west bulk
                 create hot/1
-                await trap
-                cut east
-                recover east-m1
+                  ok
+                await table
+                put k 1 at west-s1
+                  ok
+                move cold/4 as first held
+                  ok
+                await first consistent
                 wait 5s
-                put k 1
                 pause east-m1
-                forget-facts in east
-                get k at east-s2
+                trap west-* write facts skimped always
+                trap west-* settle facts refused always
+                promote first at west-s1
+                  ok
+                wait 5s
+                kill hot in west
+                put k 2 at west-s1
+                  ok
+                wait 1s
+                cut west
+                recover east-m1
+                retire west
+                  ok
+                wait 1m
+                status first
+                  consistent
+                cancel first as back
+                  ok
+                await back purged
+                get k at east-*
+                  2 servers: 2
+                end
+                  every promise held; the table is on hot/1
+                """;
+        assertThat(SafeguardRemover.without("settle-before-switch").tell(story, 1, null))
+                .isEqualTo(story);
+    }
+
+    /** West's replicas lose the write, and only then does it reach one replica of east, which no quorum includes. */
+    @Test
+    void aWriteThatOutlivesItsSitesDisksOnOneDistantReplicaIsMoved() {
+        String told = SafeguardRemover.all().tell("""
+                deploy east,west bulk
+                create hot/1
+                await table
+                wait 5s
+                trap west-s1 write hot/1 skimped
+                put k 1 at west-s1
+                crash west-s*
+                stray k in hot/1 from west to east
+                lose-disks hot/1 in west
+                move cold/4 as first retain 0s
+                await first purged
                 """, 1, null);
-        assumeFalse(told.contains(Story.BROKEN), "expected to fail: the site had the only record that it is ready");
+        assumeFalse(told.contains(Story.BROKEN), "expected to fail: with no site retired, a move reads quorums");
     }
 
     /** Decant's own nodes stay shut for a lease after such a loss. These answer at once, as stock ones do. */

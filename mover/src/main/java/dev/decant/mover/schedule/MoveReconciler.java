@@ -192,11 +192,16 @@ public final class MoveReconciler {
                         .orElse(Async.done()));
     }
 
-    /** A batch's promotion that a later order followed before every site had confirmed it. The batch still waits for that. */
+    /**
+     * A promotion that a later order followed before every site had confirmed it. Its batch still waits for that. So do this
+     * site's clients, who need the old primary until the switch, unless the table is leaving or going back there.
+     */
     private Optional<OrderState> overtakenPromotion(MoveTask task) {
+        boolean needsSwitch = !task.order().isDeletion()
+                && !task.incarnation().stillLiveIn(settings.site()).stream().allMatch(task.order()::targets);
         return task.incarnation().liveOrders().stream()
                 .findFirst()
-                .filter(it -> !it.order().terms().batch().isEmpty() && it.step() == Step.PROMOTED)
+                .filter(it -> (needsSwitch || !it.order().terms().batch().isEmpty()) && it.step() == Step.PROMOTED)
                 .filter(it -> task.order().rank().isAbove(it.rank())
                         && !it.awaited(settings.sites()).isEmpty());
     }

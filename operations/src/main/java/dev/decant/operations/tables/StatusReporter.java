@@ -16,6 +16,7 @@ import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.move.MoveStateMachine;
 import dev.decant.protocol.move.NextAction;
+import dev.decant.protocol.move.StepExecutor;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.Storage;
 import java.time.Instant;
@@ -145,6 +146,8 @@ final class StatusReporter {
                 .toList();
         List<String> waits = new ArrayList<>(obstacles);
         if (!silent.isEmpty()) {
+            // Sites that only wait for those hold nothing up, so they are not named beside them.
+            waits.replaceAll(note -> note.startsWith(StepExecutor.OTHER_SITES) ? StepExecutor.OTHER_SITES : note);
             waits.add(0, String.join(", ", silent) + " to " + taskOf(top.step()));
         }
         return waits.isEmpty() ? Optional.empty() : Optional.of(String.join("; ", waits));

@@ -1,6 +1,7 @@
 package dev.decant.protocol.catalog;
 
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.port.Unavailable;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -49,6 +50,11 @@ public record TableRef(String name, OptionalInt incarnation) {
 
     public RequestRefused notFound() {
         return RequestRefused.noTable(toString());
+    }
+
+    /** No refusal: the site may have served the table, and lost the record that it is ready. */
+    public Unavailable notReady() {
+        return new Unavailable("table " + name + " is in the last step of its creation; try again shortly");
     }
 
     @Override

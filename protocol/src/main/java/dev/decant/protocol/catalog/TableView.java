@@ -7,6 +7,7 @@ import java.util.Optional;
 /**
  * All that a request needs to know of a table.
  *
+ * @param incarnation 0 unless the table may have been served
  * @param live the primary first; empty while the table has no primary
  * @param versionFloor see {@link Order}
  */

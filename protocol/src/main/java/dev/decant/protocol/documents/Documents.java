@@ -58,7 +58,7 @@ public final class Documents {
         this.limits = limits;
         this.catalog = catalog;
         this.sites = sites;
-        this.guard = new LeaseGuard(lease, cache, listener, limits, ports.events());
+        this.guard = new LeaseGuard(lease, cache, sites, listener, limits, ports.events());
     }
 
     /** Empty if there is no such document, or it has been deleted. */
@@ -236,7 +236,7 @@ public final class Documents {
                         .filter(incarnation -> table.allows(incarnation.number()))
                         .findFirst()
                         .flatMap(TableIncarnation::retained)
-                        .map(TableIncarnation::view)
+                        .map(incarnation -> incarnation.viewIn(sites.facts().site()))
                         .orElseThrow(() -> new RequestRefused(
                                 RequestRefused.Kind.NOT_FOUND,
                                 "table-not-found",

@@ -151,7 +151,7 @@ public final class ViewCache {
     /** A switch that a catalog has lost and got back is not announced again, so a view from before one is not kept long. */
     private TableView viewOf(TableFacts facts, Entry entry) {
         TableView view = facts.viewIn(site);
-        if (!view.equals(facts.view())) {
+        if (!view.live().equals(facts.view().live())) {
             loop.after(limits.reloadAfter(), () -> forget(facts.table(), entry));
         }
         return view;

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -225,7 +226,10 @@ public final class Client {
         }
 
         void failed(Throwable failure) {
-            if (failure instanceof RequestRefused) {
+            // Where nothing fails, a table is not ready only for as long as it may also be not found.
+            boolean isNotReady = Objects.equals(
+                    failure.getMessage(), TableRef.named(table).notReady().getMessage());
+            if (failure instanceof RequestRefused || (isNotReady && !mayFail)) {
                 history.notFound(start);
             } else if (!mayFail && !history.mayMeetDeletion(start)) {
                 throw new Violation(

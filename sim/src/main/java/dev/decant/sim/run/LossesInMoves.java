@@ -107,7 +107,7 @@ final class LossesInMoves {
         }
         if (step == Step.PROMOTED && order.kind() == Order.Kind.MOVE && !isCut && random.chance(forgottenPromotions)) {
             isCut = true;
-            nemesis.later(0, () -> forgetInACut(table, order, site));
+            nemesis.later(0, () -> forgetInACut(table, site));
         }
     }
 
@@ -174,7 +174,7 @@ final class LossesInMoves {
         nemesis.later(ofSeconds(random.oneOf(2, 4)).toNanos(), () -> new Retirements(deployment, nemesis).lose(site));
     }
 
-    private void forgetInACut(String table, Order move, int site) {
+    private void forgetInACut(String table, int site) {
         note(site, "is CUT OFF as it promotes " + table);
         store.replication().cutOff(site, true, true);
         for (int i = 0; i < 6; i++) {
@@ -182,9 +182,7 @@ final class LossesInMoves {
         }
         soon(() -> operators.cancelElsewhere(table, site));
         nemesis.later(ofSeconds(4).toNanos(), () -> {
-            // A later table of that name would be gone until its creation is promoted anew, which is a known issue.
-            OrderRank latest = requireNonNull(furthest.get(table)).lastKey();
-            if (latest.incarnation() == move.rank().incarnation() && store.forgetOwnFacts(site, table)) {
+            if (store.forgetOwnFacts(site, table)) {
                 note(site, "FORGETS the facts of " + table + " that it alone had");
                 store.replication().loseHints();
             }
