@@ -9,7 +9,7 @@
 **Fix.** A `RollCall`. Four times a second a node calls out a number to each near witness and to one far one, and the number rises only by an answer. A witness that has heard a greater one shows that this run was put back. The node then starts again as damaged.
 So no length of a cut, and no clock, hides it.
 
-The numbers are kept in memory. On a witness's disk, one bad byte would stop the dozen nodes that it witnesses.
+The numbers are kept in memory. On a witness's disk, one bad byte would stop the dozen nodes that it witnesses. ([0853](0853-a-witness-forgot-the-roll-call.md) has changed that.)
 
 **A wrong guess.** A new run simply went on from its witness's number. The simulation then accused honest nodes: a dead run's call can reach a witness that has itself restarted, after the new run has gone on from zero. A run now begins no lower than the time of its start. Only a needless catch-up rests on that clock.
 

@@ -116,7 +116,8 @@ public final class NodeMain {
         daemon.fence().passOverSilentSitesIf(goOn::isGiven);
         new CatchUp(daemon.staleDiskDetector(), goOn, neighbours, distant, config.lease(), daemon.retiredSites())
                 .run(disk);
-        progress.follow(CommitLog.instance);
+        progress.follow(CommitLog.instance, marker::countNote);
+        inventory.afterEachNote(marker::countNote);
         CommitLogReach.follow(CommitLog.instance, config.dataDir());
         marker.start();
         daemon.staleDiskDetector().caughtUp();

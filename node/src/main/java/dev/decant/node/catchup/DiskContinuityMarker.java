@@ -32,6 +32,8 @@ import java.util.stream.Stream;
  * condemns the disk too. It proves nothing, as it rests on the clock: the inventory and the checksums do that.
  */
 public final class DiskContinuityMarker implements AutoCloseable {
+    static final int MEMORY_BYTES = Beat.BYTES + NoteCount.BYTES;
+
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
     private static final long BEAT_MILLIS = 10;
     /** A change this soon after the last beat is the node's own. So is any before its {@link ProcessEnd}. */
@@ -72,6 +74,7 @@ public final class DiskContinuityMarker implements AutoCloseable {
     private final Path offDisk;
     private final ProcessEnd end;
     private final ByteBuffer inMemory;
+    private final NoteCount notes;
     private final UUID boot;
     private final InstantSource clock;
     private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor(task -> {
@@ -85,6 +88,7 @@ public final class DiskContinuityMarker implements AutoCloseable {
 
     DiskContinuityMarker(Path dataDir, Path runDir, ByteBuffer inMemory, UUID boot, InstantSource clock) {
         this.inMemory = inMemory;
+        this.notes = new NoteCount(runDir.resolve("notes"), inMemory.slice(Beat.BYTES, NoteCount.BYTES));
         this.clock = clock;
         this.dataDir = dataDir;
         this.onDisk = dataDir.resolve("pulse");
@@ -98,7 +102,7 @@ public final class DiskContinuityMarker implements AutoCloseable {
         UUID boot = Files.exists(BOOT_ID)
                 ? UUID.fromString(Files.readString(BOOT_ID).trim())
                 : UUID.randomUUID();
-        ByteBuffer inMemory = MachineMemory.named(node + " " + runDir.toAbsolutePath(), Beat.BYTES);
+        ByteBuffer inMemory = MachineMemory.named(node + " " + runDir.toAbsolutePath(), MEMORY_BYTES);
         return new DiskContinuityMarker(dataDir, runDir, inMemory, boot, InstantSource.system());
     }
 
@@ -132,7 +136,10 @@ public final class DiskContinuityMarker implements AutoCloseable {
             return DiskState.UNPROVEN;
         }
         Beat remembered = Beat.read(inMemory);
-        if (!kept.get().boot().equals(boot) || last.get().isAheadOf(kept.get()) || remembered.isAheadOf(kept.get())) {
+        if (!kept.get().boot().equals(boot)
+                || last.get().isAheadOf(kept.get())
+                || remembered.isAheadOf(kept.get())
+                || notes.isPutBack()) {
             return DiskState.DAMAGED;
         }
         return remembered.boot().equals(boot) ? DiskState.INTACT : DiskState.UNPROVEN;
@@ -163,6 +170,7 @@ public final class DiskContinuityMarker implements AutoCloseable {
     /** From now on the disk lacks nothing. Whoever finds otherwise holds this object's lock until the process has ended. */
     public synchronized void start() throws IOException {
         end.watch();
+        notes.start();
         MappedByteBuffer kept = map(onDisk);
         MappedByteBuffer offDiskCopy = map(offDisk);
         Runnable beat = () -> {
@@ -178,6 +186,11 @@ public final class DiskContinuityMarker implements AutoCloseable {
         syncFolder();
         beat.run();
         writer.scheduleWithFixedDelay(beat, BEAT_MILLIS, BEAT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Call it between each note in {@code run.dir} of the disk's progress, and the acknowledgement that rests on that. */
+    public void countNote() {
+        notes.raise();
     }
 
     private void syncFolder() throws IOException {

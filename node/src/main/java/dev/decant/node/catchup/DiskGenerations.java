@@ -1,9 +1,11 @@
 package dev.decant.node.catchup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
@@ -17,7 +19,7 @@ import java.util.Map;
  * loss of power leaves it old or new, but whole.
  */
 final class DiskGenerations {
-    /** A node remembers the generations of about a dozen others. */
+    /** A node remembers about a dozen others, with three entries for each. */
     private static final int ENTRIES = 256;
 
     private static final int ENTRY_BYTES = 2 * Long.BYTES;
@@ -52,6 +54,22 @@ final class DiskGenerations {
         if (offsets.containsKey(node) && generation > of(node)) {
             file.putLong(offsets.get(node) + Long.BYTES, generation);
         }
+    }
+
+    /**
+     * Gives the greatest call of a roll call that has been heard on this line. It is kept twice and the lesser counts, or one
+     * bad byte would stop a node that lacks nothing.
+     */
+    synchronized long hear(String line, long call) {
+        long one = idOf(line);
+        long other = idOf(line + " again");
+        raise(one, call);
+        raise(other, call);
+        return Math.min(of(one), of(other));
+    }
+
+    static long idOf(String name) {
+        return Hashing.sha256().hashString(name, UTF_8).asLong();
     }
 
     void sync() {

@@ -5,6 +5,7 @@ import dev.decant.node.internals.EchoQuery;
 import dev.decant.protocol.catchup.RollCall;
 import java.util.function.Consumer;
 import org.apache.cassandra.locator.InetAddressAndPort;
+import org.apache.cassandra.utils.FBUtilities;
 
 /** Runs the {@link RollCall} between nodes. One of an earlier release gives no answer. */
 final class ResumeDetector {
@@ -12,8 +13,11 @@ final class ResumeDetector {
 
     private final RollCall<InetAddressAndPort> roll = new RollCall<>(System.currentTimeMillis());
 
-    ResumeDetector() {
-        ROLL.answerWith((from, call) -> Longs.toByteArray(roll.answer(from, Longs.fromByteArray(call))));
+    ResumeDetector(DiskGenerations book) {
+        String self = FBUtilities.getBroadcastAddressAndPort().getHostAddressAndPort();
+        // With this node's name, since another's book holds other calls.
+        ROLL.answerWith((from, call) ->
+                Longs.toByteArray(book.hear(from.getHostAddressAndPort() + " to " + self, Longs.fromByteArray(call))));
     }
 
     void call(InetAddressAndPort witness, Consumer<String> ifResumed) {

@@ -1,10 +1,8 @@
 package dev.decant.node.catchup;
 
-import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import dev.decant.node.internals.EchoQuery;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
@@ -34,7 +32,7 @@ public final class StaleDiskDetector {
     private static final int IN_EACH_OTHER_SITE = 3;
 
     private final DiskGenerations generations;
-    private final ResumeDetector resumes = new ResumeDetector();
+    private final ResumeDetector resumes;
     private final long self = idOf(FBUtilities.getBroadcastAddressAndPort());
     private final long atStart;
     private final Testimony<InetAddressAndPort> testimony = new Testimony<>();
@@ -50,6 +48,7 @@ public final class StaleDiskDetector {
             Path dataDir, List<InetAddressAndPort> neighbours, Collection<List<InetAddressAndPort>> otherSites)
             throws IOException {
         generations = new DiskGenerations(dataDir.resolve("mileage"));
+        resumes = new ResumeDetector(generations);
         atStart = generations.of(self);
         // The node takes writes while it catches up. But just one step, or an old disk would overtake its witnesses.
         generations.raise(self, atStart + 1);
@@ -184,8 +183,6 @@ public final class StaleDiskDetector {
     }
 
     private static long idOf(InetAddressAndPort node) {
-        return Hashing.sha256()
-                .hashString(node.getHostAddressAndPort(), StandardCharsets.UTF_8)
-                .asLong();
+        return DiskGenerations.idOf(node.getHostAddressAndPort());
     }
 }

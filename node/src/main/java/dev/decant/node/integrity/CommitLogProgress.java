@@ -25,13 +25,20 @@ public final class CommitLogProgress {
 
     public CommitLogProgress(Path runDir) throws IOException {
         try (FileChannel file = FileChannel.open(runDir.resolve("commitlog"), CREATE, READ, WRITE)) {
+            ByteBuffer left = ByteBuffer.allocate(SLOTS * Long.BYTES);
+            file.read(left, 0);
+            // Written out now, since a mapped page that finds no room would fail every write.
+            file.write(left.clear(), 0);
             slots = file.map(FileChannel.MapMode.READ_WRITE, 0, SLOTS * Long.BYTES);
         }
     }
 
     /** From now until the process ends, no write is acknowledged before it is noted. */
-    public void follow(CommitLog log) {
-        CommitLogInternals.afterEachSync(this::noteSynced);
+    public void follow(CommitLog log, Runnable afterEachNote) {
+        CommitLogInternals.afterEachSync(segment -> {
+            noteSynced(segment);
+            afterEachNote.run();
+        });
         CommitLogInternals.activeSegments(log).forEach(this::noteSynced);
     }
 

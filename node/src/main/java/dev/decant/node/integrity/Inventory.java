@@ -55,6 +55,7 @@ public final class Inventory {
     private final ByteBuffer noted;
     private final Set<String> paths = new TreeSet<>();
     private final Set<Exchange> exchanges = new LinkedHashSet<>();
+    private Runnable afterEachNote = () -> {};
     private long number;
     private int lines;
     private boolean isWhole = true;
@@ -69,6 +70,11 @@ public final class Inventory {
         if (Files.exists(file)) {
             load(Files.readString(file, ISO_8859_1).split("\n", 0));
         }
+    }
+
+    /** The action runs once a change is noted apart from the data, and before anything rests on it. */
+    public synchronized void afterEachNote(Runnable action) {
+        afterEachNote = action;
     }
 
     private void load(String[] stored) {
@@ -165,6 +171,7 @@ public final class Inventory {
     private void note(String change) {
         apply(change);
         noted.putLong(0, number);
+        afterEachNote.run();
     }
 
     private void apply(String change) {

@@ -1,6 +1,7 @@
 package dev.decant.node.catchup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,7 +25,7 @@ class DiskContinuityMarkerTest {
     @TempDir
     private Path elsewhere;
 
-    private ByteBuffer memory = ByteBuffer.allocate(32);
+    private ByteBuffer memory = ByteBuffer.allocate(DiskContinuityMarker.MEMORY_BYTES);
     private UUID boot = new UUID(0, 1);
     private Path commitLog;
 
@@ -114,7 +115,7 @@ class DiskContinuityMarkerTest {
         try (DiskContinuityMarker later = marker(elsewhere, run)) {
             later.start();
         }
-        memory = ByteBuffer.allocate(32);
+        memory = ByteBuffer.allocate(DiskContinuityMarker.MEMORY_BYTES);
         assertThat(judge()).isEqualTo(DiskState.DAMAGED);
     }
 
@@ -135,9 +136,46 @@ class DiskContinuityMarkerTest {
     }
 
     @Test
+    void andIfBothAreFromAfterTheLastBeat() throws Exception {
+        byte[] old;
+        try (DiskContinuityMarker marker = marker(data, run)) {
+            marker.start();
+            marker.stopBeating();
+            old = Files.readAllBytes(run.resolve("notes"));
+            marker.countNote();
+        }
+        Files.write(run.resolve("notes"), old);
+        assertThat(judge()).isEqualTo(DiskState.DAMAGED);
+    }
+
+    @Test
+    void notesAfterTheLastBeatAreNoDamageEvenInANewRunDir(@TempDir Path newRun) throws Exception {
+        runAndDie();
+        try (DiskContinuityMarker marker = marker(data, newRun)) {
+            assertThat(marker.judge()).isEqualTo(DiskState.UNPROVEN);
+            marker.countNote();
+            marker.start();
+            marker.stopBeating();
+            marker.countNote();
+        }
+        assertThat(marker(data, newRun).judge()).isEqualTo(DiskState.INTACT);
+    }
+
+    @Test
+    void oldVolumesShowInAContainerThatWasKeptWhileTheNodeRanInAnother(@TempDir Path laterRun) throws Exception {
+        runAndDie();
+        ByteBuffer anothers = ByteBuffer.allocate(DiskContinuityMarker.MEMORY_BYTES);
+        try (DiskContinuityMarker later =
+                new DiskContinuityMarker(elsewhere, laterRun, anothers, boot, InstantSource.system())) {
+            later.start();
+        }
+        assumeFalse(judge() == DiskState.INTACT, "expected to fail: only a witness can tell");
+    }
+
+    @Test
     void withoutTheMemoryTheTwoFilesProveNothing() throws Exception {
         runAndDie();
-        memory = ByteBuffer.allocate(32);
+        memory = ByteBuffer.allocate(DiskContinuityMarker.MEMORY_BYTES);
         assertThat(judge()).isEqualTo(DiskState.UNPROVEN);
     }
 

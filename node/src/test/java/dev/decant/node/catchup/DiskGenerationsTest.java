@@ -35,6 +35,22 @@ class DiskGenerationsTest {
     }
 
     @Test
+    void soDoesTheGreatestCallAndNoBadByteMakesItGreater(@TempDir Path data) throws IOException {
+        Path file = data.resolve("mileage");
+        new DiskGenerations(file).hear("a to b", 100);
+        assertThat(new DiskGenerations(file).hear("a to b", 50)).isEqualTo(100);
+        assertThat(new DiskGenerations(file).hear("a to c", 0)).isZero();
+
+        byte[] whole = Files.readAllBytes(file);
+        for (int offset = 0; offset < 4 * Long.BYTES; offset++) {
+            byte[] bad = whole.clone();
+            bad[offset] ^= 0x11;
+            Path copy = Files.write(data.resolve("copy" + offset), bad);
+            assertThat(new DiskGenerations(copy).hear("a to b", 100)).isEqualTo(100);
+        }
+    }
+
+    @Test
     void aFileThatHasGrownIsStillRead(@TempDir Path other) throws IOException {
         Path file = other.resolve("mileage");
         new DiskGenerations(file).raise(7, 42);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +38,14 @@ class InventoryTest {
         inventory.add(List.of("c"));
         assertThat(file).hasContent("4cde4120 1 +a +b\n59b4a2f7 2 -a\n595c0338 3 +c\n");
         assertThat(new Inventory(disk, run).missing("")).contains(disk.resolve("b"));
+    }
+
+    @Test
+    void eachChangeIsToldOnceItIsNoted() throws IOException {
+        List<Long> sizes = new ArrayList<>();
+        inventory.afterEachNote(() -> sizes.add(file.toFile().length()));
+        inventory.add(List.of("c"));
+        assertThat(sizes).containsExactly(Files.size(file));
     }
 
     @Test

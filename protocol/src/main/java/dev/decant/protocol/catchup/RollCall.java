@@ -10,19 +10,18 @@ import java.util.Map;
  * The number rises only by an answer, so neither a clock nor a long cut lets an old run overtake its witness. A new run
  * goes on from the witness's number, so only a run that was put back is ever behind.
  *
- * <p>It is all in memory: a number that had gone bad on a witness's disk would stop every node that it witnesses.
+ * <p>This is the caller's side. A witness may forget calls, but must never answer with one that it has not heard.
  *
  * @param <P> a node
  */
 public final class RollCall<P> {
     private final Map<P, Long> toCall = new HashMap<>();
-    private final Map<P, Long> heard = new HashMap<>();
 
     private final long least;
 
     /**
      * @param least best above all calls of earlier runs, as the time of the start is. Or one that is still on its way to a
-     *     witness that has restarted may cost this run a catch-up
+     *     witness that has forgotten the others may cost this run a catch-up
      */
     public RollCall(long least) {
         this.least = least;
@@ -31,11 +30,6 @@ public final class RollCall<P> {
     /** Zero until the witness has first answered. */
     public synchronized long callTo(P witness) {
         return toCall.getOrDefault(witness, 0L);
-    }
-
-    /** The witness's side. */
-    public synchronized long answer(P caller, long call) {
-        return heard.merge(caller, call, Math::max);
     }
 
     /** False if the witness has heard a call that this run does not remember. Answers may come late, twice or never. */

@@ -2,6 +2,7 @@ package dev.decant.sim.catchup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.sim.catchup.CatchUpSimulation.Evidence;
 import java.time.Duration;
@@ -59,6 +60,28 @@ class CatchUpSimulationTest {
     void aMachineThatIsResumedAnswersNoReadBeforeItIsFoundOut() {
         SimulatedReplica resumed = resumeFromBeforeAWrite(new CatchUpSimulation(1, null), () -> {});
         assumeFalse(resumed.answersReads(), "expected to fail: it votes until a witness has answered");
+    }
+
+    @Test
+    void aMachineThatIsResumedIsFoundOutThoughItsWitnessesHaveAllRestarted() {
+        CatchUpSimulation world = new CatchUpSimulation(1, null);
+        SimulatedReplica resumed = resumeFromBeforeAWrite(world, () -> {
+            SimulatedReplica first = world.replicas.get(0);
+            world.pass(Duration.ofMinutes(1));
+            first.stop();
+            world.pass(Duration.ofMinutes(1));
+            world.replicas.stream().filter(peer -> peer != first).forEach(SimulatedReplica::kill);
+        });
+        world.pass(Duration.ofMinutes(5));
+        assertThat(resumed.disk.get(7)).isTrue();
+    }
+
+    @Test
+    void aMachineThatIsResumedIsFoundOutThoughItsSnapshotIsFromItsLastMoment() {
+        CatchUpSimulation world = new CatchUpSimulation(1, null);
+        SimulatedReplica resumed = resumeFromBeforeAWrite(world, world.replicas.get(0)::stop);
+        world.pass(Duration.ofMinutes(5));
+        assumeTrue(resumed.disk.get(7), "expected to fail: it made no later call");
     }
 
     @Test

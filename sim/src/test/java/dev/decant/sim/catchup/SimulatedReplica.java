@@ -9,7 +9,9 @@ import dev.decant.sim.catchup.CatchUpSimulation.Evidence;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -35,6 +37,10 @@ final class SimulatedReplica {
     private BitSet oldDisk = new BitSet();
     private List<Consumer<RollCall<String>>> oldMemory = List.of();
     private long oldBeginning;
+    /** On the disk, like the rows. */
+    private Map<String, Long> heardCalls = new HashMap<>();
+
+    private Map<String, Long> oldCalls = Map.of();
     private Proof proof = Proof.INTACT;
     private boolean lacksWhatItHad;
     private int starts;
@@ -64,9 +70,15 @@ final class SimulatedReplica {
         return run != null;
     }
 
-    void kill() {
+    /** It does not start again by itself. */
+    void stop() {
         run = null;
-        int start = ++starts;
+        starts++;
+    }
+
+    void kill() {
+        stop();
+        int start = starts;
         world.time.after(world.random.between(Duration.ofMillis(10), SLOWEST_STEP), () -> {
             if (start == starts) {
                 run = new Run(world.time.now());
@@ -82,6 +94,7 @@ final class SimulatedReplica {
 
     void copyDisk() {
         oldDisk = (BitSet) disk.clone();
+        oldCalls = Map.copyOf(heardCalls);
         if (run != null) {
             oldBeginning = run.began;
             oldMemory = List.copyOf(run.memory);
@@ -89,6 +102,7 @@ final class SimulatedReplica {
     }
 
     void emptyDisk() {
+        heardCalls.clear();
         replaceDisk(new BitSet(), Proof.DAMAGED);
     }
 
@@ -99,15 +113,18 @@ final class SimulatedReplica {
     }
 
     void putBackOldDisk() {
+        heardCalls = new HashMap<>(oldCalls);
         replaceDisk((BitSet) oldDisk.clone(), Proof.DAMAGED);
     }
 
     void putBackOldDiskAndReboot() {
+        heardCalls = new HashMap<>(oldCalls);
         replaceDisk((BitSet) oldDisk.clone(), Proof.UNPROVEN);
     }
 
     /** A snapshot of the running machine is resumed, so no process starts. */
     void putBackOldDiskAndMemory() {
+        heardCalls = new HashMap<>(oldCalls);
         disk = (BitSet) oldDisk.clone();
         lacksWhatItHad = true;
         run = new Run(oldBeginning);
@@ -154,8 +171,7 @@ final class SimulatedReplica {
             // It is on its way even if this run ends.
             world.time.after(world.random.between(Duration.ofMillis(1), SLOWEST_STEP), () -> {
                 if (peer.run != null && (peer.site == site || !world.cut) && world.random.chance(0.9)) {
-                    peer.run.remember(theirs -> theirs.answer(name, call));
-                    long answer = peer.run.roll.answer(name, call);
+                    long answer = peer.heardCalls.merge(name, call, Math::max);
                     later(SLOWEST_STEP, () -> answer).thenAccept(heard -> hear(peer.name, heard));
                 }
             });
