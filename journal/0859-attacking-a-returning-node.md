@@ -16,7 +16,7 @@ By a reviewer who wrote none of 0840 to 0845.
 **Held, by reading.**
 
 - An honest run's call is never below its witness's number, as that can only be one of its own calls, or one that its first answer covered. Only a clock that was set back, with a late call or a witness's old disk, costs a catch-up.
-- Without `/dev/shm`, or with one that is full, unwritable or swept, a node catches up at each start, and is never wrong. Two clusters that share a marker's name make each other's disks damaged, and never intact.
+- Without `/dev/shm`, or with one that is full, unwritable or swept, a node catches up at each start, and is never wrong. Two clusters that share a marker's name cost each other catch-ups, and no answer.
 - The note of 0844 follows the sync, so a loss of power cannot leave it ahead. Its lock is held over no call.
 
 **Costs that stand, and are now in the guides.** A stopped cluster of 555dafc cannot be upgraded one node at a time, waiting for each, nor a site beside a dead node. To believe the folders of that release is the bug of 0840, for volumes from before the upgrade.
