@@ -1,5 +1,6 @@
 package dev.decant.bulk.wire;
 
+import dev.decant.bulk.wire.StrangerQueue.Stage;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
@@ -53,7 +54,7 @@ public final class StrangerGate {
         private final Budget budget;
         private final Runnable hangUp;
         private Runnable next = () -> {};
-        private boolean isInside;
+        private Stage stage = Stage.NEW;
         private boolean hasTurn;
         private boolean hasLeft;
         private long paidNanos;
@@ -85,7 +86,7 @@ public final class StrangerGate {
             synchronized (StrangerGate.this) {
                 if (!hasLeft) {
                     next = action;
-                    budget.waiting.add(from, isInside, this);
+                    budget.waiting.add(from, stage, this);
                 }
             }
         }
@@ -161,13 +162,14 @@ public final class StrangerGate {
         }
 
         private Runnable begin(Visit visit) {
-            if (visit.isInside) {
+            if (visit.stage == Stage.NEW) {
+                visit.stage = Stage.ADMITTED;
+                visit.pay(ADMISSION_NANOS);
+            } else {
+                room.add(visit.from, true, visit);
+                visit.stage = Stage.BEGUN;
                 visit.hasTurn = true;
                 turns++;
-            } else {
-                visit.isInside = true;
-                room.add(visit.from, true, visit);
-                visit.pay(ADMISSION_NANOS);
             }
             return visit.next;
         }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
 class StrangerGateTest {
@@ -57,6 +59,60 @@ class StrangerGateTest {
         }
 
         assertThat(closed).isNotEmpty().doesNotContain(1);
+    }
+
+    /** Or a crowd's hellos would use up the budget, and all would give up before any had got it back. */
+    @Test
+    void ofACrowdTheFirstAuthenticateBeforeTheLastHaveBegun() throws UnknownHostException {
+        StrangerGate roomy = new StrangerGate(1000);
+        Queue<Runnable> granted = new ArrayDeque<>();
+        List<Login> crowd = new ArrayList<>();
+        for (int i = 0; i < 600; i++) {
+            InetAddress from = InetAddress.getByAddress(new byte[] {127, 0, (byte) (i >> 8), (byte) i});
+            crowd.add(new Login(roomy.visit(from, () -> {}), granted));
+            crowd.get(i).visit.awaitAdmission(() -> {});
+        }
+        crowd.forEach(Login::send);
+
+        long mostHalfwayIn = 0;
+        while (!granted.isEmpty()) {
+            granted.remove().run();
+            mostHalfwayIn = Math.max(
+                    mostHalfwayIn, crowd.stream().filter(Login::isHalfwayIn).count());
+        }
+        assertThat(mostHalfwayIn).isLessThan(50);
+        assertThat(roomy.size()).isZero();
+    }
+
+    /** A hello, the end of TLS, and the three messages of a login to CQL. */
+    private static final class Login {
+        private static final int TURNS = 5;
+
+        final StrangerGate.Visit visit;
+        final Queue<Runnable> granted;
+        int turns;
+
+        Login(StrangerGate.Visit visit, Queue<Runnable> granted) {
+            this.visit = visit;
+            this.granted = granted;
+        }
+
+        void send() {
+            visit.awaitTurn(() -> granted.add(this::work));
+        }
+
+        private void work() {
+            visit.endTurn(StrangerGate.cpuNanos());
+            if (++turns < TURNS) {
+                send();
+            } else {
+                visit.authenticated();
+            }
+        }
+
+        boolean isHalfwayIn() {
+            return turns > 0 && turns < TURNS;
+        }
     }
 
     private static StrangerGate.Visit spendAnHour(StrangerGate.Visit visit) {

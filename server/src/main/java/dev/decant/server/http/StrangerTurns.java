@@ -1,6 +1,7 @@
 package dev.decant.server.http;
 
 import dev.decant.bulk.wire.StrangerQueue;
+import dev.decant.bulk.wire.StrangerQueue.Stage;
 import dev.decant.bulk.wire.Strangers;
 import dev.decant.protocol.port.ProtocolLoop;
 import java.net.InetAddress;
@@ -48,7 +49,7 @@ final class StrangerTurns {
     }
 
     void runLater(InetAddress from, boolean hasBegun, Runnable work) {
-        (isKnown.test(from) ? known : unknown).add(from, hasBegun, work);
+        (isKnown.test(from) ? known : unknown).add(from, hasBegun ? Stage.BEGUN : Stage.NEW, work);
     }
 
     void forget(InetAddress from, Runnable work) {
