@@ -198,6 +198,7 @@ public final class MoveReconciler {
      */
     private Optional<OrderState> overtakenPromotion(MoveTask task) {
         boolean needsSwitch = !task.order().isDeletion()
+                && task.facts().isDriven(task.order().rank())
                 && !task.incarnation().stillLiveIn(settings.site()).stream().allMatch(task.order()::targets);
         return task.incarnation().liveOrders().stream()
                 .findFirst()
