@@ -1,5 +1,7 @@
 # A kill on a busy machine could count as damage
 
+This fix was [undone](0870-a-change-in-a-short-pause-was-excused.md).
+
 **How it showed.** In 12 of 39,000 samples of running nodes (0764), a kill would have cost a catch-up. Two such nodes at once make their site refuse.
 
 **Cause.** A file that changed more than 50 ms after the last beat was taken for somebody else's work. But the thread that beats can be held up, by the scheduler or by a fault on its mapped page, while others make and delete files.

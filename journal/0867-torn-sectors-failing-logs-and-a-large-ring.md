@@ -29,7 +29,7 @@ Not tried: XFS, and a disk that garbles a sector or its neighbours.
 Two replicas have their commit logs on such disks, and the third is dead. Both disks then fail one write, or fail one flush and lose some of its sectors, or fail all writes. They are mounted again with no reboot.
 
 In all six rounds both nodes ended, and all 1,480 acknowledged writes were there afterwards. In 3 of the 12 starts the node found the end of its log bad, and caught up as a damaged one: without a reboot it cannot tell a failed write from a lost one.
-By the code, a ring's only node would then refuse to start, until its `pulse` in `run.dir` is deleted.
+By the code, a ring's only node would then refuse to start, until its `pulse` in `run.dir` is deleted. That was [fixed later](0872-an-only-node-refused-its-own-failed-write.md).
 
 ## Reads that hang: `hanging-reads`
 

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * since the whole machine may have been restored. Both files may also be put back together with no reboot, as volumes
  * may, so the time is kept in the {@link MachineMemory} too. Without that, as in a new container, the two files prove nothing.
  *
- * <p>Files that were restored, edited or deleted in place mostly have a change time later than the node's end, and that
+ * <p>Files that were restored, edited or deleted in place mostly have a change time later than the last beat, and that
  * condemns the disk too. It proves nothing, as it rests on the clock: the inventory and the checksums do that.
  */
 public final class DiskContinuityMarker implements AutoCloseable {
@@ -36,13 +36,10 @@ public final class DiskContinuityMarker implements AutoCloseable {
 
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
     private static final long BEAT_MILLIS = 10;
-    /** A change this soon after the last beat is the node's own. So is any before its {@link ProcessEnd}. */
+    /** The node itself may change things this long after its last beat. If it did so later, it catches up in vain. */
     static final long SLACK_MILLIS = 50;
     /** It writes into its files all the time, also while a starved machine holds the beat up, so that gets more slack. */
     private static final long WRITE_SLACK_MILLIS = 2_000;
-
-    /** A node that had not beaten for longer when it ended was paused, and what changed meanwhile is not its work. */
-    private static final long LONGEST_HOLDUP_MILLIS = 10_000;
 
     private record Beat(UUID boot, long nanos, long wallMillis) {
         static final int BYTES = 4 * Long.BYTES;
@@ -72,7 +69,6 @@ public final class DiskContinuityMarker implements AutoCloseable {
     private final Path dataDir;
     private final Path onDisk;
     private final Path offDisk;
-    private final ProcessEnd end;
     private final ByteBuffer inMemory;
     private final NoteCount notes;
     private final UUID boot;
@@ -93,7 +89,6 @@ public final class DiskContinuityMarker implements AutoCloseable {
         this.dataDir = dataDir;
         this.onDisk = dataDir.resolve("pulse");
         this.offDisk = runDir.resolve("pulse");
-        this.end = new ProcessEnd(runDir.resolve("ended"));
         this.boot = boot;
     }
 
@@ -129,7 +124,7 @@ public final class DiskContinuityMarker implements AutoCloseable {
         Optional<Beat> kept = Beat.read(onDisk);
         Optional<Beat> last = Beat.read(offDisk).filter(beat -> beat.boot().equals(boot));
         wallMillis = lastChange();
-        if (kept.isEmpty() || (last.isPresent() && wallMillis > lastDueBeat(last.get()))) {
+        if (kept.isEmpty() || (last.isPresent() && wallMillis > last.get().wallMillis())) {
             return DiskState.DAMAGED;
         }
         if (last.isEmpty()) {
@@ -143,12 +138,6 @@ public final class DiskContinuityMarker implements AutoCloseable {
             return DiskState.DAMAGED;
         }
         return remembered.boot().equals(boot) ? DiskState.INTACT : DiskState.UNPROVEN;
-    }
-
-    /** A busy machine can hold up the thread that beats, while others make and delete files. */
-    private long lastDueBeat(Beat last) throws IOException {
-        long holdup = end.millis().orElse(0) - SLACK_MILLIS - last.wallMillis();
-        return last.wallMillis() + (holdup > 0 && holdup <= LONGEST_HOLDUP_MILLIS ? holdup : 0);
     }
 
     /** The earliest time of a last beat that would account for every file. */
@@ -169,7 +158,6 @@ public final class DiskContinuityMarker implements AutoCloseable {
 
     /** From now on the disk lacks nothing. Whoever finds otherwise holds this object's lock until the process has ended. */
     public synchronized void start() throws IOException {
-        end.watch();
         notes.start();
         MappedByteBuffer kept = map(onDisk);
         MappedByteBuffer offDiskCopy = map(offDisk);
@@ -213,9 +201,8 @@ public final class DiskContinuityMarker implements AutoCloseable {
 
     /** Stops as a kill would. */
     @Override
-    public void close() throws IOException, InterruptedException {
+    public void close() throws InterruptedException {
         stopBeating();
-        end.close();
     }
 
     void stopBeating() throws InterruptedException {

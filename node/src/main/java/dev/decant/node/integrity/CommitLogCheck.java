@@ -54,6 +54,14 @@ final class CommitLogCheck {
         return idOf(segment) == reach.segment() && read(segment).wholeBytes() < reach.syncedBytes();
     }
 
+    /** No if nothing is known of this segment or of the one before it, since the notes may then have been lost. */
+    static boolean hasAllThatWasSynced(Path segment, LongToIntFunction syncedBytes) throws IOException {
+        long id = idOf(segment);
+        int synced = syncedBytes.applyAsInt(id);
+        return (synced > 0 || syncedBytes.applyAsInt(id - 1) > 0)
+                && read(segment).wholeBytes() >= synced;
+    }
+
     private static CommitLogCheck read(Path segment) throws IOException {
         return new CommitLogCheck(ByteBuffer.wrap(Files.readAllBytes(segment)), idOf(segment));
     }

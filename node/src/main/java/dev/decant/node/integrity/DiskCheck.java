@@ -39,6 +39,9 @@ public final class DiskCheck {
     /** Those, their checksum, the two bytes {@code {}}, and a checksum of both. */
     private static final int HINTS_HEADER_BYTES = HINTS_FIELDS_BYTES + 10;
 
+    /** The fewer chunks a file has, the likelier it is that another's lie at the same offsets. */
+    static final int SMALL_DATA_BYTES = 256 << 10;
+
     private final Path dataDir;
     private final DiskContinuityMarker marker;
     private final CommitLogProgress progress;
@@ -126,17 +129,23 @@ public final class DiskCheck {
     }
 
     private boolean hasDamagedCommitLog(DiskState judged) throws IOException {
+        boolean damaged = false;
         for (Path segment : segments()) {
             CommitLogCheck.Verdict verdict = CommitLogCheck.of(segment, progress::syncedBytes);
-            // Only a loss of power tears a section, and that leaves the disk unproven.
+            // A loss of power tears a section, and leaves the disk unproven. On an intact one, the disk has failed.
             if (verdict == CommitLogCheck.Verdict.DAMAGED
                     || (verdict == CommitLogCheck.Verdict.TORN && judged == DiskState.INTACT)) {
-                requirePeers(segment + " is damaged");
-                LOG.error("{} is damaged: what cannot be replayed will come from other nodes", segment);
-                return true;
+                if (verdict == CommitLogCheck.Verdict.TORN
+                        && CommitLogCheck.hasAllThatWasSynced(segment, progress::syncedBytes)) {
+                    LOG.error("{} ends in a write that failed, and was never acknowledged", segment);
+                } else {
+                    requirePeers(segment + " is damaged");
+                    LOG.error("{} is damaged: what cannot be replayed will come from other nodes", segment);
+                }
+                damaged = true;
             }
         }
-        return false;
+        return damaged;
     }
 
     private boolean hasShortCommitLog() throws IOException {
@@ -168,7 +177,12 @@ public final class DiskCheck {
     /** Data that another file's has replaced can have good checksums in every chunk, so no read would notice. */
     private boolean wasWrittenAgain(SSTableFiles sstable) throws IOException {
         FileTime finished = Files.getLastModifiedTime(ComponentChecksums.fileFor(dataDir, sstable));
-        return Files.getLastModifiedTime(sstable.file(SSTableFiles.DATA)).compareTo(finished) > 0
+        Path data = sstable.file(SSTableFiles.DATA);
+        // A copy may have kept its time, but not its change time. That of a load is late too, and those can be
+        // terabytes.
+        FileTime changed = (FileTime) Files.getAttribute(data, "unix:ctime");
+        return (Files.getLastModifiedTime(data).compareTo(finished) > 0
+                        || (changed.compareTo(finished) > 0 && Files.size(data) <= SMALL_DATA_BYTES))
                 && faultIn(() -> sstable.verifyData(bytes -> true)).isPresent();
     }
 

@@ -15,8 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** That Cassandra writes this format is shown by every node that returns intact from {@code kill -9}. */
 class CommitLogCheckTest {
     private static final int HEADER = 20;
-    private static final int SECTION = 8 + 2 * (12 + 10);
-    private static final int END = HEADER + 3 * SECTION;
+    static final int SECTION = 8 + 2 * (12 + 10);
+    static final int END = HEADER + 3 * SECTION;
 
     @TempDir
     private Path folder;
@@ -97,7 +97,7 @@ class CommitLogCheckTest {
     }
 
     /** Three sections of two entries. */
-    private static byte[] segment() {
+    static byte[] segment() {
         ByteBuffer log = ByteBuffer.allocate(END + 100);
         log.put(HexFormat.of().parseHex("00000008" + "0000000000000005" + "0002" + "7b7d"));
         log.putInt(crc("00000008" + "00000005" + "00000000" + "00000002" + "7b7d"));

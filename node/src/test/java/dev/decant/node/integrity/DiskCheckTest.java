@@ -2,6 +2,7 @@ package dev.decant.node.integrity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.node.catchup.DiskContinuityMarker;
 import dev.decant.node.catchup.DiskState;
@@ -107,6 +108,26 @@ class DiskCheckTest {
     }
 
     @Test
+    void soIsSmallDataThatKeptAnOlderTime() throws IOException {
+        replaceDataByAnOlderFileOf(DiskCheck.SMALL_DATA_BYTES);
+        assertThat(check(DiskState.INTACT)).isEqualTo(DiskState.DAMAGED);
+    }
+
+    @Test
+    void soIsLargeDataThatKeptAnOlderTime() throws IOException {
+        replaceDataByAnOlderFileOf(DiskCheck.SMALL_DATA_BYTES + 1);
+        assumeTrue(check(DiskState.INTACT) == DiskState.DAMAGED, "expected to fail: only the slow rereading finds it");
+    }
+
+    private void replaceDataByAnOlderFileOf(int bytes) throws IOException {
+        SSTableFiles sstable = sstable("hot", 1);
+        Instant now = Instant.now();
+        Files.setLastModifiedTime(ComponentChecksums.fileFor(disk, sstable), FileTime.from(now.minusSeconds(60)));
+        Files.setLastModifiedTime(
+                Files.write(sstable.file("Data.db"), new byte[bytes]), FileTime.from(now.minusSeconds(120)));
+    }
+
+    @Test
     void checksumsThatAreDamagedThemselvesCostNoSSTable() throws IOException {
         SSTableFiles sstable = sstable("hot", 1);
         Path checksums = ComponentChecksums.fileFor(disk, sstable);
@@ -191,6 +212,31 @@ class DiskCheckTest {
                 Files.createDirectory(disk.resolve("commitlog")).resolve("CommitLog-8-1.log"), "garbage".repeat(10));
         new Inventory(disk, run).replace(List.of("data/hot/table/da-1-bti-Data.db"));
         assertThatThrownBy(() -> check(DiskState.INTACT, false)).hasMessageContaining("is damaged");
+    }
+
+    @Test
+    void aRingsOnlyNodeStartsAfterAWriteOfItsCommitLogThatFailed() throws IOException {
+        sstable("system_schema", 1);
+        byte[] torn = CommitLogCheckTest.segment();
+        torn[CommitLogCheckTest.END - 1] ^= 1;
+        Path segment =
+                Files.write(Files.createDirectory(disk.resolve("commitlog")).resolve("CommitLog-8-5.log"), torn);
+        CommitLogProgress progress = new CommitLogProgress(run);
+        assertThatThrownBy(() -> check(DiskState.INTACT, false), "with no notes")
+                .hasMessageContaining("is damaged");
+
+        progress.note(5, CommitLogCheckTest.END);
+        assertThatThrownBy(() -> check(DiskState.INTACT, false), "if it was acknowledged")
+                .hasMessageContaining("is damaged");
+
+        progress.note(5, CommitLogCheckTest.END - CommitLogCheckTest.SECTION);
+        assertThat(check(DiskState.INTACT, false)).isEqualTo(DiskState.DAMAGED);
+        assertThat(segment).hasBinaryContent(torn);
+
+        progress.note(6, CommitLogCheckTest.END);
+        Files.write(segment.resolveSibling("CommitLog-8-6.log"), new byte[200]);
+        assertThatThrownBy(() -> check(DiskState.INTACT, false), "beside a damaged one")
+                .hasMessageContaining("6.log is damaged");
     }
 
     @Test
