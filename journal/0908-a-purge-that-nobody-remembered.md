@@ -5,7 +5,7 @@
 **Cause.** The second purge erased the last record of the storage. A server may be paused between its look at the view and its write for any time, so no fixed number of purges is enough.
 
 **Fix.** Each look files the next, after twice as long: 10, 30, 70 minutes after the purge, and so on. It erases what shows, and asks each replica, as the second purge did. So rows that come late are gone within about as long again.
-On a stock ring, whose replicas cannot be asked one by one, it writes the tombstones again unasked. A look at a removed placement that fails is the last, since its ring may be gone.
+On a stock ring, whose replicas cannot be asked one by one, it writes the tombstones again unasked. A look at a removed placement that fails was the last, since its ring may be gone, until [0971](0971-a-failed-look-was-the-last.md).
 
 Tombstones at the greatest timestamp were rejected. They would hide any write, but make the reads of other tables open every file.
 

@@ -15,6 +15,7 @@ import dev.decant.protocol.row.Version;
 import dev.decant.sim.store.Call;
 import dev.decant.sim.store.CallOutcome;
 import dev.decant.sim.store.NodeLogs;
+import dev.decant.sim.store.Ring;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +104,22 @@ class MissedPurgeTest {
 
         assertThat(holdersOf(storage)).isZero();
         assertThat(world.store().visible(0, MetadataPartition.ofSite("graves"))).hasSize(1);
+    }
+
+    @Test
+    void aFailedLookAtARemovedPlacementIsNotTheLast() {
+        Storage storage = createAndDelete();
+        world.runFor(Duration.ofMinutes(2));
+        ask(server -> server.plans().remove("hot"));
+        world.store().ring("hot").setHealth(0, Ring.Health.DEAD);
+        world.runFor(Duration.ofMinutes(20));
+
+        world.store().heal();
+        world.store().plant(storage, Row.document(Key.of("k"), new Version(1L << 52, 1), new byte[2]));
+        assertThat(holdersOf(storage)).isPositive();
+        world.runFor(Duration.ofMinutes(20));
+
+        assertThat(holdersOf(storage)).isZero();
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.decant.lab.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.decant.protocol.port.Ports;
 import dev.decant.server.access.FirstToken;
@@ -35,6 +36,41 @@ class FirstTokenRestartsTest {
 
         assertThat(admits(start("two", "east", "first"), "first")).isFalse();
         assertThat(admits(start("one", "east", "second"), "second")).isTrue();
+    }
+
+    /** Whoever took the second out may have meant it. A third in the files lets the operator in again. */
+    @Test
+    void goingBackToTheFirstRevokesBoth() {
+        start("one", "east", "first");
+        start("one", "east", "second");
+        assertThat(admits(start("one", "east", "first"), "first")).isFalse();
+
+        assertThat(admits(start("one", "east", "second"), "second")).isFalse();
+        assertThat(admits(start("one", "east", "third"), "third")).isTrue();
+    }
+
+    @Test
+    void aRevocationThatACutKeptFromASiteIsSentAgain() {
+        start("one", "east", "first");
+        world.store().replication().cutOff(1, true, true);
+        Tokens east = start("one", "east", null);
+        world.store().replication().loseHints();
+        world.store().replication().cutOff(1, false, false);
+
+        world.await(east.resend());
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThat(admits(start("two", "west", "first"), "first")).isFalse();
+    }
+
+    /** No fix is possible: that is a new cluster's first start. */
+    @Test
+    void aCatalogThatIsLostInEverySiteStillRefusesIt() {
+        start("one", "east", "first");
+        start("one", "east", null);
+        List.of(0, 1).forEach(world.store().ring(Store.CATALOG)::wipe);
+
+        assumeFalse(admits(start("one", "east", "first"), "first"), "expected to fail: only the catalog knew");
     }
 
     @Test

@@ -87,11 +87,12 @@ public final class TwoPassPurger implements StoragePurger {
 
     private CompletableFuture<Void> purgeAgain(MetadataRow entry) {
         Storage storage = RecordCodec.read(entry.value(), RecordCodec.In::storage);
-        CompletableFuture<Void> filed = (Safeguard.PURGE_AGAIN.holds() ? eraseStragglers(storage) : Async.done())
-                .thenCompose(erased -> ports.metadata().write(SECOND_PURGES, List.of(next(entry, storage))));
-        // The ring of a removed placement may be gone for good.
+        CompletableFuture<Void> looked = Safeguard.PURGE_AGAIN.holds() ? eraseStragglers(storage) : Async.done();
+        // The ring of a removed placement may be gone for good, so a failed look waits for the next.
         boolean isRemoved = !settings.placements().open().contains(storage.placement());
-        return (isRemoved ? Async.bestEffort(filed) : filed).thenCompose(done -> {
+        CompletableFuture<Void> filed = (isRemoved ? Async.bestEffort(looked) : looked)
+                .thenCompose(erased -> ports.metadata().write(SECOND_PURGES, List.of(next(entry, storage))));
+        return filed.thenCompose(done -> {
             polls.hurry();
             return ports.metadata().erase(SECOND_PURGES, entry.key(), entry.key(), entry.stamp());
         });

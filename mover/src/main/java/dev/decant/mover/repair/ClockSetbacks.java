@@ -26,7 +26,7 @@ record ClockSetbacks(Ports ports, Limits limits) {
     private static final long RECENT_MICROS = Duration.ofSeconds(30).toNanos() / 1000;
 
     /**
-     * @param partMicros what the part said at the last setback
+     * @param partMicros what the part said at the last setback, or the most that it has said since
      * @param highestMicros no part was given a later time before that
      */
     record Setback(long stamp, long micros, long partMicros, long highestMicros) {
@@ -40,11 +40,19 @@ record ClockSetbacks(Ports ports, Limits limits) {
          * A part that is given anew goes back, or keeps up with the time if other sites' clocks had held it right. One that waits
          * may have done so with its other nodes, while one still stands at a time from before.
          */
-        boolean isOverFor(RepairWatermark part, long nowMicros) {
+        private boolean isOverFor(RepairWatermark part, long nowMicros) {
             boolean keepsUp = part.micros() != partMicros && Math.abs(nowMicros - part.micros()) < RECENT_MICROS;
             return part.micros() > highestMicros
                     || ((part.micros() < partMicros || keepsUp)
                             && part.waitingFor().isEmpty());
+        }
+
+        /** A part that has moved is noted where it stands, or the time would reach it, and it would seem to keep up. */
+        Setback after(RepairWatermark part, long nowMicros) {
+            if (isOverFor(part, nowMicros)) {
+                return new Setback(stamp + 1, 0, 0, 0);
+            }
+            return part.micros() > partMicros ? new Setback(stamp + 1, micros, part.micros(), highestMicros) : this;
         }
 
         MetadataRow toRow(String key) {
@@ -89,8 +97,11 @@ record ClockSetbacks(Ports ports, Limits limits) {
                                         part.micros(),
                                         Math.max(highest, last.highestMicros()))
                                 .toRow(row.key()));
-                    } else if (last.micros() > 0 && last.isOverFor(part, toMicros)) {
-                        changed.add(new Setback(last.stamp() + 1, 0, 0, 0).toRow(row.key()));
+                    } else if (last.micros() > 0) {
+                        Setback next = last.after(part, toMicros);
+                        if (!next.equals(last)) {
+                            changed.add(next.toRow(row.key()));
+                        }
                     }
                 }
                 return changed.isEmpty() ? Async.done() : ports.metadata().write(PARTITION, changed);

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -265,11 +266,18 @@ public final class Tokens {
             return Async.done();
         }
         nextResendAt = loop.nanos() + RESEND_EVERY.toNanos();
+        return resendAll(PARTITION, this::resend)
+                .thenCompose(resent ->
+                        resendAll(FirstToken.PARTITION, line -> metadata.write(FirstToken.PARTITION, List.of(line))));
+    }
+
+    private CompletableFuture<Void> resendAll(
+            MetadataPartition partition, Function<MetadataRow, CompletableFuture<Void>> write) {
         return MetadataReads.walk(
-                (from, limit) -> metadata.read(PARTITION, from, limit),
+                (from, limit) -> metadata.read(partition, from, limit),
                 "",
                 RESENT_AT_ONCE,
-                page -> Async.map(page, this::resend).thenApply(written -> true));
+                page -> Async.map(page, write).thenApply(written -> true));
     }
 
     private CompletableFuture<Void> resend(MetadataRow line) {
