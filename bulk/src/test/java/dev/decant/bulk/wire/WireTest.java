@@ -146,7 +146,9 @@ public class WireTest {
     void theHelloOfACallerThatHasGivenUpIsNotComputed() throws Exception {
         withSlowHandshakes((strangers, allAtOnce, ended) -> {
             allAtOnce.await(1, TimeUnit.SECONDS);
-            strangers.forEach(RpcConnection::close);
+            for (Socket stranger : strangers) {
+                stranger.shutdownOutput();
+            }
             ended.complete(null);
             assumeFalse(allAtOnce.await(5, TimeUnit.SECONDS), "expected to fail: nothing reads a socket that waits");
         });
