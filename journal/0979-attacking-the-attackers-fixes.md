@@ -26,6 +26,7 @@ A reviewer who wrote none of it went over 0829 to 0832, 0892 to 0894 and 0910, a
 | `FenceInquiryTest` | As strict. The expected failure is narrowed to what is still open |
 | `FenceGapsTest`, `FenceKeeperTest` | As strict. Neither the old test of a founding nor the new one reaches `NodeMain` |
 | the two tests of 0864 | Rightly gone with its code. The long pause is covered by the short one, and the other is expected to fail |
+| `SimulatedReplica` | As strict in what it asserts. Its witnesses now keep calls as the real ones do, but in a model, and `DiskGenerationsTest` has the real code |
 | the marker's size, and `CommitLogProgressTest` | Only set-up, and one more assertion |
 
 This review moved the set-up of `WireTest.onlyAFewStrangersHandshakes…` into a shared method that counts each socket once. Its two assertions are unchanged.
