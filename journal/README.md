@@ -329,3 +329,132 @@ A review found 81 failing cases. Each bug has a file: how it showed, its cause, 
 - [0680](0680-what-the-fixes-cost.md) What the fixes cost.
 - [0690](0690-the-promises-checked-again.md) The promises, checked again.
 - [0691](0691-the-runs-after-the-last-fix.md) The runs after the last fix.
+
+## What that review left open
+
+Each known issue was fixed, or tried and argued. Then someone else attacked each area.
+
+### Deleted tables and old copies
+
+- [0800](0800-a-table-that-555dafc-pruned-came-back.md) A table that 555dafc pruned came back as retained.
+- [0801](0801-rollbacks-back-and-forth-piled-up.md) Rollbacks back and forth piled up their facts.
+- [0802](0802-a-late-promotion-ended-a-retention.md) A promotion that showed late ended a later move's retention.
+- [0803](0803-the-last-checks-met-a-creation.md) The simulator's last checks met a creation under way.
+
+### Moves and purges
+
+- [0820](0820-a-purge-took-a-write-that-one-replica-had.md) A purge took a write that only one replica had.
+- [0821](0821-an-unused-mirror-was-the-only-copy.md) A cancel purged an unused mirror that was the only copy.
+- [0822](0822-a-carry-within-a-ring-could-fill-it.md) A carry within one ring could fill it.
+- [0823](0823-a-site-switched-on-anothers-word.md) A site's servers left the old primary on another site's word.
+- [0824](0824-a-forgotten-promotion-and-a-dead-destination.md) A cancel went on without the writes of a forgotten promotion.
+- [0825](0825-some-look-is-the-last.md) Some look at the target is the last before the switch.
+- [0826](0826-a-forgotten-creation.md) A site forgot that a new table was ready.
+- [0827](0827-a-stock-catalog-and-the-leases.md) A catalog on stock Cassandra cannot wait out the leases.
+- [0828](0828-retentions-ended-one-by-one.md) Retentions that ended together were written one by one.
+- [0829](0829-a-promotion-blamed-the-healthy-site.md) A promotion that waited for one site blamed the other.
+- [0830](0830-a-served-table-was-not-found.md) A site answered that a table it had served was not there.
+- [0831](0831-a-later-move-kept-clients-on-a-dead-ring.md) A later move kept clients on a dead ring.
+- [0832](0832-an-export-left-out-the-old-primary.md) The export of a deleted table left out a storage that was still live.
+- [0833](0833-a-write-on-one-distant-replica.md) A write that is left on one distant replica is not moved.
+- [0834](0834-attacking-the-switch-and-the-gathering.md) Attacking the switch and the gathering.
+
+### A node that returns
+
+- [0840](0840-old-volumes-in-a-new-container.md) Old volumes in a new container passed for a plain restart.
+- [0841](0841-two-old-disks-that-no-witness-knows.md) Two old disks that no witness had seen get further.
+- [0842](0842-a-machine-that-is-resumed-with-its-memory.md) A machine that is resumed with its memory.
+- [0843](0843-a-stock-catalog-did-not-wait-out-the-leases.md) A stock catalog did not wait out the leases.
+- [0844](0844-an-old-disk-from-the-last-ten-milliseconds.md) An old disk from a node's last 10 ms.
+- [0845](0845-the-exceptions-about-disks.md) The exceptions about disks, one by one.
+- [0850](0850-both-folders-from-after-the-last-beat.md) Both folders put back to after the last beat.
+- [0851](0851-a-note-that-found-no-room.md) A note that found no room.
+- [0852](0852-what-no-witness-can-tell.md) What no witness can tell.
+- [0853](0853-a-witness-forgot-the-roll-call.md) A witness that restarted forgot the roll call.
+- [0859](0859-attacking-a-returning-node.md) Attacking a returning node.
+
+### Durability and disks
+
+- [0860](0860-an-index-that-changed-while-it-was-written.md) An index that changed while it was written was believed.
+- [0861](0861-a-file-deleted-within-a-compactions-commit.md) A file that was deleted within a compaction's commit was not missed.
+- [0862](0862-a-disk-that-hung-on-reads.md) A disk that synced but hung on reads was not noticed.
+- [0863](0863-a-stalled-node-counted-the-wrong-stand-ins.md) A stalled node counted on nodes that could not take its place.
+- [0864](0864-a-kill-on-a-busy-machine-counted-as-damage.md) A kill on a busy machine could count as damage.
+- [0865](0865-writes-failed-until-a-node-had-its-token.md) Writes failed, noisily, until a damaged node had its token.
+- [0866](0866-two-sections-of-the-commit-log-in-one-write.md) A torn commit log could look like a damaged one.
+- [0867](0867-torn-sectors-failing-logs-and-a-large-ring.md) Torn sectors, a failing commit log, and a ring of 17 nodes in a site.
+- [0868](0868-no-test-needed-the-larger-direct-memory.md) No test needed the larger direct memory.
+- [0869](0869-attacking-the-checks-of-disks.md) Attacking the checks of disks.
+- [0870](0870-a-change-in-a-short-pause-was-excused.md) A change in a short pause passed for the node's own.
+- [0871](0871-another-files-data-with-its-old-time.md) Another file's data was believed if it kept its old time.
+- [0872](0872-an-only-node-refused-its-own-failed-write.md) A ring's only node did not start after a write that failed halfway.
+
+### Repair and agreement
+
+- [0880](0880-a-dead-site-stopped-every-full-repair.md) A dead site stopped every full repair.
+- [0881](0881-no-right-clock-in-any-site.md) No right clock in any site.
+- [0882](0882-the-last-checks-asked-a-retired-site.md) The simulator's last checks asked a retired site.
+- [0883](0883-the-weakened-tests-once-more.md) The weakened tests, once more.
+- [0884](0884-five-exceptions-about-repair.md) Five exceptions about repair.
+- [0890](0890-a-pruned-rollback-came-from-the-wrong-copy.md) A pruned rollback came from the wrong copy.
+- [0891](0891-every-cut-began-a-reading-of-the-tables.md) Every cut began a reading of the tables.
+- [0892](0892-servers-tell-their-sites-time.md) Servers tell their site's time while no mover does.
+- [0893](0893-a-setback-outlived-its-cause.md) A setback outlived its cause.
+- [0894](0894-an-empty-table-was-taken-for-a-purged-one.md) An empty table was taken for a purged one.
+- [0895](0895-attacking-the-repair-and-the-pruning.md) Attacking the repair beside a dead site, and the pruning.
+
+### Batches, placements and the fence
+
+- [0900](0900-orders-for-closed-placements.md) Orders for closed placements.
+- [0901](0901-a-batch-waited-for-a-later-move.md) A batch waited for a later move.
+- [0902](0902-moves-that-a-batch-left-behind.md) Moves that a batch left behind.
+- [0903](0903-a-hold-that-nobody-has-timed.md) A hold that nobody has timed.
+- [0904](0904-a-stream-that-had-all-its-files.md) A stream that had all its files.
+- [0905](0905-a-ring-that-lost-every-marker.md) A ring that lost every marker.
+- [0906](0906-a-case-that-healed-too-soon.md) A case that healed too soon.
+- [0907](0907-a-batch-of-two-thousand.md) A batch of two thousand.
+- [0908](0908-a-purge-that-nobody-remembered.md) A purge that nobody remembered.
+- [0910](0910-a-replaced-ring-took-a-retired-sites-rows.md) A replaced ring took a retired site's rows.
+- [0911](0911-a-note-of-fences-was-believed-too-late-and-too-readily.md) A note of fences was believed too late, and too readily.
+- [0912](0912-an-overtaken-confirmation-voided-a-rollback.md) An overtaken confirmation voided a rollback.
+- [0919](0919-attacking-the-fixes-for-batches.md) Attacking the fixes for batches, placements and the fence.
+
+### Retries, restores and requests
+
+- [0920](0920-a-restore-filled-a-rivals-table.md) A restore filled a rival's table.
+- [0921](0921-two-crafted-texts-with-one-checksum.md) Two crafted texts with one checksum.
+- [0922](0922-a-hang-up-that-was-not-seen.md) A hang-up that was not seen.
+- [0923](0923-more-headers-that-were-ignored.md) More headers that were ignored.
+- [0924](0924-a-repeated-get-found-a-later-op.md) A repeated get found a later op.
+- [0925](0925-backups-on-a-full-disk.md) Backups on a full disk, and exit codes that had no test.
+- [0930](0930-a-server-did-not-start-without-native-code.md) A server did not start without native code.
+- [0931](0931-an-end-of-tls-behind-pipelined-requests.md) An end of TLS behind pipelined requests.
+- [0932](0932-a-batchs-failed-write-landed-above-a-later-op.md) A batch's failed write landed above a later op.
+- [0933](0933-noting-a-version-before-its-row.md) Noting a version before its row.
+- [0939](0939-attacking-the-fixes-for-writes.md) Attacking the fixes for writes.
+
+### Strangers and tokens
+
+- [0940](0940-handshakes-took-a-nodes-cpu.md) Handshakes took a node's CPU.
+- [0941](0941-a-burst-of-connections-lost-requests.md) A burst of connections lost requests.
+- [0942](0942-a-first-token-came-back-to-the-hosts.md) A first token came back to the hosts.
+- [0943](0943-dead-sites-kept-a-revocation-from-the-others.md) Dead sites kept a revocation from the others.
+- [0944](0944-a-rotation-with-a-host-and-a-site-down.md) A rotation with a host and a site down.
+- [0945](0945-three-more-things-that-strangers-could-take.md) Three more things that strangers could take.
+- [0950](0950-a-crowd-used-up-the-budget-before-any-got-in.md) A crowd used up the budget before any of it got in.
+- [0951](0951-attacking-the-gate-and-the-first-token.md) Attacking the gate and the first token.
+
+### A last review
+
+- [0970](0970-a-first-tokens-revocation-was-not-sent-again.md) A first token's revocation was not sent again.
+- [0971](0971-a-failed-look-was-the-last.md) A failed look at a removed placement was the last.
+- [0972](0972-a-time-that-stood-still-seemed-to-keep-up.md) A time that stood still seemed to keep up.
+- [0979](0979-attacking-the-attackers-fixes.md) Attacking the reviewers' own fixes.
+
+### Costs and runs
+
+- [0810](0810-what-the-second-fixes-cost.md) What the later fixes cost.
+
+### The check of the promises
+
+- [0990](0990-the-promises-checked-on-four-sites.md) The promises, checked on four sites.

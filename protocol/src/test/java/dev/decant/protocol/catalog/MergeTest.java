@@ -4,6 +4,8 @@ import static dev.decant.protocol.catalog.Orders.*;
 import static dev.decant.protocol.catalog.Step.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +33,24 @@ class MergeTest {
     void aPromotionThatSurfacesLateLosesToALaterMove() {
         TableFacts facts = facts(exists, reached(second, PROMOTED), reached(first, PROMOTED));
         assertThat(facts.view().live()).containsExactly(target(second));
+    }
+
+    @Test
+    void aPromotionThatSurfacesLateDoesNotEndTheRetentionOfWhatALaterMoveSweptFrom() {
+        Order retaining = new Order(
+                second.rank(),
+                second.kind(),
+                created.target(),
+                second.target(),
+                Order.Terms.retaining(Duration.ofDays(1)),
+                second.origin());
+        Fact swept = new Fact.Confirmed(
+                retaining.rank(), MIRRORING, "east", 0, target(created).id(), CopyTotals.NONE);
+        TableFacts facts = facts(exists, swept, reached(retaining, PROMOTED), reached(first, PROMOTED));
+
+        assertThat(facts.current().orElseThrow().stillRetained(List.of("east")))
+                .extracting(Order.Spared::storage)
+                .contains(target(created), target(first));
     }
 
     @Test
