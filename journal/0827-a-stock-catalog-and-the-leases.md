@@ -2,6 +2,7 @@
 
 **What remains of X9.** Decant's own nodes stay shut for a lease after their site may have lost its server registry ([0504](0504-a-lost-registry-hid-a-server.md)). Stock nodes answer at once, so a handshake can overlook a paused server that still has a lease.
 `StoriesTest.aCatalogThatAnswersAtOnceFromEmptyDisksHidesNoServer` shows it, and is expected to fail.
+[0843](0843-a-stock-catalog-did-not-wait-out-the-leases.md) has since narrowed this: a mover now waits out a lease after its own start and after it sees its connections to those nodes go or come, so this page holds only for a loss that its connections do not show.
 
 **Why no mover can make up for it.** All that a mover knows of its site's servers comes from the catalog.
 

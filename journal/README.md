@@ -449,6 +449,7 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [0970](0970-a-first-tokens-revocation-was-not-sent-again.md) A first token's revocation was not sent again.
 - [0971](0971-a-failed-look-was-the-last.md) A failed look at a removed placement was the last.
 - [0972](0972-a-time-that-stood-still-seemed-to-keep-up.md) A time that stood still seemed to keep up.
+- [0978](0978-attacking-the-last-changes.md) Attacking the last changes.
 - [0979](0979-attacking-the-attackers-fixes.md) Attacking the reviewers' own fixes.
 
 ### Costs and runs
