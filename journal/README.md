@@ -340,6 +340,7 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [0801](0801-rollbacks-back-and-forth-piled-up.md) Rollbacks back and forth piled up their facts.
 - [0802](0802-a-late-promotion-ended-a-retention.md) A promotion that showed late ended a later move's retention.
 - [0803](0803-the-last-checks-met-a-creation.md) The simulator's last checks met a creation under way.
+- [0804](0804-a-warning-of-the-jvm-failed-a-test.md) A warning of the JVM failed a test.
 
 ### Moves and purges
 

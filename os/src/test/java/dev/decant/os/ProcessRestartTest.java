@@ -37,6 +37,8 @@ class ProcessRestartTest {
         assumeTrue(System.getProperty("os.name").equals("Linux"));
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        // Else a JVM that starts beside it may hold its file of counters, and it warns on its output.
+                        "-XX:-UsePerfData",
                         "-cp",
                         System.getProperty("java.class.path"),
                         Program.class.getName(),

@@ -96,7 +96,7 @@ final class StatusReporter {
     static Optional<Storage> from(TableFacts facts, OrderState move) {
         return facts.incarnationOf(move.rank())
                 .filter(incarnation -> !isPruned(move, incarnation))
-                .flatMap(incarnation -> incarnation.primaryBelow(move.rank()))
+                .flatMap(incarnation -> incarnation.sourceOf(move))
                 .or(move.order()::from)
                 .filter(from -> !move.order().isDeletion() && move.order().kind() != Order.Kind.EXPIRY);
     }
