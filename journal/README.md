@@ -456,7 +456,9 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 ### Costs and runs
 
 - [0810](0810-what-the-second-fixes-cost.md) What the later fixes cost.
+- [0811](0811-the-runs-after-the-later-fixes.md) The runs after the later fixes.
 
 ### The check of the promises
 
 - [0990](0990-the-promises-checked-on-four-sites.md) The promises, checked on four sites.
+- [0991](0991-the-promises-checked-after-the-fixes.md) The promises, checked after the fixes.
