@@ -174,7 +174,9 @@
 
   <profiles>
     <profile>
-      <!-- Every test. lab/ adds the fault scenarios, and cli/ the scripted cases. -->
+      <!-- Every test, so also what only faults on real clusters show. lab/ adds the fault scenarios, and cli/ the
+           scripted cases. Off, since it takes about 40 minutes on 32 cores (journal 0811). Turn it on with -Pall
+           before a release, as CI does. The gain has no figure. -->
       <id>all</id>
       <properties>
         <tests.onClusters>**/*IT.java</tests.onClusters>
@@ -182,7 +184,9 @@
       </properties>
     </profile>
     <profile>
-      <!-- Writes cli/target/site/jacoco-aggregate. It sees what runs inside the tests' own JVMs, and no cluster's. -->
+      <!-- Writes cli/target/site/jacoco-aggregate, which shows untested code. Off, since it sees what runs inside the
+           tests' own JVMs, and no cluster's. Turn it on with -Pcoverage to look for gaps in unit tests. Not measured;
+           no journal entry. -->
       <id>coverage</id>
       <build>
         <plugins>
@@ -202,7 +206,9 @@
       </build>
     </profile>
     <profile>
-      <!-- On unless -Dquick is given, as ./decant does. -->
+      <!-- On unless -Dquick is given, as ./decant does. That about halves a clean compile: 53 to 59 s against 99 to
+           111 on 2 cores (journal 0300). It is off by default since it skips these checks; give it between edits,
+           never in CI. -->
       <id>lint</id>
       <activation>
         <property>

@@ -21,6 +21,7 @@ function serve(image, at) {
     };
     const isIo = [OP.READ, OP.WRITE, OP.FSYNC].includes(op), offset = isIo && op !== OP.FSYNC && Number(body.readBigUInt64LE(8));
     if (op === OP.FSYNC && mode === 'tear' && unflushed.size > 8) { process.send(unflushed.size); loseCache(); mode = 'off'; }
+    if (isIo && mode === 'dead') loseCache();
     if (isIo && mode === 'off' || op === OP.READ && mode === 'deaf') return held.push(message);
     if (isIo && mode === 'dead' || op === OP.WRITE && mode === 'failing') return reply(undefined, EIO);
     if (op === OP.WRITE && mode === 'fail-once') { mode = 'sound'; return reply(undefined, EIO); }

@@ -1,16 +1,16 @@
 // What the cases on faulty devices share. Not a case itself.
 'use strict';
 const {fs, execFileSync, spawnSync, dir, east, sleep, range, noise, call, until, table, batch, alive, promise} = require('../lib');
-const {ext4, log, signal, launch, allListen} = require('../lib-power');
+const {ext4, xfs, log, signal, launch, allListen} = require('../lib-power');
 const {device} = require('./lib-device');
 const sh = (script, ...args) => execFileSync('sh', ['-ec', script, 'sh', ...args], {stdio: ['ignore', 'pipe', 'pipe']});
 const unmount = at => until(60, `${at} stays mounted`, () => spawnSync('umount', [at]).status === 0);
 async function stop(nodes, how) { signal(nodes, how); await until(120, 'a node does not end', () => !nodes.some(alive)); }
 
-/** Moves a folder of a stopped node onto an ext4 on a device of its own. */
+/** Moves a folder of a stopped node onto a device of its own, with ext4, or with XFS=1 with that. */
 async function diskFor(node, folder) {
-  const image = `${dir}/${node.name}.img`, at = `${dir}/data/zz-${node.name}`, mount = () => sh('mount -o loop,noinit_itable "$1" "$2"', at, folder);
-  ext4(image);
+  const image = `${dir}/${node.name}.img`, at = `${dir}/data/zz-${node.name}`, mount = () => sh('mount -o "loop,$3" "$1" "$2"', at, folder, process.env.XFS ? 'nouuid' : 'noinit_itable');
+  (process.env.XFS ? xfs : ext4)(image);
   const disk = await device(image, at);
   sh('mv "$1" "$2"; mkdir "$1"', folder, `${image}.was`);
   mount();
@@ -31,6 +31,7 @@ async function startAll(nodes) {
 
 /** Writes each key once, and keeps the tables moving, so that loads, flushes and compactions are under way. */
 async function traffic() {
+  await sleep(4); // The server connects again.
   const tables = await Promise.all(range(3).map(i => table(`t${i}`, 'hot', 2))), acked = [];
   let next = 0, busy = false, moves = 0;
   const client = async () => { for (; busy; await sleep(0.02)) {

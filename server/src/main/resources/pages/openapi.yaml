@@ -961,6 +961,7 @@ components:
         primary: {oneOf: [{$ref: "#/components/schemas/Storage"}, {type: "null"}]}
         storages: {type: array, items: {$ref: "#/components/schemas/Storage"}, description: Those not yet purged.}
         move: {oneOf: [{$ref: "#/components/schemas/Move"}, {type: "null"}], description: The latest one.}
+        neverServed: {type: boolean, description: "Whether this site is sure to have acknowledged no write to it. A table that has no primary may have some, if the site has lost its catalog's disks."}
     Move:
       type: object
       required: [id, table, from, to, state, paused, waitingFor, progress]

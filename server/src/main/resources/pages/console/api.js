@@ -19,12 +19,12 @@ export class Problem extends Error {
 export const url = (parts, ...values) => String.raw(parts, ...values.map(encodeURIComponent));
 
 export const get = (path, patience) => call("GET", path, undefined, patience);
-export const post = (path, body) => call("POST", path, body && JSON.stringify(body));
+export const post = (path, body, key) => call("POST", path, body && JSON.stringify(body), undefined, key);
 
 /** For what a token may lack the right to see, on a page that is useful without it. */
 export const getIfAllowed = (path) => get(path).catch((error) => (error.status === 403 ? null : Promise.reject(error)));
 
-async function call(method, path, body, patienceMillis = TIMEOUT_MILLIS) {
+async function call(method, path, body, patienceMillis = TIMEOUT_MILLIS, idempotencyKey) {
   const response = await fetch(path, {
     method,
     body,
@@ -32,6 +32,7 @@ async function call(method, path, body, patienceMillis = TIMEOUT_MILLIS) {
       Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`,
       "Content-Type": "application/json",
       "Decant-Time": Date.now(),
+      ...(idempotencyKey && { "Idempotency-Key": idempotencyKey }),
     },
     signal: AbortSignal.timeout(patienceMillis),
   });

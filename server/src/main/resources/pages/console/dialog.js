@@ -3,8 +3,10 @@
 import { h } from "./dom.js";
 import { button } from "./parts.js";
 
-/** Asks, then calls act with the form's values. The dialog stays open until that has succeeded. */
+/** Asks, then calls act with the form's values and a key that all its tries share. The dialog stays open until that has succeeded. */
 export function ask({ title, text, fields, confirm, danger, act }) {
+  // Not randomUUID, which a page over plain HTTP lacks.
+  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
   const error = h("p.notice.bad", { role: "alert", hidden: "" });
   const submit = h(`button.${danger ? "danger" : "primary"}`, confirm);
   const buttons = h(
@@ -18,7 +20,7 @@ export function ask({ title, text, fields, confirm, danger, act }) {
     event.preventDefault();
     submit.disabled = true;
     try {
-      await act(Object.fromEntries(new FormData(event.target)));
+      await act(Object.fromEntries(new FormData(event.target)), key);
       dialog.close();
       dispatchEvent(new Event("decant-changed"));
     } catch (failure) {

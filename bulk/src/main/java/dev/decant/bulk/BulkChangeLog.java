@@ -95,6 +95,11 @@ final class BulkChangeLog implements ChangeLog {
     }
 
     @Override
+    public CompletableFuture<Long> diskId(String placement, String node) {
+        return client.call(() -> client.ring(placement).ask(RpcAddress.parse(node), BulkNode::diskId));
+    }
+
+    @Override
     public CompletableFuture<Boolean> hasRows(String node, Storage storage) {
         RpcAddress address = RpcAddress.parse(node);
         return client.callApart(WorkPriority.MOVE, () -> {

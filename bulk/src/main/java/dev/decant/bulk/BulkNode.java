@@ -229,6 +229,9 @@ public interface BulkNode {
     /** Where this node's change log ends now. */
     Mark mark(String keyspace);
 
+    /** See {@link dev.decant.protocol.port.ChangeLog#diskId}. */
+    long diskId();
+
     /** One page, or none if the mark is unknown. The contract is {@link dev.decant.protocol.port.ChangeLog}'s. */
     List<ChangePage> changes(String keyspace, String storageId, Mark from, int limit);
 

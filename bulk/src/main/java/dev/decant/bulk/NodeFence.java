@@ -11,7 +11,7 @@ public interface NodeFence {
      */
     void fence(List<String> sites);
 
-    /** Empty, unless no node of the ring in this site has anything left that would show a fence. Then it names this run. */
+    /** Empty, unless the node cannot prove its disk, and may so have lost a fence. Then it names this run. */
     String doubt();
 
     /** Ends that doubt. The sites are all that were retired at some time after it was voiced. */

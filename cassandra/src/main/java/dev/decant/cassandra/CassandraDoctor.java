@@ -2,6 +2,7 @@ package dev.decant.cassandra;
 
 import static dev.decant.cassandra.DoctorFinding.Severity.BREAKS;
 import static dev.decant.cassandra.DoctorFinding.Severity.WARNS;
+import static java.util.Objects.requireNonNull;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -34,15 +36,50 @@ public final class CassandraDoctor {
     /** All rings, the gravest findings first. */
     public static List<DoctorFinding> examine(StoreConfig config) {
         List<DoctorFinding> findings = new ArrayList<>();
+        Map<String, Set<String>> sitesOfRings = new TreeMap<>();
         for (String ring : new TreeSet<>(config.rings().keySet())) {
             try (CqlSession session = DriverSettings.connect(config, ring)) {
-                CassandraDoctor doctor = new CassandraDoctor(config, ring, session);
+                CassandraDoctor doctor = new CassandraDoctor(withAdded(config, ring, session), ring, session);
                 findings.addAll(doctor.examineNodes());
-                Schema.parts(config, ring, session).forEach(part -> findings.addAll(doctor.examine(part)));
+                for (Part part : Schema.parts(doctor.config, ring, session)) {
+                    findings.addAll(doctor.examine(part));
+                    sitesOfRings
+                            .computeIfAbsent(ring, unused -> new TreeSet<>())
+                            .addAll(part.replicas().keySet());
+                }
             }
         }
+        findings.addAll(examineSites(sitesOfRings));
         findings.sort(Comparator.comparing(DoctorFinding::severity));
         return findings;
+    }
+
+    /** A ring's replication is judged by the nodes that it has, so only the other rings show that it lacks a site. */
+    static List<DoctorFinding> examineSites(Map<String, Set<String>> sitesOfRings) {
+        Set<String> all = new TreeSet<>();
+        sitesOfRings.values().forEach(all::addAll);
+        String advice = "Writes cross sites only within a ring, so each ring needs nodes in all of " + all;
+        return sitesOfRings.entrySet().stream()
+                .filter(ring -> !ring.getValue().equals(all))
+                .map(ring -> new DoctorFinding(
+                        BREAKS, ring.getKey(), "sites", ring.getValue().toString(), advice))
+                .toList();
+    }
+
+    /** A placement that an operator has added is in no file, but its table is on the ring. */
+    private static StoreConfig withAdded(StoreConfig config, String ring, CqlSession session) {
+        Map<String, PlacementConfig> placements = new HashMap<>(config.placements());
+        for (Row row : session.execute("SELECT keyspace_name, table_name FROM system_schema.tables")) {
+            String keyspace = requireNonNull(row.getString(0));
+            String name = keyspace.replaceFirst("^decant_", "").replace('_', '-');
+            if ("rows".equals(row.getString(1))
+                    && name.matches(PlacementConfig.NAME)
+                    && Schema.keyspaceOf(name).equals(keyspace)) {
+                // The doctor checks nothing that depends on the profile.
+                placements.put(name, new PlacementConfig(ring, PlacementConfig.Profile.HOT));
+            }
+        }
+        return config.withPlacements(placements);
     }
 
     /** Nodes that share a fault share its finding. */

@@ -26,12 +26,13 @@ final class CatalogFormat {
         this.ring = ring;
     }
 
-    /** For those who are about to make or examine the schema: a catalog that is not there yet is fine. */
-    static void requireOursOrNone(CqlSession session) {
+    /** For those who are about to make or examine the schema: a catalog that is not there yet is fine, and gives false. */
+    static boolean requireOursOrNone(CqlSession session) {
         Row table = session.execute(QUERY, Schema.CATALOG).one();
         if (table != null && !COMMENT.equals(table.getString(0))) {
             throw new IllegalStateException(refusal(table));
         }
+        return table != null;
     }
 
     CompletableFuture<Void> check() {

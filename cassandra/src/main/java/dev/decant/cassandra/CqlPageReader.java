@@ -1,6 +1,8 @@
 package dev.decant.cassandra;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.DriverTimeoutException;
+import com.datastax.oss.driver.api.core.servererrors.ReadTimeoutException;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Row;
@@ -13,10 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads pages of one keyspace's storages. A shard may hold a million rows or none, and a row 20 bytes or 1 MiB, so
- * each statement is sized by what the storage's last one found. That is only a guess: where a node refuses a statement,
+ * each statement is sized by what the storage's last one found. That is only a guess: after a refusal or a timeout,
  * the next asks for a quarter as much, and each that succeeds doubles that again.
  */
 final class CqlPageReader {
@@ -43,7 +46,12 @@ final class CqlPageReader {
         }
     }
 
-    private final KeyspaceClient keyspace;
+    /** One statement, which gives up to so many rows of each shard in the range. */
+    interface Select {
+        CompletableFuture<List<Row>> run(Storage storage, HashRange range, int perShard, ConsistencyLevel level);
+    }
+
+    private final Select select;
     private final ProtocolLoop loop;
     private final Map<String, Sample> samples = new LinkedHashMap<>(16, 0.75f, true) {
         @Override
@@ -53,12 +61,35 @@ final class CqlPageReader {
     };
 
     CqlPageReader(KeyspaceClient keyspace, ProtocolLoop loop) {
-        this.keyspace = keyspace;
+        this((storage, range, perShard, level) -> select(keyspace, storage, range, perShard, level), loop);
+    }
+
+    CqlPageReader(Select select, ProtocolLoop loop) {
+        this.select = select;
         this.loop = loop;
     }
 
     CompletableFuture<RowPage> page(Storage storage, HashRange range, int limit, ConsistencyLevel level) {
         return new Scan(storage, range, limit, level).next();
+    }
+
+    private static CompletableFuture<List<Row>> select(
+            KeyspaceClient keyspace, Storage storage, HashRange range, int perShard, ConsistencyLevel level) {
+        List<Integer> shards = IntStream.rangeClosed(storage.shardOf(range.from()), storage.shardOf(range.to() - 1))
+                .boxed()
+                .toList();
+        // There is never a second page. But with paging on, a stock node reads the shards one by one and stops at its
+        // coordinator_read_size_fail_threshold, instead of holding them all. Across sites that would take too long.
+        int pageSize = shards.size() > 1 && level.isDcLocal() ? Integer.MAX_VALUE - 1 : 0;
+        return keyspace.prepare(SELECT)
+                .thenApply(select -> select.bind(
+                                PartitionKey.idBytes(storage.id()), shards, range.from(), range.to(), perShard)
+                        .setConsistencyLevel(level)
+                        .setPageSize(pageSize)
+                        .setRoutingKey(PartitionKey.routingKey(storage.id(), shards.get(0))))
+                .thenCompose(bound ->
+                        keyspace.execute(bound, level.isDcLocal() ? StatementProfile.HEAVY : StatementProfile.FAR))
+                .thenApply(CqlRowStore::rowsOf);
     }
 
     private final class Scan {
@@ -82,7 +113,7 @@ final class CqlPageReader {
 
         CompletableFuture<RowPage> next() {
             if (rest.isEmpty() || rows.size() >= limit || bytes >= PAGE_BYTES || statements == MAX_STATEMENTS) {
-                return CompletableFuture.completedFuture(trimmed(new RowPage(rows, rest.from()), limit));
+                return soFar();
             }
             int fitting = (int) Math.min(limit - rows.size(), Math.max(1, STATEMENT_BYTES / sample.rowBytes()));
             int wanted = halved(fitting);
@@ -95,43 +126,36 @@ final class CqlPageReader {
             int perShard = shards == 1 ? wanted + 1 : Math.min(wanted + 1, 2 * wanted / (last - first + 1) + 4);
             return fetch(asked, perShard)
                     .thenAccept(page -> add(asked.endingAt(page.end()), page))
-                    .exceptionallyCompose(this::shrink)
-                    .thenCompose(ready -> next());
+                    .handle((added, failure) -> failure == null ? next() : shrink(failure))
+                    .thenCompose(page -> page);
+        }
+
+        private CompletableFuture<RowPage> soFar() {
+            return CompletableFuture.completedFuture(trimmed(new RowPage(rows, rest.from()), limit));
         }
 
         private int halved(int count) {
             return Math.max(1, count >> sample.halvings());
         }
 
-        private CompletableFuture<Void> shrink(Throwable failure) {
-            return ReadRefusals.beforeRetry(loop, failure, startedAt).thenRun(() -> sample = sample.refused());
+        private CompletableFuture<RowPage> shrink(Throwable failure) {
+            sample = sample.refused();
+            if (!isTimeout(failure)) {
+                return ReadRefusals.beforeRetry(loop, failure, startedAt).thenCompose(ready -> next());
+            }
+            // The caller has waited long enough, so the smaller statement is left to its next page. What was read is
+            // kept, or statements that grow again would end every page in a timeout.
+            samples.put(storage.id(), sample);
+            return statements > 0 ? soFar() : CompletableFuture.failedFuture(failure);
         }
 
         private CompletableFuture<RowPage> fetch(HashRange range, int perShard) {
-            List<Integer> shards = IntStream.rangeClosed(storage.shardOf(range.from()), storage.shardOf(range.to() - 1))
-                    .boxed()
-                    .toList();
-            return keyspace.prepare(SELECT)
-                    .thenApply(select -> select.bind(
-                                    PartitionKey.idBytes(storage.id()), shards, range.from(), range.to(), perShard)
-                            .setConsistencyLevel(level)
-                            .setPageSize(pageSize(shards.size()))
-                            .setRoutingKey(PartitionKey.routingKey(storage.id(), shards.get(0))))
-                    .thenCompose(bound ->
-                            keyspace.execute(bound, level.isDcLocal() ? StatementProfile.HEAVY : StatementProfile.FAR))
-                    .thenApply(answer -> complete(CqlRowStore.rowsOf(answer), range, perShard))
+            return select.run(storage, range, perShard, level)
+                    .thenApply(found -> complete(found, range, perShard))
                     // Only keys that share the range's first hash can fill a shard's limit and get nowhere.
                     .thenCompose(page -> page.end() > range.from()
                             ? CompletableFuture.completedFuture(page)
                             : fetch(range.endingAt(range.from() + 1), Integer.MAX_VALUE - 1));
-        }
-
-        /**
-         * There is never a second page. But with paging on, a stock node reads the shards one by one and stops at its {@code
-         * coordinator_read_size_fail_threshold}, instead of holding them all. Across sites that would take too long.
-         */
-        private int pageSize(int shards) {
-            return shards > 1 && level.isDcLocal() ? Integer.MAX_VALUE - 1 : 0;
         }
 
         /** What is known to be whole: up to the last hash of the first shard that reached its limit. */
@@ -159,6 +183,12 @@ final class CqlPageReader {
             sample = new Sample(rowsPerShard, rowBytes, Math.max(0, sample.halvings() - 1));
             samples.put(storage.id(), sample);
         }
+    }
+
+    private static boolean isTimeout(@Nullable Throwable failure) {
+        return failure instanceof DriverTimeoutException
+                || failure instanceof ReadTimeoutException
+                || (failure != null && isTimeout(failure.getCause()));
     }
 
     /** Cuts a page down to the limit, keeping the rows of one hash together. */

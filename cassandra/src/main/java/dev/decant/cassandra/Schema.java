@@ -1,13 +1,18 @@
 package dev.decant.cassandra;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.data.ByteUtils;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import dev.decant.bulk.FenceMarkers;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.row.PlacementName;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -100,19 +105,14 @@ public final class Schema {
         return "decant_" + PlacementName.shorten(placement).replace('-', '_');
     }
 
-    /** What {@link #create} would run on each ring. */
-    public static Map<String, List<String>> statements(StoreConfig config) {
-        Map<String, List<String>> statements = new TreeMap<>();
-        for (String ring : config.rings().keySet()) {
-            try (CqlSession session = DriverSettings.connect(config, ring)) {
-                statements.put(
-                        ring,
-                        parts(config, ring, session).stream()
-                                .flatMap(part -> part.statements().stream())
-                                .toList());
-            }
+    /** What {@link #create(StoreConfig, String, Collection)} would run. It refuses what that would. */
+    public static List<String> statements(StoreConfig config, String ring, Collection<String> sites) {
+        try (CqlSession session = DriverSettings.connect(config, ring)) {
+            requireNodes(ring, session, sites);
+            return parts(config, ring, session).stream()
+                    .flatMap(part -> part.statements().stream())
+                    .toList();
         }
-        return statements;
     }
 
     /** Makes what is missing, for all sites, on every ring. Blocks until all nodes agree. Safe to repeat. */
@@ -127,20 +127,54 @@ public final class Schema {
     }
 
     /** Makes what is missing on one ring, which must have nodes in each of these sites. */
-    public static void create(StoreConfig config, String ring, List<String> sites) {
+    public static void create(StoreConfig config, String ring, Collection<String> sites) {
         try (CqlSession session = DriverSettings.connect(config, ring)) {
-            List<String> reached = session.getMetadata().getNodes().values().stream()
-                    .map(Node::getDatacenter)
-                    .toList();
-            if (!reached.containsAll(sites)) {
-                throw new IllegalStateException("ring " + ring + " must have nodes in each of " + sites);
-            }
+            requireNodes(ring, session, sites);
             // Through one node, each statement can follow the last at once, and agreement is awaited only at the end.
             session.setSchemaMetadataEnabled(false);
             Node node = coordinator(session);
             parts(config, ring, session).forEach(part -> part.statements().forEach(cql -> run(session, node, cql)));
             Set<String> retired = FenceMarkers.retiredFor(config.site(), keyspaces(session, node));
             awaitAgreement(ring, session, node, site -> !retired.contains(site));
+        }
+    }
+
+    private static void requireNodes(String ring, CqlSession session, Collection<String> sites) {
+        List<String> reached = session.getMetadata().getNodes().values().stream()
+                .map(Node::getDatacenter)
+                .toList();
+        if (!reached.containsAll(sites)) {
+            throw new IllegalStateException("ring " + ring + " must have nodes in each of " + sites);
+        }
+    }
+
+    /** The sites that hold the catalog and are not retired. None, if there is no catalog yet. */
+    public static Set<String> sitesOfCatalog(StoreConfig config) {
+        try (CqlSession session = DriverSettings.connect(config, config.catalogRing())) {
+            Map<String, Set<String>> keyspaces = keyspaces(session, null);
+            Set<String> sites = new TreeSet<>(keyspaces.getOrDefault(CATALOG, Set.of()));
+            sites.removeAll(FenceMarkers.retiredFor(config.site(), keyspaces));
+            return sites;
+        }
+    }
+
+    /** A small partition that every site has, for those who run no store. No rows, if there is no catalog yet. */
+    public static List<MetadataRow> readCatalog(StoreConfig config, MetadataPartition partition) {
+        try (CqlSession session = DriverSettings.connect(config, config.catalogRing())) {
+            if (!CatalogFormat.requireOursOrNone(session)) {
+                return List.of();
+            }
+            SimpleStatement read = SimpleStatement.newInstance(
+                            "SELECT key, writetime(value), value FROM " + CATALOG
+                                    + ".lines WHERE shelf = ? AND sheet = ?",
+                            partition.group(),
+                            partition.name())
+                    .setConsistencyLevel(ConsistencyLevel.LOCAL_QUORUM)
+                    .setTimeout(PATIENCE);
+            return session.execute(read).all().stream()
+                    .map(row -> new MetadataRow(
+                            requireNonNull(row.getString(0)), row.getLong(1), ByteUtils.getArray(row.getByteBuffer(2))))
+                    .toList();
         }
     }
 
@@ -166,13 +200,19 @@ public final class Schema {
     /** Each with the sites that its replication names. */
     private static Map<String, Set<String>> keyspaces(CqlSession session, @Nullable Node node) {
         Map<String, Set<String>> keyspaces = new TreeMap<>();
-        for (Row row : run(session, node, "SELECT keyspace_name, replication FROM system_schema.keyspaces")) {
-            Set<String> sites =
-                    new TreeSet<>(row.getMap(1, String.class, String.class).keySet());
-            sites.remove("class");
-            keyspaces.put(row.getString(0), sites);
-        }
+        replications(session, node).forEach((name, bySite) -> keyspaces.put(name, bySite.keySet()));
         return keyspaces;
+    }
+
+    /** Of each keyspace, how many replicas it has in each site, as Cassandra writes that. */
+    private static Map<String, Map<String, String>> replications(CqlSession session, @Nullable Node node) {
+        Map<String, Map<String, String>> replications = new TreeMap<>();
+        for (Row row : run(session, node, "SELECT keyspace_name, replication FROM system_schema.keyspaces")) {
+            Map<String, String> bySite = new TreeMap<>(row.getMap(1, String.class, String.class));
+            bySite.remove("class");
+            replications.put(row.getString(0), bySite);
+        }
+        return replications;
     }
 
     private static Node coordinator(CqlSession session) {
@@ -209,12 +249,22 @@ public final class Schema {
         }
     }
 
+    private static int countOf(@Nullable String replicas) {
+        return replicas != null && replicas.matches("\\d{1,9}") ? Integer.parseInt(replicas) : 0;
+    }
+
     /** What the ring should hold, given the nodes that it has now in sites that are not retired. */
     static List<Part> parts(StoreConfig config, String ring, CqlSession session) {
         SortedMap<String, Integer> replicas = new TreeMap<>();
         for (Node node : session.getMetadata().getNodes().values()) {
             replicas.merge(node.getDatacenter(), 1, (count, one) -> Math.min(REPLICAS, count + one));
         }
+        // A stock node that was emptied does not hear of a peer that is down, but the ring's other keyspaces show it.
+        replications(session, null).forEach((keyspace, bySite) -> {
+            if (FenceMarkers.isShared(keyspace, bySite.keySet(), config.site(), replicas.keySet())) {
+                replicas.replaceAll((site, count) -> Math.max(count, Math.min(REPLICAS, countOf(bySite.get(site)))));
+            }
+        });
         replicas.keySet().removeAll(FenceMarkers.retiredFor(config.site(), keyspaces(session, null)));
         List<Part> parts = new ArrayList<>();
         if (ring.equals(config.catalogRing())) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +78,15 @@ class RequiredSettingTest {
         assertThat(replication("NetworkTopologyStrategy", "a", "3", "c", "3"))
                 .containsExactly(DoctorFinding.Severity.BREAKS);
         assertThat(replication("SimpleStrategy", "a", "3", "b", "3")).containsExactly(DoctorFinding.Severity.BREAKS);
+    }
+
+    @Test
+    void everyRingMustSpanEverySite() {
+        assertThat(CassandraDoctor.examineSites(Map.of("hot", Set.of("a", "b"), "cold", Set.of("a", "b"))))
+                .isEmpty();
+        assertThat(CassandraDoctor.examineSites(Map.of("hot", Set.of("a", "b"), "cold", Set.of("a"))))
+                .singleElement()
+                .matches(found -> found.where().equals("cold") && found.severity() == DoctorFinding.Severity.BREAKS);
     }
 
     private static Stream<DoctorFinding.Severity> replication(String strategy, String... sites) {

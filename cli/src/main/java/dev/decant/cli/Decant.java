@@ -36,6 +36,9 @@ import javax.net.ssl.SSLSocketFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 
 /** The root of the command line. Each verb lives in the module that does its work, and is listed here. */
@@ -127,6 +130,19 @@ public final class Decant {
         return named.isEmpty() ? NOUNS : named;
     }
 
+    /** A key such as {@code -h} or {@code -Vx3} reads as a call for help, and exit code 0 would say that it was written. */
+    private static int run(ParseResult parsed) {
+        for (ParseResult verb = parsed; verb != null; verb = verb.subcommand()) {
+            if ((verb.isUsageHelpRequested() || verb.isVersionHelpRequested())
+                    && !(verb.matchedPositionals().isEmpty() && verb.unmatched().isEmpty())) {
+                throw new ParameterException(
+                        verb.commandSpec().commandLine(),
+                        "-h, --help, -V and --version take no arguments. Put -- before a key that begins with a dash");
+            }
+        }
+        return new RunLast().execute(parsed);
+    }
+
     static CommandLine commandLine(String... args) {
         var root = new CommandLine(new Decant());
         nounsFor(args).forEach(root::addSubcommand);
@@ -137,6 +153,7 @@ public final class Decant {
         root.registerConverter(Duration.class, Units::parseDuration)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .setExecutionStrategy(Decant::run)
                 .setParameterExceptionHandler(FailureMessages::onBadUsage)
                 .setExecutionExceptionHandler(FailureMessages::onFailure);
         HelpExamples.handDown(root);

@@ -76,6 +76,10 @@ final class Browser implements AutoCloseable {
         eventually(() -> driver.findElement(By.cssSelector(selector)).sendKeys(text));
     }
 
+    Object run(String script) {
+        return driver.executeScript(script);
+    }
+
     int count(String selector) {
         return driver.findElements(By.cssSelector(selector)).size();
     }

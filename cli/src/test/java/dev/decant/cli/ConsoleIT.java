@@ -79,6 +79,33 @@ class ConsoleIT {
     }
 
     @Test
+    void aStartWhoseAnswerWasLostIsRepeatedAsTheSameOneAndACancelHasAKey() {
+        client.tables().create("maps", "hot", 1).execute();
+        browser.run("""
+                const send = fetch;
+                window.keys = [];
+                window.fetch = async (path, call) => {
+                  const answer = await send(path, call);
+                  if (call.method === "POST" && window.keys.push(call.headers["Idempotency-Key"]) === 1) throw new Error("lost");
+                  return answer;
+                };""");
+        browser.click("Tables");
+        browser.click("maps");
+        browser.click("Start a move");
+        browser.click("cold");
+        browser.click("Hold until promoted by hand");
+        browser.click("Start a move");
+        browser.sees("It may still take effect");
+        browser.click("Start a move");
+        browser.stopsSeeing("It may still take effect");
+        assertThat(browser.run("return window.keys[0]")).isNotNull().isEqualTo(browser.run("return window.keys[1]"));
+
+        browser.stopsSeeing("Hold until promoted by hand");
+        confirm("Cancel move");
+        assertThat(browser.run("return window.keys.at(-1)")).isNotNull();
+    }
+
+    @Test
     void aBatchAppearsWithItsPlotsAndIsCancelled() throws IOException {
         client.tables().create("songs", "hot", 4).execute();
         client.tables().create("poems", "hot", 4).execute();

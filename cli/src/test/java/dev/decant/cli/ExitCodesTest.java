@@ -3,6 +3,7 @@ package dev.decant.cli;
 import static dev.decant.cli.terminal.ExitCode.FAILED;
 import static dev.decant.cli.terminal.ExitCode.OK;
 import static dev.decant.cli.terminal.ExitCode.REFUSED;
+import static dev.decant.cli.terminal.ExitCode.UNREACHABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,13 +57,25 @@ class ExitCodesTest {
     @Test
     void anImportIsRefusedOnlyUntilItHasWritten() throws IOException {
         // Each line fills a batch, and one key keeps to one lane.
-        String line = "{\"key\":\"k\",\"doc\":{\"text\":\"" + "x".repeat(1 << 20) + "\"}}";
+        String line = "{\"key\":\"k\",\"doc\":{\"text\":\"" + "x".repeat((1 << 20) - 11) + "\"}}";
         Path input = Files.write(folder.resolve("in"), List.of(line, line));
         answers("GET /v1/tables/t", "200 " + READY);
 
         answers("POST /v1/batch", REVOKED);
         decant("doc import t " + input).exits(REFUSED);
         answers("POST /v1/batch", RESERVED, "200 {'results':[{'status':200}]}", REVOKED);
+        decant("doc import t " + input).exits(FAILED);
+    }
+
+    @Test
+    void anImportIsNotRefusedIfAnotherBatchMayHaveBeenStored() throws IOException {
+        // "d" takes the first lane, whose failure is the one that is reported.
+        Path input =
+                Files.write(folder.resolve("in"), List.of("{\"key\":\"d\",\"doc\":{}}", "{\"key\":\"e\",\"doc\":{}}"));
+        answers("GET /v1/tables/t", "200 " + READY);
+        answers("POST /v1/batch", REVOKED);
+        answers("POST /v1/batch e", RESERVED, "503 {}", REVOKED);
+
         decant("doc import t " + input).exits(FAILED);
     }
 
@@ -138,7 +151,22 @@ class ExitCodesTest {
         assertThat(batches).isEmpty();
     }
 
-    /** Each is a status and a body, with ' for ". They are given in order, and then the last is repeated. */
+    @Test
+    void aBackupLeavesOutATableWithoutAPrimaryOnlyIfItWasNeverServed() {
+        String forgotten = "{'name':'u','id':'1','storages':[" + STORAGE + "]}";
+        String stuck = "{'name':'v','id':'1','neverServed':true}";
+        answers("GET /v1/status", "200 {'site':'east'}");
+        answers("GET /v1/tables", "200 {'tables':[" + String.join(",", READY, forgotten, stuck) + "]}");
+        answers("GET /v1/tables/t/docs", "200 {'docs':[]}");
+        answers("GET /v1/tables/u", "200 " + forgotten, "200 " + READY.replace("'t'", "'u'"));
+
+        answers("GET /v1/tables/u/docs", "503 {'code':'unavailable'}");
+        decant("backup " + folder).exits(UNREACHABLE);
+        answers("GET /v1/tables/u/docs", "200 {'docs':[]}");
+        assertThat(decant("backup " + folder).exits(OK).out()).contains("2 tables");
+    }
+
+    /** Each is a status and a body, with ' for ". They are given in order, and then the last is repeated. A call may end in a key. */
     private void answers(String call, String... answers) {
         script.put(call, new ConcurrentLinkedQueue<>(List.of(answers)));
     }
@@ -149,7 +177,9 @@ class ExitCodesTest {
         if (path.equals("/v1/batch")) {
             batches.add(request);
         }
-        Queue<String> answers = script.get(exchange.getRequestMethod() + " " + path);
+        String call = exchange.getRequestMethod() + " " + path;
+        String key = request.replaceFirst("(?s).*?\"key\":\"(\\w+)\".*", "$1");
+        Queue<String> answers = script.getOrDefault(call + " " + key, script.get(call));
         String[] answer = (answers.size() > 1 ? answers.remove() : answers.element()).split(" ", 2);
         byte[] body = answer[1].replace('\'', '"').getBytes(UTF_8);
         exchange.sendResponseHeaders(Integer.parseInt(answer[0]), body.length);

@@ -41,6 +41,8 @@ class FormatsTest {
         List<String> formats = Stream.of(codes(), records(), bulkCalls())
                 .flatMap(Stream::sorted)
                 .toList();
+        // Spares editing the list by hand. Off, since it would accept any change. Turn it on after changing a format on
+        // purpose. Not measured; journal 0260.
         if (Boolean.getBoolean("formats.update")) {
             Files.write(GOLDEN, formats);
         }

@@ -20,6 +20,12 @@ class UsageTest {
             move start reviews                                    | give --placement, --shards or both
             move start reviews --shards 4 --retain soon           | not a duration such as
             background set --max-rate fast                        | not a rate such as
+            doc put reviews -Vx3Qk9 {}                            | Put -- before a key
+            doc put reviews -h {}                                 | Put -- before a key
+            doc get reviews --version                             | Put -- before a key
+            doc delete reviews -hQ2_zL --yes                      | Put -- before a key
+            doc delete reviews -yh                                | Put -- before a key
+            backup -hot                                           | take no arguments
             table list --url localhost                            | is not a URL
             table list --dir /nowhere                             | decant cluster up --dir /nowhere
             apply /nowhere.plan --url http://127.0.0.1:1 --token t     | no such file: /nowhere.plan

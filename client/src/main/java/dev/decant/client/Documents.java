@@ -26,7 +26,7 @@ public final class Documents {
         Call<Optional<Document>> found = transport
                 .call(Request.get("tables", table, "docs", key).query("tableId", tableId))
                 .map(response -> Optional.of(document(key, response)));
-        return () -> found.async().exceptionallyCompose(Documents::emptyIfAbsent);
+        return () -> Chain.recover(found.async(), Documents::emptyIfAbsent);
     }
 
     /** Stores one JSON object, and gives its version. */

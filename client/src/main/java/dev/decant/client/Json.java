@@ -1,5 +1,7 @@
 package dev.decant.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -15,12 +17,17 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The client's JSON: tolerant of fields that a newer server adds, and exact with documents. */
 final class Json {
     /** Whatever fits in a document must be readable, however long its numbers or deep its nesting. */
     private static final int DOCUMENT_BYTES = 1 << 20;
+
+    /** Of a backslash, after which no escape begins, or of a character by its code. */
+    private static final Pattern ESCAPE = Pattern.compile("\\\\(?:\\\\|u(\\p{XDigit}{4})?)");
 
     static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
                     // The shared table of field names gives up when many collide in its hash, as a document's may.
@@ -48,9 +55,29 @@ final class Json {
         }
     }
 
+    static JsonParser parser(byte[] json) throws IOException {
+        return parser(new String(json, UTF_8));
+    }
+
+    private static JsonParser parser(String json) throws IOException {
+        return MAPPER.createParser(ESCAPE.matcher(json).replaceAll(Json::forJackson));
+    }
+
+    /**
+     * A name in a document may have half a surrogate pair. Newer Jacksons refuse its escape, but take it spelt out. And
+     * some take any letter for a hex digit whose low byte is one.
+     */
+    private static String forJackson(MatchResult escape) {
+        if (escape.group().endsWith("u")) {
+            throw new IllegalArgumentException("a document must be JSON: an escape lacks its four hex digits");
+        }
+        char code = escape.group(1) == null ? '\\' : (char) Integer.parseInt(escape.group(1), 16);
+        return Character.isSurrogate(code) ? String.valueOf(code) : "$0";
+    }
+
     static <T> T read(byte[] json, Class<T> type) {
-        try {
-            return MAPPER.readValue(json, type);
+        try (JsonParser parser = parser(json)) {
+            return MAPPER.readValue(parser, type);
         } catch (IOException e) {
             throw new UncheckedIOException("the answer is not a " + type.getSimpleName(), e);
         }
@@ -58,7 +85,7 @@ final class Json {
 
     /** Text that is spliced into a batch must be one whole value, or it could change the ops around it. */
     static String requireOneValue(String json) {
-        try (JsonParser parser = MAPPER.createParser(Request.wellFormed(json))) {
+        try (JsonParser parser = parser(Request.wellFormed(json))) {
             if (parser.nextToken() == null || parser.skipChildren().nextToken() != null) {
                 throw new IllegalArgumentException("a document must be exactly one JSON value");
             }
@@ -70,7 +97,7 @@ final class Json {
 
     /** The text of an object's own field, if that is a string or a whole number. Otherwise null. */
     static @Nullable String keyIn(String json, String field) {
-        try (JsonParser parser = MAPPER.createParser(json)) {
+        try (JsonParser parser = parser(json)) {
             String key = null;
             boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
             while (isObject && parser.nextToken() == JsonToken.FIELD_NAME) {

@@ -110,7 +110,7 @@ public final class Listing<T> implements Iterable<T> {
     private Page<T> parse(byte[] json) {
         List<T> items = List.of();
         String cursor = null;
-        try (JsonParser parser = Json.MAPPER.createParser(json)) {
+        try (JsonParser parser = Json.parser(json)) {
             parser.nextToken();
             for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
                 parser.nextToken();

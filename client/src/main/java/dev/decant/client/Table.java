@@ -9,5 +9,6 @@ import java.util.List;
  * @param primary null until the table is usable on that server
  * @param storages those not yet purged
  * @param move the latest one, or null
+ * @param neverServed whether that site is sure to have acknowledged no write to it. The lack of a primary does not prove that
  */
-public record Table(String name, String id, Storage primary, List<Storage> storages, Move move) {}
+public record Table(String name, String id, Storage primary, List<Storage> storages, Move move, boolean neverServed) {}

@@ -72,7 +72,7 @@ public final class Tables {
                 .query("retain", Request.spell(retain))
                 .query("id", Objects.requireNonNull(table.id()));
         Call<Void> deleted = transport.call(request).map(accepted -> null);
-        return () -> deleted.async().exceptionallyCompose(Tables::doneIfGone);
+        return () -> Chain.recover(deleted.async(), Tables::doneIfGone);
     }
 
     /** The deleted tables of this name that are still retained, the latest first. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.decant.client.DecantException.Refused;
@@ -19,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,8 @@ final class Transport {
     Call<Answer> deliver(Request request) {
         return () -> {
             Delivery delivery = new Delivery(request);
-            return delivery.attempt().thenApply(response -> new Answer(response, delivery.mayTakeEffect));
+            return Chain.then(
+                    delivery.attempt(), response -> completedFuture(new Answer(response, delivery.mayTakeEffect)));
         };
     }
 
@@ -76,10 +77,10 @@ final class Transport {
         CompletableFuture<HttpResponse<byte[]>> attempt() {
             made++;
             URI server = rotation.next();
-            return wire.send(server, request)
-                    .handle((response, failure) ->
-                            failure == null ? onAnswer(server, response) : onSilence(server, unwrap(failure)))
-                    .thenCompose(Function.identity());
+            return Chain.after(
+                    wire.send(server, request),
+                    (response, failure) ->
+                            failure == null ? onAnswer(server, response) : onSilence(server, unwrap(failure)));
         }
 
         private CompletableFuture<HttpResponse<byte[]>> onAnswer(URI server, HttpResponse<byte[]> response) {
@@ -130,7 +131,7 @@ final class Transport {
         private CompletableFuture<HttpResponse<byte[]>> retryAfter(long leastMillis) {
             long ceiling = Math.min(LONGEST_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(made - 1, 16));
             long millis = leastMillis + ThreadLocalRandom.current().nextLong(ceiling / 2, ceiling);
-            return completedFuture(this).thenComposeAsync(Delivery::attempt, delayedExecutor(millis, MILLISECONDS));
+            return Chain.then(supplyAsync(() -> this, delayedExecutor(millis, MILLISECONDS)), Delivery::attempt);
         }
     }
 

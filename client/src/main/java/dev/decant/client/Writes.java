@@ -2,6 +2,7 @@ package dev.decant.client;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.decant.client.DecantException.Refused;
@@ -56,12 +57,15 @@ record Writes(Transport transport) {
             Op.Result[] results = new Op.Result[ops.size()];
             CompletableFuture<Void> done = run(stages.get(0), ops, results);
             for (List<Integer> stage : stages.subList(1, stages.size())) {
-                done = done.thenCompose(earlier -> run(stage, ops, results).exceptionally(failure -> {
-                    Throwable cause = requireNonNullElse(failure.getCause(), failure);
-                    throw new Unanswered("a part of the batch was done, and then: " + cause.getMessage(), true, cause);
-                }));
+                done = Chain.then(
+                        done,
+                        earlier -> Chain.recover(run(stage, ops, results), failure -> {
+                            Throwable cause = requireNonNullElse(failure.getCause(), failure);
+                            throw new Unanswered(
+                                    "a part of the batch was done, and then: " + cause.getMessage(), true, cause);
+                        }));
             }
-            return done.thenApply(all -> List.of(results));
+            return Chain.then(done, all -> completedFuture(List.of(results)));
         };
     }
 
@@ -91,10 +95,11 @@ record Writes(Transport transport) {
     }
 
     private CompletableFuture<Void> run(List<Integer> stage, List<Op> ops, Op.Result[] results) {
-        return together(stage.stream().map(ops::get).toList()).async().thenAccept(answers -> {
+        return Chain.then(together(stage.stream().map(ops::get).toList()).async(), answers -> {
             for (int i = 0; i < stage.size(); i++) {
                 results[stage.get(i)] = answers.get(i);
             }
+            return completedFuture(null);
         });
     }
 
@@ -127,11 +132,11 @@ record Writes(Transport transport) {
     private <T> Call<T> orElseOnce(Call<T> reserved, Call<T> once) {
         return !transport.retries()
                 ? once
-                : () -> reserved.async()
-                        .exceptionallyCompose(
-                                failure -> failure.getCause() instanceof Refused refusal && isUnknownToServer(refusal)
-                                        ? once.async()
-                                        : failedFuture(failure));
+                : () -> Chain.recover(
+                        reserved.async(),
+                        failure -> failure.getCause() instanceof Refused refusal && isUnknownToServer(refusal)
+                                ? once.async()
+                                : failedFuture(failure));
     }
 
     /** An op that got no reservation is not sent, and fails as its reservation did. */

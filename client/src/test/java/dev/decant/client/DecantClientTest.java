@@ -1,5 +1,6 @@
 package dev.decant.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -12,9 +13,15 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DecantClientTest {
     private static final String WRITTEN = "{\"version\": \"v1\"}";
@@ -337,6 +344,69 @@ class DecantClientTest {
     void textThatWouldChangeOnTheWayIsNeverSent() {
         assertThatIllegalArgumentException().isThrownBy(() -> Op.put("t", "k", "{}}, {\"op\": \"delete\""));
         assertThatIllegalArgumentException().isThrownBy(() -> reviews().get("\ud800"));
+    }
+
+    @Test
+    void halfASurrogatePairInANameSpoilsNoScan() {
+        server.answers(200, "{\"docs\": [{\"key\": \"k\", \"doc\": {\"\\ud800\": 1}}]}");
+
+        assertThat(reviews().scan()).extracting(Document::json).containsExactly("{\"\\ud800\":1}");
+        assertThat(Document.parse("{\"doc\": {\"\\udc00\": 1}}").json()).isEqualTo("{\"\\udc00\":1}");
+        String others = "{\"\\\\ud800\":\"\\\\\\ud800$0\"}";
+        assertThat(Document.parse("{\"doc\": " + others + "}").json()).isEqualTo(others);
+    }
+
+    /** Whatever it sent now would get a version above that of the caller's next write. */
+    @ParameterizedTest
+    @CsvSource({
+        "put, cancel, 200",
+        "put, cancel, 503",
+        "put, interrupt, 503",
+        "put, time out, 503",
+        "put, cancel, 400",
+        "batch, cancel, 200",
+        "stages, interrupt, 200",
+        "table, cancel, 503"
+    })
+    void aCallThatWasGivenUpSendsNothingMore(String what, String how, int status) throws InterruptedException {
+        var gate = new CompletableFuture<Void>();
+        other.answersAfter(
+                gate,
+                status,
+                "{\"reservation\": \"r\", \"code\": \"unknown-path\", \"results\": [{\"status\": 200, \"reservation\": \"r\"}]}");
+        DecantClient client = to(other.url()).build();
+        Call<?> call =
+                switch (what) {
+                    case "put" -> client.documents("t").put("k", "{}");
+                    case "batch" -> client.batch(List.of(Op.put("t", "k", "{}")));
+                    case "stages" -> client.batch(List.of(Op.get("t", "k"), Op.put("t", "k", "{}")));
+                    default -> client.tables().delete(Json.read(TABLE.getBytes(UTF_8), Table.class), null);
+                };
+
+        if (how.equals("interrupt")) {
+            Thread caller = new Thread(new FutureTask<>(call::execute));
+            caller.start();
+            other.awaitARequest();
+            caller.interrupt();
+            caller.join();
+        } else {
+            CompletableFuture<?> answer = call.async();
+            other.awaitARequest();
+            // The caller's own callback runs before any that the client has added.
+            answer.whenComplete((nothing, failure) -> {
+                gate.complete(null);
+                LockSupport.parkNanos(200_000_000);
+            });
+            assertThat(
+                            how.equals("cancel")
+                                    ? answer.cancel(false)
+                                    : answer.completeExceptionally(new TimeoutException()))
+                    .isTrue();
+        }
+        gate.complete(null);
+        Thread.sleep(300);
+
+        assertThat(other.heard).hasSize(1);
     }
 
     private Documents reviews() {

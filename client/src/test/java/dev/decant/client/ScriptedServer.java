@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -63,6 +64,21 @@ final class ScriptedServer implements AutoCloseable {
             exchange.getResponseBody().flush();
         });
         return this;
+    }
+
+    /** Answers only once the gate is open. */
+    ScriptedServer answersAfter(CompletableFuture<?> gate, int status, String body) {
+        script.add(exchange -> {
+            gate.join();
+            answer(exchange, status, body);
+        });
+        return this;
+    }
+
+    void awaitARequest() throws InterruptedException {
+        while (heard.isEmpty()) {
+            Thread.sleep(5);
+        }
     }
 
     URI url() {

@@ -6,13 +6,13 @@ import dev.decant.client.TrustedCertificates;
 import dev.decant.cluster.layout.Credentials;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.Topology;
+import dev.decant.cluster.layout.WholeFile;
 import dev.decant.mover.config.Durations;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -91,11 +91,8 @@ public record ClusterFile(
         }
     }
 
-    /** A reader sees the old file or the new one, never half of one. Like any temporary file, it is its owner's only. */
     public void write(Path file) throws IOException {
-        Path next = Files.createTempFile(file.getParent(), ".cluster", ".json");
-        Files.writeString(next, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
-        Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+        WholeFile.write(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
     }
 
     /** What a client of this cluster trusts. */

@@ -48,21 +48,42 @@ public final class ClusterShape {
             description = "How long a server may trust its cache (default: 10s).")
     private Duration lease = Duration.ofSeconds(10);
 
+    /**
+     * Halves the storage nodes, each of which holds its heap and 330 to 610 MB more (journal 0009). Off, since no move
+     * then crosses between rings, as real ones do. Turn it on where memory is short.
+     */
     @Option(names = "--shared-ring", description = "Both placements on one ring, named hot.")
     private boolean sharedRing;
 
+    /**
+     * Keeps a backlog of documents from delaying facts, as a deployment does; the gain was not measured (journal 0093).
+     * Off, since it takes a ring more. Turn it on to lag or break the catalog apart from the documents.
+     */
     @Option(names = "--catalog-ring", description = "The catalog on a ring of its own, and not on hot.")
     private boolean catalogRing;
 
+    /**
+     * Runs what a deployment runs (journal 0022). Off, since a local cluster listens only on loopback, and clients
+     * would need its certificate. Turn it on to test TLS or a rotation. Neither gain nor cost was measured.
+     */
     @Option(names = "--secure", description = "TLS on every connection, and a password toward storage.")
     private boolean secure;
 
+    /**
+     * Takes the path of a stock Cassandra ring, and gains no speed. Off, since it is far dearer: 1,350 to 1,690 µs of
+     * CPU a row against 182 to 318 (journal 0045). Turn it on to test that path.
+     */
     @Option(names = "--cql-only", description = "Copy and sweep through CQL, as on rings without the bulk service.")
     private boolean cqlOnly;
 
     @Option(names = "--node-heap", paramLabel = "MiB", description = "A storage node's heap (default: by the machine).")
     private int nodeHeapMiB;
 
+    /**
+     * A node starts on 4.8 s of CPU instead of 10 to 11, and three of them serve their first 20 s on 30 s instead of
+     * 54. Off, unless the machine has few cores, since such processes never get fast. Turn it on for a cluster that is
+     * not timed. Journal 0021.
+     */
     @Option(
             names = "--frugal",
             description = "Less CPU in the first minutes, less speed after (default: on few cores).")

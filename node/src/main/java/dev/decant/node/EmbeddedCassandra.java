@@ -29,17 +29,15 @@ import dev.decant.node.repair.VersionQuery;
 import dev.decant.node.replication.CrossSiteWrites;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.cassandra.concurrent.ScheduledExecutors;
 import org.apache.cassandra.config.CassandraRelevantProperties;
-import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.exceptions.StartupException;
 import org.apache.cassandra.gms.Gossiper;
@@ -92,7 +90,6 @@ final class EmbeddedCassandra extends CassandraDaemon {
         EmbeddedCassandra daemon = new EmbeddedCassandra(config, disk, errors, changeLog, inventory);
         daemon.activate();
         daemon.fence().start();
-        SSTableVerifier.start(config.dataDir(), errors);
         // Past this count, hints for a site that is cut off would make the node refuse its own site's writes.
         Overrides.liftLimitOnHintsInProgress();
         HintPolicy.limitHints();
@@ -126,9 +123,19 @@ final class EmbeddedCassandra extends CassandraDaemon {
         WrittenChecksums.start(errors::restartIntact);
         super.runStartupChecks();
         if (SystemKeyspace.getLocalHostId() == null) {
-            // The same on every disk, so that an emptied node is still itself to drivers, and still gets its hints.
-            String name = DatabaseDescriptor.getClusterName() + FBUtilities.getBroadcastAddressAndPort();
-            Overrides.saveHostId(UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)));
+            Overrides.saveHostId(SavedRing.hostIdOf(FBUtilities.getBroadcastAddressAndPort()));
+        }
+        completeSavedRing();
+    }
+
+    private void completeSavedRing() {
+        try {
+            SavedRing.complete(
+                    config.members(),
+                    Stream.concat(config.neighbours().stream(), config.distant().stream())
+                            .toList());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -143,7 +150,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
         if (disk == DiskState.DAMAGED) {
             replayAllButSystem();
         }
-        SSTableVerifier.rewriteUnchecked(config.dataDir(), /* onlyIfThereIsRoom= */ disk != DiskState.DAMAGED);
+        SSTableVerifier.start(config.dataDir(), errors, disk);
     }
 
     /** The commit log may be another node's, and would then bring that one's token. */
@@ -178,7 +185,8 @@ final class EmbeddedCassandra extends CassandraDaemon {
                     PeerRequests.resolve(config.distant()),
                     config.readFenceCopy(),
                     disk == DiskState.INTACT,
-                    !config.lease().isZero());
+                    !config.lease().isZero(),
+                    VersionCheck.isUpgraded(config.dataDir()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

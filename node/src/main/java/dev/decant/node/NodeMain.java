@@ -67,7 +67,8 @@ public final class NodeMain {
         CommitLogProgress progress = new CommitLogProgress(config.runDir());
         Inventory inventory = new Inventory(config.dataDir(), config.runDir());
         DiskCheck check = new DiskCheck(config.dataDir(), marker, progress, inventory, config.hasPeers());
-        boolean isFounding = config.founding() && isEmpty(config.dataDir());
+        boolean wasEmpty = isEmpty(config.dataDir());
+        boolean isFounding = config.founding() && wasEmpty;
         if (isFounding) {
             // Before anything is on the disk, as the next start is then no founding.
             config.readFenceCopy().clear();
@@ -75,6 +76,9 @@ public final class NodeMain {
         DiskState disk = isFounding ? DiskState.INTACT : check.run(marker.judge());
         owner.claim();
         VersionCheck.mark(config.dataDir());
+        if (wasEmpty) {
+            VersionCheck.markUpgraded(config.dataDir());
+        }
         StartupProperties.prepare(config, disk);
         // A later run that thought it was founding would believe an empty disk.
         ProcessRestart restart = new ProcessRestart(FOUNDING);
@@ -104,7 +108,7 @@ public final class NodeMain {
         compactor.start();
         StatusGossip status = new StatusGossip(config.members(), quarantine::size, compactor::pending);
         List<InetAddressAndPort> distant = PeerRequests.resolve(config.distant());
-        // Before the catch-up, which may wait for a lost site until a mover fences that.
+        // Before the catch-up, which may wait for a lost site until a mover fences that, or for word of who is retired.
         BulkPort bulk = BulkPort.open(config.bulkPort(), config.secrets(), daemon.fence());
         GossipGeneration.keepAheadOfEarlierRuns();
         daemon.staleDiskDetector().start(disk, errors::restartDamaged);
@@ -114,8 +118,16 @@ public final class NodeMain {
             daemon.staleDiskDetector().askBriefly();
         }
         daemon.fence().passOverSilentSitesIf(goOn::isGiven);
-        new CatchUp(daemon.staleDiskDetector(), goOn, neighbours, distant, config.lease(), daemon.retiredSites())
+        new CatchUp(
+                        daemon.staleDiskDetector(),
+                        goOn,
+                        neighbours,
+                        distant,
+                        config.lease(),
+                        daemon.retiredSites(),
+                        daemon.fence()::isFencedBy)
                 .run(disk);
+        VersionCheck.markUpgraded(config.dataDir());
         progress.follow(CommitLog.instance, marker::countNote);
         inventory.afterEachNote(marker::countNote);
         CommitLogReach.follow(CommitLog.instance, config.dataDir());

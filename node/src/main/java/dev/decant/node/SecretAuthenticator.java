@@ -45,7 +45,8 @@ public final class SecretAuthenticator implements IAuthenticator {
     private AuthenticatedUser admit(String password) {
         byte[] given =
                 Hashing.sha256().hashString(password, StandardCharsets.UTF_8).asBytes();
-        if (digests.stream().noneMatch(digest -> MessageDigest.isEqual(given, digest))) {
+        // An earlier release could render the digest of an empty file.
+        if (password.isEmpty() || digests.stream().noneMatch(digest -> MessageDigest.isEqual(given, digest))) {
             throw new AuthenticationException("the password is not this ring's secret");
         }
         return AuthenticatedUser.ANONYMOUS_USER;

@@ -93,14 +93,20 @@ public enum Safeguard {
     SETTLE_BEFORE_SWITCH,
     /** The others make up for a site that was retired before it had compared the sites. {@code MoveStateMachine} */
     STAND_IN_FOR_RETIRED,
-    /** Every site carries from a storage before any purges it. {@code StepCarries} */
+    /** Every site carries from a storage, and says whether that is enough, before any purges it. {@code StepCarries} */
     CARRY_BEFORE_PURGE,
     /** And the first site to purge does so once more. {@code StepCarries} */
     FIRST_TO_PURGE_CARRIES,
-    /** Once a site is retired, it first reads the storage at every replica. {@code StepCarries} */
+    /** Unless every site vouches for its own writes, it first reads the storage at every replica. {@code StepCarries} */
     GATHER_BEFORE_PURGE,
+    /** A site vouches only if its replicas have had their disks since the storage was made. {@code StepCarries} */
+    VOUCH_BY_DISKS,
+    /** And only once every site's target has those writes. {@code StepCarries} */
+    PUSH_BEFORE_VOUCHING,
     /** A mirror that was never live is carried from too, if its source may have lost rows. {@code StepCarries} */
     CARRY_FROM_UNUSED,
+    /** A fill that may have lost its first marks with the source's disks stores none. {@code ProofStore} */
+    REFILL_PROVES_NOTHING,
     /** The sites exchange all facts before a purge, so that none overlooks a storage. {@code StepExecutor} */
     SETTLE_BEFORE_PURGE,
     /** A storage is purged once more, for writes that were on their way. {@code TwoPassPurger} */

@@ -1,7 +1,9 @@
 package dev.decant.server;
 
+import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.server.access.ReservationSecrets;
 import dev.decant.server.api.AuditRoutes;
 import dev.decant.server.api.BackgroundRoutes;
@@ -34,13 +36,27 @@ import java.util.concurrent.Executors;
 final class ApiServer implements ProcessRole {
     private final SharedComponents components;
     private final ServerRole role;
+    private final PeriodicTask vouching;
+    private boolean hasVouched;
 
     ApiServer(SharedComponents components) {
         this.components = components;
         this.role = new ServerRole(components.ports(), components.settings());
+        Limits limits = components.settings().limits();
+        this.vouching = new PeriodicTask(
+                components.ports(), () -> hasVouched ? limits.fenceAgainAfter() : limits.lately(), this::vouch);
         Gauge.builder("decant.cached.tables", role::cachedTables)
                 .description("Tables whose view this server holds")
                 .register(components.meters());
+    }
+
+    /** Movers do so too, but a site that has rebooted must come back without them. */
+    private CompletableFuture<Void> vouch() {
+        return components
+                .store()
+                .fence()
+                .vouch(role.sites()::retiredNow)
+                .whenComplete((told, failure) -> hasVouched = failure == null);
     }
 
     @Override
@@ -74,6 +90,7 @@ final class ApiServer implements ProcessRole {
     @Override
     public void start() {
         role.start();
+        vouching.start();
         components.nodes().routine().start();
     }
 
@@ -85,6 +102,7 @@ final class ApiServer implements ProcessRole {
     @Override
     public CompletableFuture<?> stop() {
         components.nodes().routine().stop();
+        vouching.stop();
         return role.stop();
     }
 }

@@ -16,6 +16,9 @@ import java.util.List;
  *
  * @param advertise where this site's other processes reach this one, if not at the host that it listens on
  * @param notice how long it goes on serving after SIGTERM, while it says that it is not ready
+ * @param allowPlaintext true to listen beyond loopback without TLS, which spares the certificates and TLS's CPU (not
+ *     measured). Off, since tokens and documents would be sent in the clear. Turn it on only on a network that is yours
+ *     alone, or behind a proxy that ends TLS there. No journal entry; see docs/security.md
  * @param bulk false to copy and sweep through CQL alone
  */
 public record Config(

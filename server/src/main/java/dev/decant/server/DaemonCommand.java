@@ -38,6 +38,10 @@ public abstract class DaemonCommand implements Callable<Integer> {
     @Option(names = "--listen", paramLabel = "HOST:PORT", description = "Where to serve HTTP.")
     private String listen;
 
+    /**
+     * Spares the certificates. Off, since tokens would be sent in the clear: only for a network that is yours alone.
+     * Not measured; no journal entry.
+     */
     @Option(names = "--allow-plaintext", description = "Listen beyond loopback without TLS.")
     private boolean allowPlaintext;
 

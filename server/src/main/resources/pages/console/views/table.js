@@ -62,7 +62,8 @@ function steering(move) {
       title: move.table,
       text,
       ...look,
-      act: () => post(url`/v1/tables/${move.table}/moves/${move.id}/${verb}`).then(showLatest),
+      act: (_, key) =>
+        post(url`/v1/tables/${move.table}/moves/${move.id}/${verb}`, undefined, verb === "cancel" && key).then(showLatest),
     });
   const undo = isUnderWay(move)
     ? steer("Cancel move", "cancel", `Stay on ${from}, and erase the copy on ${to}.`, { danger: true })
@@ -99,13 +100,12 @@ function startButton({ name, id, primary }, placements) {
       h("label", "Keep the old copy for", h("input", { name: "retain", value: "24h", required: "" })),
       h("label.check", h("input", { name: "hold", type: "checkbox" }), "Hold until promoted by hand"),
     ],
-    act: ({ placement, shards, retain, hold }) =>
-      post(url`/v1/tables/${name}/moves?tableId=${id}`, {
-        placement,
-        shards: Number(shards),
-        retain,
-        hold: !!hold,
-      }).then(showLatest),
+    act: ({ placement, shards, retain, hold }, key) =>
+      post(
+        url`/v1/tables/${name}/moves?tableId=${id}`,
+        { placement, shards: Number(shards), retain, hold: !!hold },
+        key,
+      ).then(showLatest),
   });
 }
 

@@ -42,11 +42,13 @@ public final class Deployment {
     private final List<SimulatedProcess<MoverRole>> movers = new ArrayList<>();
     private final List<SimulatedProcess<?>> members = new ArrayList<>();
     private final List<Listener> listeners = new ArrayList<>();
+    private List<String> configuredNames;
     private BiConsumer<Machine, ServerRole> afterServerTask = (machine, role) -> {};
 
     public Deployment(World world, Shape shape) {
         this.world = world;
         this.shape = shape;
+        configuredNames = world.placements();
         for (String site : world.sites()) {
             for (int number = 1; number <= shape.servers(); number++) {
                 servers.add(new SimulatedProcess<>(world, site + "-s" + number, site, this::startServer));
@@ -100,6 +102,11 @@ public final class Deployment {
         return members;
     }
 
+    /** The placements in the file of each process that starts from now on. */
+    public void configure(List<String> placements) {
+        configuredNames = placements;
+    }
+
     public void listen(Listener listener) {
         listeners.add(listener);
     }
@@ -124,7 +131,7 @@ public final class Deployment {
     }
 
     private Settings settings(Machine machine, Ports ports) {
-        List<Placement> configured = world.placements().stream()
+        List<Placement> configured = configuredNames.stream()
                 .map(name -> new Placement(name, name.equals("cold"), false))
                 .toList();
         PlacementRegistry placements = new PlacementRegistry(ports, shape.limits(), configured);

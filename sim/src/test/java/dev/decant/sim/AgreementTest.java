@@ -5,19 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
+import dev.decant.mover.repair.RepairWatermark;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.row.Key;
 import dev.decant.sim.machine.Machine;
+import dev.decant.sim.store.Call;
+import dev.decant.sim.store.CallOutcome;
 import dev.decant.sim.store.Ring;
+import dev.decant.sim.store.Store;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -143,6 +150,104 @@ class AgreementTest {
         assertThat(agreedMicros()).isBetween(watch.wallMicros() - 60_000_000, watch.wallMicros());
     }
 
+    @ParameterizedTest(name = "with change logs: {0}, {1} s after the setback")
+    @CsvSource({"true,2", "true,300", "true,600", "false,570", "false,600"})
+    void aPartFromBeforeASetbackStaysSetBackHoweverLateItArrives(boolean hasLogs, int seconds) {
+        deploy(hasLogs);
+        long written = strandAWriteBehindAPartThatIsHeldUp(AHEAD);
+
+        setAhead(site -> true, AHEAD.negated());
+        world.runFor(Duration.ofSeconds(seconds));
+        world.store().releaseParked();
+
+        assertThatWestClaimsNoWriteOfEastSince(written);
+    }
+
+    @Test
+    void soDoThoseOfASiteThatHasNotHeardOfTheSetback() {
+        deploy(true);
+        setAhead(site -> true, AHEAD);
+        world.runFor(Duration.ofMinutes(2));
+        world.store().replication().cutOff(EAST, false, true);
+        setAhead(site -> site == WEST, AHEAD.negated());
+        world.runFor(Duration.ofMinutes(1));
+
+        world.store().replication().cutOff(EAST, true, true);
+        long written = watch.wallMicros();
+        put("key");
+
+        assertThatWestClaimsNoWriteOfEastSince(written);
+    }
+
+    /** A server takes over from the mover, and their writes have one stamp. Their bytes decide, so the setback varies. */
+    @ParameterizedTest(name = "the second setback: 5 minutes and {0} microseconds")
+    @ValueSource(ints = {0, 20, 40, 60, 80, 100, 120})
+    void aWriteThatWasHeldUpUndoesNoSecondSetback(int micros) {
+        Duration second = Duration.ofMinutes(5).plusNanos(1000L * micros);
+        deploy(true);
+        long written = strandAWriteBehindAPartThatIsHeldUp(AHEAD.plus(second));
+        setAhead(site -> true, AHEAD.negated());
+        world.runFor(Duration.ofSeconds(30));
+
+        long before = partOfEastInWest();
+        world.store().releaseParked();
+        world.runUntil(() -> partOfEastInWest() != before, Duration.ofSeconds(10));
+        holdUpTheNext(
+                call -> call.caller().site() == WEST && call.target().toString().matches(".*(clock|setback)s"));
+        setAhead(site -> true, second.negated());
+        AtomicBoolean isTakenOver = new AtomicBoolean();
+        world.store()
+                .onStored(call -> isTakenOver.compareAndSet(
+                        false, call.caller().site() == WEST && call.target().equals("site-clocks")));
+        world.runUntil(isTakenOver::get, Duration.ofMinutes(1));
+        world.store().releaseParked();
+
+        assertThatWestClaimsNoWriteOfEastSince(written);
+    }
+
+    /** East's movers die, so that part is its last. */
+    private long strandAWriteBehindAPartThatIsHeldUp(Duration ahead) {
+        setAhead(site -> true, ahead);
+        world.runFor(Duration.ofMinutes(2));
+        holdUpTheNext(call -> call.caller().site() == EAST && call.target().equals(RepairWatermark.PARTITION.name()));
+        deployment.movers().stream()
+                .filter(mover -> mover.machine().site() == EAST)
+                .forEach(mover -> mover.machine().crash());
+
+        world.store().replication().cutOff(EAST, true, true);
+        long written = watch.wallMicros();
+        put("key");
+        world.runFor(Duration.ofSeconds(1));
+        world.store().replication().loseHints();
+        world.store().replication().cutOff(EAST, false, false);
+        return written;
+    }
+
+    private void holdUpTheNext(Predicate<Call> write) {
+        world.store()
+                .setFaultInjector(call -> Optional.of(CallOutcome.PARKED)
+                        .filter(parked -> call.verb() == Call.Verb.WRITE && write.test(call)));
+        world.runUntil(world.store()::hasParked, Duration.ofMinutes(1));
+        assertThat(world.store().hasParked()).isTrue();
+        world.store().setFaultInjector(call -> Optional.empty());
+    }
+
+    private long partOfEastInWest() {
+        return world.store().visible(WEST, RepairWatermark.PARTITION).stream()
+                .filter(row -> row.key().equals(RepairWatermark.keyOf("hot", "east")))
+                .mapToLong(MetadataRow::stamp)
+                .sum();
+    }
+
+    private void assertThatWestClaimsNoWriteOfEastSince(long written) {
+        for (int passed = 1; passed < 20; passed++) {
+            world.runFor(Duration.ofMinutes(1));
+            assertThat(ask(WEST, server -> server.repairs().agreementOf("east")).micros())
+                    .as("after %d minutes", passed)
+                    .isBetween(written - 90_000_000, written);
+        }
+    }
+
     /** Where only some sites' clocks were ahead, the times that were given never were. */
     @ParameterizedTest(name = "sites that were ahead: {0}")
     @ValueSource(ints = {1, 2, 3})
@@ -193,6 +298,28 @@ class AgreementTest {
             world.runFor(Duration.ofMinutes(1));
             assertThat(agreedByWatch()).as("after %d minutes", passed).isLessThanOrEqualTo(written);
         }
+    }
+
+    /** The site's row is as old as the outage was long, which must not hide as much of the setback. */
+    @ParameterizedTest
+    @CsvSource({"0, 30", "1, 30", "1, 900", "3, 30"})
+    void clocksThatAreSetRightWhileTheCatalogIsDownLeaveNoClaimOfAWriteThatWasStillToCome(int servers, int seconds) {
+        deploy(true, Math.max(1, servers));
+        long written = strandAWriteWhileAllAreAhead();
+        world.runFor(Duration.ofSeconds(20));
+        deployment.servers().stream()
+                .filter(it -> servers == 0)
+                .forEach(it -> it.machine().crash());
+        world.store().ring(Store.CATALOG).setHealth(WEST, Ring.Health.DEAD);
+
+        setAhead(site -> true, AHEAD.negated());
+        world.runFor(Duration.ofSeconds(seconds));
+        world.store().ring(Store.CATALOG).setHealth(WEST, Ring.Health.UP);
+        world.runFor(Duration.ofSeconds(20));
+        deployment.servers().stream().filter(it -> servers == 0).forEach(SimulatedProcess::restart);
+        world.runFor(AHEAD.plusMinutes(1));
+
+        assertThat(agreedByWatch()).isLessThanOrEqualTo(written);
     }
 
     /** No fix is possible: that looks like a shorter stop. */

@@ -69,9 +69,37 @@ class ExpiryTest {
                         mover.machine().clocks().stepWall(-Duration.ofDays(1).toNanos()));
         world.store().setFaultRates(SLOW);
         List<String> expiries = detailsOf(Event.KEPT_COPY_EXPIRED);
+        pauseMoversForTheRetention();
 
-        world.runFor(RETAIN.multipliedBy(2));
+        world.runFor(RETAIN);
         assertThat(expiries).hasSize(1);
+    }
+
+    @Test
+    void aRetentionEndsThoughNoMoverRunsForAsLong() {
+        create();
+        moveTo(2, Duration.ofMinutes(1));
+        for (int run = 0; run < 12; run++) {
+            deployment.movers().forEach(mover -> mover.machine().crash());
+            deployment.movers().forEach(SimulatedProcess::restart);
+            world.runFor(Duration.ofSeconds(15));
+        }
+        assertThat(table().storages()).hasSize(1);
+    }
+
+    @Test
+    void aTakeoverInALaterMovesLongStepLosesLittleOfARetention() {
+        create();
+        Storage first = table().primary().orElseThrow();
+        moveTo(2, Duration.ofMinutes(8));
+        ask(server -> server.background().hold(Duration.ofMinutes(10)));
+        moveTo(4, Duration.ZERO);
+        world.runFor(Duration.ofMinutes(9));
+        deployment.movers().forEach(mover -> mover.machine().crash());
+        deployment.movers().forEach(SimulatedProcess::restart);
+        world.runFor(Duration.ofMinutes(3));
+
+        assertThat(table().storages()).doesNotContain(first);
     }
 
     @Test
@@ -252,15 +280,21 @@ class ExpiryTest {
         world.runFor(Duration.ofSeconds(15));
     }
 
-    /** The steps that are confirmed once the movers have been away for the whole retention and the store is slow. */
+    /** The steps that are confirmed once the movers have been paused for the whole retention and the store is slow. */
     private List<String> stepsAfterTheRetentions() {
-        deployment.movers().forEach(mover -> mover.machine().crash());
-        world.runFor(RETAIN);
+        pauseMoversForTheRetention();
         List<String> details = detailsOf(Event.STEP_CONFIRMED);
         world.store().setFaultRates(SLOW);
-        deployment.movers().forEach(SimulatedProcess::restart);
         world.runFor(Duration.ofMinutes(4));
         return details;
+    }
+
+    /** Their monotonic clocks go on, so that they find every retention over at once. */
+    private void pauseMoversForTheRetention() {
+        deployment
+                .movers()
+                .forEach(mover -> mover.machine().pause(RETAIN.plusSeconds(1).toNanos()));
+        world.runFor(RETAIN);
     }
 
     /** From now on. */

@@ -122,6 +122,32 @@ class MissedPurgeTest {
         assertThat(holdersOf(storage)).isZero();
     }
 
+    /** Each look at it waits for its timeout. */
+    @ParameterizedTest(name = "its placement is removed: {0}")
+    @ValueSource(booleans = {false, true})
+    void aRingThatIsGoneDelaysNoLookAtAnother(boolean isRemoved) {
+        deployment.movers().get(0).machine().crash();
+        List<String> tables =
+                IntStream.range(0, 600).mapToObj(it -> "gone" + it).toList();
+        tables.forEach(table -> ask(server -> server.tables().create(table, "stock", 1, Optional.empty(), "test")));
+        world.runFor(Duration.ofMinutes(1));
+        tables.forEach(table ->
+                ask(server -> server.tables().delete(TableRef.named(table), Duration.ZERO, Optional.empty(), "test")));
+        world.runFor(Duration.ofMinutes(2));
+        Storage storage = createAndDelete();
+        world.runFor(Duration.ofMinutes(1));
+        assertThat(world.store().visible(0, MetadataPartition.ofSite("graves"))).hasSize(601);
+
+        if (isRemoved) {
+            ask(server -> server.plans().remove("stock"));
+        }
+        world.store().ring("stock").setHealth(0, Ring.Health.DEAD);
+        world.store().plant(storage, Row.document(Key.of("k"), new Version(1L << 52, 1), new byte[2]));
+        world.runFor(Duration.ofMinutes(10));
+
+        assertThat(holdersOf(storage)).isZero();
+    }
+
     @Test
     void aCopyThatNoRecordNamesIsErasedToo() {
         Storage storage = createAndDelete();

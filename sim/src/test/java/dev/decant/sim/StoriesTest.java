@@ -29,6 +29,8 @@ class StoriesTest {
     Stream<DynamicTest> eachStoryGoesAsItIsWritten() throws IOException {
         return stories().stream()
                 .map(file -> dynamicTest(file.getFileName().toString(), () -> {
+                    // Spares editing stories by hand. Off, since it would accept any change. Turn it on after changing
+                    // the protocol, and read the difference. Not measured; journal 0072.
                     if (Boolean.getBoolean("rewrite")) {
                         Files.writeString(file, SafeguardRemover.all().tell(Files.readString(file), 1, null));
                     }
@@ -141,23 +143,72 @@ class StoriesTest {
                 .isEqualTo(story);
     }
 
-    /** West's replicas lose the write, and only then does it reach one replica of east, which no quorum includes. */
+    /** West confirms the creation a second time, and takes its new disks for the first. */
     @Test
-    void aWriteThatOutlivesItsSitesDisksOnOneDistantReplicaIsMoved() {
+    void aWriteOutlivesASiteThatNoOtherKnewToHaveConfirmedTheCreation() {
         String told = SafeguardRemover.all().tell("""
                 deploy east,west bulk
+                trap west-* write facts skimped always
+                trap * settle facts refused always
                 create hot/1
-                await table
-                wait 5s
-                trap west-s1 write hot/1 skimped
-                put k 1 at west-s1
-                crash west-s*
+                wait 1m
+                get k at west-s1
+                doomed k in hot/1 from west
                 stray k in hot/1 from west to east
+                crash west-*
                 lose-disks hot/1 in west
+                forget-facts in west
+                untrap
+                recover west-*
+                await table
+                trap *-m1 load cold/4 skimped always
                 move cold/4 as first retain 0s
                 await first purged
+                end
                 """, 1, null);
-        assumeFalse(told.contains(Story.BROKEN), "expected to fail: with no site retired, a move reads quorums");
+        assumeFalse(
+                told.contains("which was purged"), "expected to fail: no disk is left that knows west to have served");
+        assertThat(told).doesNotContain(Story.BROKEN);
+    }
+
+    /** The fill gave the write to one replica of the mirror, and the primary's replica that had it is silent. */
+    @Test
+    void aCancelKeepsAWriteThatOneReplicaLoadedFromOneThatHasDied() throws IOException {
+        expectToPurgeTheLastCopy(
+                Files.readString(STORIES.resolve("a-mirror-has-what-a-dead-replica-had.txt"))
+                        .replace("load cold/4 ghost", "load cold/4 lopsided"),
+                "a silent replica of the primary is taken to have its disk");
+    }
+
+    @Test
+    void aCancelKeepsAWriteThatAForgottenFillLeftOnOneReplica() throws IOException {
+        expectToPurgeTheLastCopy(
+                Files.readString(STORIES.resolve("a-refill-forgets-the-loss.txt"))
+                        .replace("\nmove ", "\ntrap east-m1 load cold/4 lopsided always\nmove ")
+                        .replace("\nmove ", "\ntrap east-m1 measure cold/4 lopsided always\nmove ")
+                        .replace("await back purged\n", "await back purged\nsurface hot\n"),
+                "a mirror whose median replica has no rows passes for empty");
+    }
+
+    /** The story must let the primary's replicas repair each other before its read, so that no copy is just hidden. */
+    private static void expectToPurgeTheLastCopy(String story, String why) {
+        String told = SafeguardRemover.all().tell(story, 1, null);
+        assumeFalse(
+                told.contains("servers: not found\nend\n" + Story.BROKEN + "P1") && told.contains("which was purged"),
+                "expected to fail: " + why);
+        assertThat(told).isEqualTo(story);
+    }
+
+    @Test
+    void aCancelPurgesALargeMirrorThatMustBeGatheredOnAFullRing() throws IOException {
+        String story = Files.readString(STORIES.resolve("a-cancel-for-room-needs-none.txt"))
+                .replace("small-table 1", "small-table 1 page-bytes 1")
+                .replace("put k 1\n", "put j 2\n  ok\nput k 1\n")
+                .replace("trap *-m1 load", "trap west-m1 load");
+        String told = SafeguardRemover.all().tell(story, 1, null);
+        assertThat(told).doesNotContain(Story.BROKEN);
+        assumeFalse(told.contains("status back\n  dropped"), "expected to fail: a gathering writes what it reads");
+        assertThat(told).isEqualTo(story);
     }
 
     /** Decant's own nodes stay shut for a lease after such a loss. These answer at once, as stock ones do. */

@@ -160,7 +160,7 @@ public final class RpcServer implements AutoCloseable {
 
         /** TLS lies on top, so that closing the socket below waits for no peer and no lock. */
         private RpcConnection authenticate() throws IOException {
-            try (StrangerInput input = new StrangerInput(socket.getInputStream(), visit, woken)) {
+            try (StrangerInput input = new StrangerInput(socket, visit, woken)) {
                 Socket secured =
                         tls.isEmpty() ? socket : tls.get().getSocketFactory().createSocket(socket, input, true);
                 return new RpcConnection(secured, RpcConnection.End.CALLEE, secrets);

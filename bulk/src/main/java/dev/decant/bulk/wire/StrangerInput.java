@@ -1,8 +1,11 @@
 package dev.decant.bulk.wire;
 
+import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.FilterInputStream;
 import java.io.IOException;
-import java.io.InputStream;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -13,6 +16,7 @@ final class StrangerInput extends FilterInputStream {
     /** A handshake takes a quarter of this. The answers to so much fit the socket, so no write blocks within a turn. */
     private static final int MOST_BYTES = 8 << 10;
 
+    private final Socket socket;
     private final StrangerGate.Visit visit;
     private final Semaphore woken;
     private long turnBeganAt;
@@ -21,8 +25,10 @@ final class StrangerInput extends FilterInputStream {
     private int received;
 
     /** @param woken is released when the socket is closed, too */
-    StrangerInput(InputStream socket, StrangerGate.Visit visit, Semaphore woken) {
-        super(socket);
+    StrangerInput(Socket socket, StrangerGate.Visit visit, Semaphore woken) throws IOException {
+        // Nothing is left in the buffer at the end, since a caller sends no more until it has this end's proof.
+        super(new BufferedInputStream(socket.getInputStream()));
+        this.socket = socket;
         this.visit = visit;
         this.woken = woken;
     }
@@ -51,10 +57,26 @@ final class StrangerInput extends FilterInputStream {
             woken.acquireUninterruptibly();
             hasTurn = true;
             turnBeganAt = StrangerGate.cpuNanos();
-            // Throws if it was woken by the socket's close, and so without a turn.
-            in.available();
+            // Also throws if it was woken by the socket's close, and so without a turn.
+            failIfTheCallerHasGone();
         }
         return bytes;
+    }
+
+    /** It may have given up while it waited for this turn, which shows only behind all that it has sent. */
+    private void failIfTheCallerHasGone() throws IOException {
+        in.mark(MOST_BYTES + 1);
+        socket.setSoTimeout(1);
+        try {
+            in.skipNBytes(Math.min(in.available(), MOST_BYTES));
+            if (in.read() < 0) {
+                throw new EOFException("the caller has given up");
+            }
+        } catch (SocketTimeoutException stillThere) {
+            // It waits for the answer.
+        }
+        socket.setSoTimeout(0);
+        in.reset();
     }
 
     private void endTurn() {

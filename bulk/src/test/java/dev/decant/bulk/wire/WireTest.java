@@ -3,7 +3,6 @@ package dev.decant.bulk.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import dev.decant.protocol.port.Unavailable;
@@ -150,7 +149,8 @@ public class WireTest {
                 stranger.shutdownOutput();
             }
             ended.complete(null);
-            assumeFalse(allAtOnce.await(5, TimeUnit.SECONDS), "expected to fail: nothing reads a socket that waits");
+            assertThat(allAtOnce.await(5, TimeUnit.SECONDS)).isFalse();
+            assertThat(allAtOnce.getCount()).as("all but the 8 that had begun").isGreaterThanOrEqualTo(24);
         });
     }
 

@@ -55,6 +55,8 @@ public final class FailureMessages {
         var terminal = new Terminal(command, true);
         terminal.note("decant: " + failure.inWords());
         failure.problems().forEach(problem -> terminal.note("  line " + problem.line() + ": " + problem.message()));
+        // DECANT_DEBUG shows where a failure arose. Off, since the trace buries the cause. Set it to report a fault.
+        // Not measured; no journal entry.
         if (System.getenv("DECANT_DEBUG") != null || isABug(thrown)) {
             thrown.printStackTrace(command.getErr());
         }

@@ -108,9 +108,9 @@ final class BackupFolder {
         }
     }
 
-    /** Shows every document of the table, as an exact scan gave it. */
-    void forEach(SavedTable table, Consumer<Document> visitor) throws IOException {
-        for (Part part : partsOf(table)) {
+    /** Shows every document of these parts, as an exact scan gave it. */
+    void forEach(List<Part> wanted, Consumer<Document> visitor) throws IOException {
+        for (Part part : wanted) {
             try (BufferedReader text = open(part)) {
                 JsonLines lines = JsonLines.exact(text);
                 for (JsonLines.Line line = lines.next(); line != null; line = lines.next()) {

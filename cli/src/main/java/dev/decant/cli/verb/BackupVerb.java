@@ -7,12 +7,17 @@ import dev.decant.cli.terminal.Units;
 import dev.decant.cli.verb.BackupFolder.Header;
 import dev.decant.cli.verb.BackupFolder.SavedTable;
 import dev.decant.client.DecantException.Refused;
+import dev.decant.client.Shape;
+import dev.decant.client.Table;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,11 +35,18 @@ public final class BackupVerb implements Callable<Void> {
     /** Before compression. With a page more, it bounds both the memory and what an interruption costs. */
     private static final int PART_BYTES = 8 << 20;
 
+    private static final Duration READY_WITHIN = Duration.ofSeconds(30);
+    private static final Duration POLL = Duration.ofMillis(250);
+
     private record Result(int tables, String site, String began, DocumentCounter.Total copied) {}
 
     @Mixin
     private BackupOptions options;
 
+    /**
+     * Lets a backup end whose table was deleted meanwhile. Off, so that none lacks a table unnoticed. Turn it on once
+     * the deletion is known to be meant. Not measured; journal 0252 has the backup, but not this flag.
+     */
     @Option(names = "--skip-deleted", description = "Leave out a table that is deleted before it has been saved.")
     private boolean skipDeleted;
 
@@ -81,18 +93,35 @@ public final class BackupVerb implements Callable<Void> {
         return backup;
     }
 
-    /** A table with no primary is still being created, and has acknowledged nothing. */
     private List<SavedTable> selectedTables() {
-        List<SavedTable> tables =
+        List<Table> listed =
                 session.client().tables().list(options.table == null ? options.prefix : options.table).stream()
-                        .filter(it -> options.selects(it.name()) && it.primary() != null)
-                        .map(it ->
-                                new SavedTable(it.name(), it.id(), it.primary().shape()))
+                        .filter(it -> options.selects(it.name()) && !it.neverServed())
                         .toList();
+        long deadline = System.nanoTime() + READY_WITHIN.toNanos();
+        List<SavedTable> tables = listed.stream()
+                .map(it -> new SavedTable(it.name(), it.id(), awaitShape(it, deadline)))
+                .toList();
         if (tables.isEmpty()) {
             throw ExitCode.REFUSED.because("found nothing to save in " + options.selection());
         }
         return tables;
+    }
+
+    /**
+     * A table without a primary may have documents, if its site has forgotten that it was ready. So it is saved like any
+     * other, and if it is not ready in time its scan fails. The latest creation is the one that will be promoted.
+     */
+    private Shape awaitShape(Table listed, long deadline) {
+        Optional<Table> now = Optional.of(listed);
+        while (now.isPresent() && now.get().primary() == null && System.nanoTime() < deadline) {
+            session.terminal().progress("waiting", listed.name() + " to be ready");
+            LockSupport.parkNanos(POLL.toNanos());
+            now = TableVerbs.find(session, listed.name())
+                    .execute()
+                    .filter(it -> it.id().equals(listed.id()));
+        }
+        return now.map(Table::primary).orElseGet(() -> listed.storages().get(0)).shape();
     }
 
     private void saveUnlessDeleted(SavedTable table, BackupFolder backup, DocumentCounter tally) throws IOException {

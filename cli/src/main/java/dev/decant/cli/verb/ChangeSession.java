@@ -4,6 +4,10 @@ import picocli.CommandLine.Option;
 
 /** The session of a verb that changes something. */
 class ChangeSession extends CommandSession {
+    /**
+     * Shows a mistake before it is made. Off, since nothing is done. Turn it on before a large change. Not measured;
+     * journal 0061.
+     */
     @Option(names = "--dry-run", description = "Say what would happen, and change nothing.")
     private boolean dryRun;
 
@@ -27,6 +31,8 @@ class ChangeSession extends CommandSession {
 
     /** The session of a verb that destroys something, and so asks first. */
     static final class Destructive extends ChangeSession {
+        // Spares the question. Off, since that guards against a slip. Turn it on in scripts. Not measured; no journal
+        // entry.
         @Option(
                 names = {"-y", "--yes"},
                 description = "Do not ask for confirmation.")

@@ -14,6 +14,10 @@ class CommandSession {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
+    /**
+     * Gives output that a program can read. Off, since people read it by default. Turn it on in scripts. Not measured;
+     * no journal entry.
+     */
     @Option(names = "--json", description = "Print the result as one line of JSON.")
     private boolean json;
 

@@ -128,8 +128,10 @@ public final class DocVerbs {
                             index = "1",
                             paramLabel = "FILE",
                             defaultValue = "-",
-                            description = "Appears only once complete (default: standard output).")
+                            description = "A plain file, which appears only once complete (default: standard output).")
                     Path file,
+            // Gets a deleted table's documents back. Off, so that none is read by accident. Turn it on after a deletion
+            // by mistake. Not measured; journal 0250.
             @Option(names = "--deleted", description = "Read a deleted table of this name, while it is retained.")
                     boolean deleted,
             @Option(

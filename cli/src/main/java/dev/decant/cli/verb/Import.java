@@ -10,6 +10,7 @@ import dev.decant.cli.terminal.FailureMessages;
 import dev.decant.cli.terminal.Terminal;
 import dev.decant.cli.verb.JsonLines.Line;
 import dev.decant.client.DecantClient;
+import dev.decant.client.DecantException.Unanswered;
 import dev.decant.client.Document;
 import dev.decant.client.Op;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores documents in batches, several at a time. Where a key comes twice its last line wins: a key always takes the
@@ -35,7 +37,7 @@ final class Import {
     private final Terminal terminal;
     private final Function<Document, Op> toOp;
     private final DocumentCounter tally;
-    private volatile boolean hasWritten;
+    private volatile boolean mayHaveWritten;
 
     private record Write(Line line, Op op) {}
 
@@ -56,14 +58,25 @@ final class Import {
             lanes.forEach(Lane::flush);
             lanes.forEach(lane -> lane.underWay.join());
         } catch (IOException | RuntimeException failure) {
-            lanes.forEach(
-                    lane -> lane.underWay.exceptionally(alsoFailed -> null).join());
+            for (Lane lane : lanes) {
+                if (lane.underWay
+                        .handle((done, alsoFailed) -> mayTakeEffect(alsoFailed))
+                        .join()) {
+                    mayHaveWritten = true;
+                }
+            }
             terminal.note("Stopped after " + tally.total() + ". It is safe to run this command again.");
-            if (hasWritten && failure instanceof RuntimeException unchecked) {
+            if (mayHaveWritten && failure instanceof RuntimeException unchecked) {
                 throw FailureMessages.afterChanges(unchecked);
             }
             throw failure;
         }
+    }
+
+    private static boolean mayTakeEffect(@Nullable Throwable failure) {
+        return failure instanceof Unanswered unanswered
+                ? unanswered.mayTakeEffect()
+                : failure != null && mayTakeEffect(failure.getCause());
     }
 
     private final class Lane {
@@ -100,7 +113,7 @@ final class Import {
             return completedFuture(null);
         }
         return client.batch(writes.stream().map(Write::op).toList()).async().thenCompose(results -> {
-            hasWritten = true;
+            mayHaveWritten = true;
             List<Write> again = settle(writes, results, attempt == ATTEMPTS);
             var later = delayedExecutor(again.isEmpty() ? 0 : 50L << attempt, MILLISECONDS);
             return completedFuture(again).thenComposeAsync(rest -> send(rest, attempt + 1), later);

@@ -1,5 +1,6 @@
 package dev.decant.cli.verb;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.cli.terminal.ExitCode;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Documents to import, one on a line: as an export writes them, or bare with their key in a field. */
 final class JsonLines {
+    private static final int KEY_BYTES = 1024;
+    private static final int DOCUMENT_BYTES = 1 << 20;
 
     private final BufferedReader lines;
     private final @Nullable String keyField;
@@ -58,10 +61,24 @@ final class JsonLines {
 
     private Line parse(String text) {
         try {
-            return keyField == null ? entry(text) : bare(text);
+            return withinLimits(keyField == null ? entry(text) : bare(text));
         } catch (UncheckedIOException | IllegalArgumentException e) {
             throw bad("is not one JSON object");
         }
+    }
+
+    /** A server would refuse it only once later lines had been stored. */
+    private Line withinLimits(Line line) {
+        String key = requireNonNull(line.document().key());
+        if (key.isEmpty()
+                || key.getBytes(UTF_8).length > KEY_BYTES
+                || !UTF_8.newEncoder().canEncode(key)) {
+            throw bad("needs a key of 1 to 1,024 bytes of UTF-8");
+        }
+        if (!exact && line.document().json().getBytes(UTF_8).length > DOCUMENT_BYTES) {
+            throw bad("has a document of over 1 MiB");
+        }
+        return line;
     }
 
     private Line entry(String text) {

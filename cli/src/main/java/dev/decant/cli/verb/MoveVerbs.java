@@ -55,6 +55,8 @@ public final class MoveVerbs {
                             paramLabel = "DURATION",
                             description = "Keep the old copy so long for a rollback (default 24h).")
                     Duration retain,
+            // Lets an operator pick the moment of the switch. Off, since the move then never ends unattended. Turn it
+            // on to look at the copy first. Not measured; journal 0005.
             @Option(names = "--hold", description = "Stop at 'consistent' until promoted by hand.") boolean hold,
             @Option(
                             names = "--idempotency-key",

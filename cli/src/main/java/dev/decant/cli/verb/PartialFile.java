@@ -1,5 +1,6 @@
 package dev.decant.cli.verb;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.FileOutputStream;
@@ -16,6 +17,10 @@ final class PartialFile implements AutoCloseable {
     private final FileOutputStream out;
 
     PartialFile(Path file) throws IOException {
+        // The rename would take the place of a link, a pipe or a device, and nothing would reach what is behind it.
+        if (Files.exists(file, NOFOLLOW_LINKS) && !Files.isRegularFile(file, NOFOLLOW_LINKS)) {
+            throw new IOException(file + " is not a plain file, so it is not replaced");
+        }
         this.file = file;
         partial = Files.createFile(file.resolveSibling(UUID.randomUUID() + ".partial"));
         out = new FileOutputStream(partial.toFile());

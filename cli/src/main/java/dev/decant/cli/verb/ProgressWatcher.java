@@ -88,6 +88,8 @@ class ProgressWatcher {
 
     /** For a verb that starts work, and follows it only if asked. */
     static final class IfAsked extends ProgressWatcher {
+        // Ends only once every site is done. Off, since that can take hours, and waits out a cut. Turn it on when the
+        // next step depends on it. Its gain was not measured; journal 0061.
         @Option(
                 names = {"-w", "--wait"},
                 description = "Show progress until it is done. Ctrl-C stops only the watching.")

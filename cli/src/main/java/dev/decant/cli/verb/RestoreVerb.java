@@ -21,6 +21,7 @@ import dev.decant.client.Table;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,6 +67,10 @@ public final class RestoreVerb implements Callable<Void> {
             description = "Where to note how far it has come (default: in FOLDER).")
     private Path progressFile;
 
+    /**
+     * Finds a damaged backup before it is needed. Off, since nothing is restored. Turn it on after copying one. Not
+     * measured; journal 0252.
+     */
     @Option(names = "--check", description = "Only check the backup. Needs no cluster.")
     private boolean onlyCheck;
 
@@ -189,18 +194,26 @@ public final class RestoreVerb implements Callable<Void> {
 
     /** The same command again may be a repeat that missed the end, or a wish for documents that have been lost since. */
     private void requireUnchanged(SavedTable saved, Table table) throws IOException {
+        if (!holds(table, backup.partsOf(saved), List.of())) {
+            throw inUse(table, "was restored before, and now differs from the backup");
+        }
+    }
+
+    /** Whether it has all documents of the whole parts, and no others than those of the begun ones. */
+    private boolean holds(Table table, List<Part> whole, List<Part> begun) throws IOException {
         long[] difference = {0};
-        backup.forEach(saved, document -> difference[0] += hashOf(document));
+        backup.forEach(whole, document -> difference[0] += hashOf(document));
+        Set<Long> allowed = new HashSet<>();
+        backup.forEach(begun, document -> allowed.add(hashOf(document)));
         DocumentCounter pace = options.newTally();
         for (Document document :
                 change.client().documents(table.name(), table.id()).scanExact(0, 1)) {
-            difference[0] -= hashOf(document);
+            long hash = hashOf(document);
+            difference[0] -= allowed.contains(hash) ? 0 : hash;
             pace.add(document.json());
             pace.keepToRate();
         }
-        if (difference[0] != 0) {
-            throw inUse(table, "was restored before, and now differs from the backup");
-        }
+        return difference[0] == 0;
     }
 
     private static long hashOf(Document document) {
@@ -234,7 +247,7 @@ public final class RestoreVerb implements Callable<Void> {
 
     private Target create(SavedTable saved) throws IOException {
         String[] greatest = {LEAST_VERSION};
-        backup.forEach(saved, document -> {
+        backup.forEach(backup.partsOf(saved), document -> {
             String version = requireNonNull(document.version());
             greatest[0] = version.compareTo(greatest[0]) > 0 ? version : greatest[0];
         });
@@ -266,13 +279,19 @@ public final class RestoreVerb implements Callable<Void> {
         var writer = new Import(change, entry -> Op.restore(table.name(), entry).onlyIn(table.id()), tally);
         List<Part> parts = backup.partsOf(saved);
         Progress from = target.progress();
-        // What another site took may never get here.
-        for (int done = from.site().equals(site) ? from.parts() : 0; done < parts.size(); done++) {
+        for (int done = partsKept(table, parts, from); done < parts.size(); done++) {
             try (BufferedReader lines = backup.open(parts.get(done))) {
                 writer.run(JsonLines.exact(lines));
             }
             log.note(new Progress(from.subject(), from.creation(), from.versionFloor(), site, done + 1));
         }
+    }
+
+    /** What another site took may never get here, and what this one took may have gone with its disks. */
+    private int partsKept(Table table, List<Part> parts, Progress noted) throws IOException {
+        int done = noted.site().equals(site) ? noted.parts() : 0;
+        List<Part> next = parts.stream().skip(done).limit(1).toList();
+        return done > 0 && holds(table, parts.subList(0, done), next) ? done : 0;
     }
 
     private Shape shapeOf(SavedTable saved) {

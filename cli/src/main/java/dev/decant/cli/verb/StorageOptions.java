@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import picocli.CommandLine.Model.CommandSpec;
@@ -26,9 +28,13 @@ final class StorageOptions {
             names = "--config",
             required = true,
             paramLabel = "FILE",
-            description = "The configuration of any server or mover. Only its \"storage\" is read.")
+            description = "The configuration of any server or mover. Only its \"storage\" and \"sites\" are read.")
     private Path file;
 
+    /**
+     * Gives output that a program can read. Off, since people read it by default. Turn it on in scripts. Not measured;
+     * no journal entry.
+     */
     @Option(names = "--json", description = "Print the result as one line of JSON.")
     private boolean json;
 
@@ -40,24 +46,36 @@ final class StorageOptions {
         StoreConfig config = read();
         try {
             return question.apply(config);
-        } catch (Unavailable | CompletionException e) {
+        } catch (Unavailable | CompletionException | IllegalStateException e) {
             Throwable cause = Async.cause(e);
             throw (cause instanceof Unavailable ? ExitCode.UNREACHABLE : ExitCode.FAILED).because(cause.getMessage());
         }
     }
 
+    /** None, if the file names none. */
+    List<String> sites() {
+        List<String> sites = new ArrayList<>();
+        field("sites").forEach(site -> sites.add(site.asText()));
+        return sites;
+    }
+
     private StoreConfig read() {
         try {
-            JsonNode storage =
-                    Json.read(Files.readAllBytes(file), JsonNode.class).path("storage");
+            JsonNode storage = field("storage");
             if (!storage.isObject()) {
                 throw ExitCode.USAGE.because(file + " has no \"storage\"");
             }
             return Json.read(Json.write(storage), StoreConfig.class);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         } catch (IllegalArgumentException e) {
             throw ExitCode.USAGE.because(file + ": " + e.getMessage());
+        }
+    }
+
+    private JsonNode field(String name) {
+        try {
+            return Json.read(Files.readAllBytes(file), JsonNode.class).path(name);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }

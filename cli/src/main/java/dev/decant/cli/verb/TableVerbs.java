@@ -45,6 +45,8 @@ public final class TableVerbs {
                             defaultValue = "16",
                             description = "A power of two up to 65536 (default 16).")
                     int shards,
+            // Returns sooner. Off, since the table may not be usable yet. Turn it on to create many at once. Not
+            // measured; no journal entry.
             @Option(
                             names = "--no-wait",
                             negatable = true,

@@ -8,6 +8,7 @@ import dev.decant.client.Document;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,12 +35,29 @@ class JsonLinesTest {
                 "[]",
                 "null",
                 "{\"id\": 1.5}",
+                "{\"id\": 1, \"key\": \"k\", \"doc\": {\"a\": \"\\u00İİ\"}}",
                 "{\"key\": \"k\", \"doc\": 3}",
                 "{\"id\": 1, \"key\": \"k\", \"doc\": {}} {}"
             })
     void namesTheLineThatIsWrong(String line) {
         assertThatThrownBy(() -> lines("\n" + line, null).check()).hasMessageStartingWith("line 2 ");
         assertThatThrownBy(() -> lines("\n" + line, "id").check()).hasMessageStartingWith("line 2 ");
+    }
+
+    @Test
+    void aLineThatAServerWouldRefuseIsNotPassedOn() throws IOException {
+        String line = "{\"key\": \"%s\", \"doc\": {\"a\":\"%s\"}}";
+        String most = "x".repeat((1 << 20) - 8);
+
+        assertThat(lines(line.formatted("é".repeat(512), most), null).check()).isOne();
+        for (String bad : List.of(
+                line.formatted("", ""),
+                line.formatted("é".repeat(513), ""),
+                line.formatted("\\ud800", ""),
+                line.formatted("k", most + "x"))) {
+            assertThatThrownBy(() -> lines(bad, null).check()).hasMessageStartingWith("line 1 ");
+            assertThatThrownBy(() -> lines(bad, "key").check()).hasMessageStartingWith("line 1 ");
+        }
     }
 
     private static JsonLines lines(String text, String keyField) {

@@ -16,6 +16,7 @@ import dev.decant.cluster.layout.ServiceFiles;
 import dev.decant.cluster.layout.ServiceProcess;
 import dev.decant.cluster.layout.Template;
 import dev.decant.cluster.layout.Topology;
+import dev.decant.cluster.layout.WholeFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,13 +47,23 @@ final class DeploymentWriter {
         this.paths = file.paths();
         this.topology = file.topology();
         this.out = out.toAbsolutePath().normalize();
-        boolean wasRevoked = isFirstTokenTakenOut(this.out);
+        Path secrets = this.out.resolve("secrets");
+        Path revocation = secrets.resolve("token-revoked");
+        boolean wasRevoked = Files.exists(revocation) || isFirstTokenTakenOut(this.out);
         this.admitsFirstToken = requireNonNullElse(file.firstToken(), !wasRevoked);
+        if (!admitsFirstToken) {
+            // The hosts' files show it too, but a render that stops may leave none.
+            ProcessFiles.createPrivate(secrets);
+            WholeFile.write(revocation, "");
+        }
         if (wasRevoked || !admitsFirstToken) {
             // So that no later mistake in the topology can bring that very token back.
-            Credentials.discardToken(this.out.resolve("secrets"));
+            Credentials.discardToken(secrets);
         }
-        this.credentials = Credentials.keptIn(this.out.resolve("secrets"), !file.plaintext());
+        this.credentials = Credentials.keptIn(secrets, !file.plaintext());
+        if (admitsFirstToken) {
+            Files.deleteIfExists(revocation);
+        }
     }
 
     /** By an earlier render, or by hand, which may have left the field with another value. */

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an operator writes. docs/deploy.md describes each field.
  *
+ * @param plaintext true for no TLS and no storage secret, which spares the certificates, their rotation and TLS's CPU
+ *     (not measured). Off, since whoever reaches a port could then read and write every table. Turn it on only on a
+ *     network that is yours alone. Journal 0022 has what it turns off
  * @param firstToken whether processes admit the first operator's token; null for as they were last rendered
  * @param placements the ring of each placement
  * @param sizes by the name of a ring, or {@code server} or {@code mover}

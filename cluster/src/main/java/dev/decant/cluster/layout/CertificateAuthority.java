@@ -2,6 +2,7 @@ package dev.decant.cluster.layout;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -44,6 +45,7 @@ public final class CertificateAuthority {
 
     private static final String KEY = "ca.key";
     private static final String CERTIFICATE = "ca.crt";
+    private static final String WHOLE_PEM = "(?s).*-----END .*";
     private static final Duration OWN_INCARNATION = Duration.ofDays(3650);
     private static final Duration ISSUED_INCARNATION = Duration.ofDays(825);
     private static final Duration SLOW_CLOCKS = Duration.ofDays(1);
@@ -65,15 +67,15 @@ public final class CertificateAuthority {
             if (!Files.exists(generation.resolve(KEY))) {
                 create(generation);
             }
-            trusted.append(Files.readString(generation.resolve(CERTIFICATE)));
+            trusted.append(Credentials.read(generation.resolve(CERTIFICATE), WHOLE_PEM));
         }
         Path signer = generations.get(0);
-        try (Reader reader = Files.newBufferedReader(signer.resolve(KEY))) {
+        try (Reader reader = new StringReader(Credentials.read(signer.resolve(KEY), WHOLE_PEM))) {
             PrivateKeyInfo key = (PrivateKeyInfo) new PEMParser(reader).readObject();
             return new CertificateAuthority(
                     nameOf(signer),
                     new JcaPEMKeyConverter().getPrivateKey(key),
-                    Files.writeString(folder.resolve(TRUSTED), trusted));
+                    WholeFile.write(folder.resolve(TRUSTED), trusted));
         }
     }
 
@@ -82,8 +84,8 @@ public final class CertificateAuthority {
         X509v3CertificateBuilder own = draft(nameOf(generation), nameOf(generation), pair, OWN_INCARNATION)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-        Files.writeString(generation.resolve(CERTIFICATE), signed(own, pair.getPrivate()));
-        Files.writeString(generation.resolve(KEY), pem(new JcaPKCS8Generator(pair.getPrivate(), null)));
+        WholeFile.write(generation.resolve(CERTIFICATE), signed(own, pair.getPrivate()));
+        WholeFile.write(generation.resolve(KEY), pem(new JcaPKCS8Generator(pair.getPrivate(), null)));
     }
 
     /** Each has its own, as some clients try only the first authority of a name. */

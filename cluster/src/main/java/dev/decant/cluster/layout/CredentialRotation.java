@@ -3,7 +3,6 @@ package dev.decant.cluster.layout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -27,8 +26,7 @@ public record CredentialRotation(int steps) {
     /** Takes one step, in the folder of a deployment's secrets. */
     public static CredentialRotation advance(Path folder) throws IOException {
         CredentialRotation next = new CredentialRotation(keptIn(folder).steps + 1);
-        Path draft = Files.writeString(folder.resolve(FILE + ".new"), next.steps + "\n");
-        Files.move(draft, folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+        WholeFile.write(folder.resolve(FILE), next.steps + "\n");
         return next;
     }
 

@@ -54,9 +54,19 @@ public record Credentials(String token, List<String> storageSecrets, Optional<Ce
         if (!Files.exists(file)) {
             byte[] secret = new byte[SECRET_BYTES];
             new SecureRandom().nextBytes(secret);
-            Files.writeString(file, HexFormat.of().formatHex(secret) + "\n");
+            WholeFile.write(file, HexFormat.of().formatHex(secret) + "\n");
         }
-        return Files.readString(file).strip();
+        return read(file, "\\s*\\p{Graph}{16,}\\s*").strip();
+    }
+
+    /** An earlier release could leave a file empty, and nodes would then admit the empty password. */
+    static String read(Path file, String pattern) throws IOException {
+        String text = Files.readString(file);
+        if (!text.matches(pattern)) {
+            throw new IOException(
+                    file + " is empty or cut short. Restore it; or, if no process uses it yet, delete it");
+        }
+        return text;
     }
 
     public static String sha256(String secret) {

@@ -7,8 +7,10 @@ import java.util.List;
  * One process's share of its machine.
  *
  * @param cores how many cores the JVM, Netty and Cassandra size their thread pools for; zero for all
- * @param frugal whether the machine has so few cores that compiling and collecting in the background costs more than
- *     it gives
+ * @param frugal true for the serial collector and the quick compiler alone. A node starts on 4.8 s of CPU instead of 10
+ *     to 11, and three of them serve their first 20 s on 30 s instead of 54. Off, since after a minute the full
+ *     compiler is ahead (26.7 s against 28.9) and a deployment runs for longer. Turn it on where cores are so few that
+ *     compiling and collecting in the background costs more than it gives. Journal 0021
  */
 public record JvmSize(int heapMiB, int cores, boolean frugal) {
     private static final List<String> FRUGAL = List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");

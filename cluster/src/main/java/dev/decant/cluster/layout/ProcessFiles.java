@@ -37,7 +37,7 @@ public final class ProcessFiles {
     }
 
     /** Only the owner may look inside, as the files can hold secrets. */
-    static void createPrivate(Path folder) throws IOException {
+    public static void createPrivate(Path folder) throws IOException {
         Files.createDirectories(folder);
         Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
     }
@@ -45,7 +45,7 @@ public final class ProcessFiles {
     public void writeTo(Path folder) throws IOException {
         createPrivate(folder);
         for (Map.Entry<String, String> file : files.entrySet()) {
-            Files.writeString(folder.resolve(file.getKey()), file.getValue());
+            WholeFile.write(folder.resolve(file.getKey()), file.getValue());
         }
     }
 }

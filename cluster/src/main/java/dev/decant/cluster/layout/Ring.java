@@ -1,6 +1,6 @@
 package dev.decant.cluster.layout;
 
-import java.math.BigInteger;
+import dev.decant.bulk.RingTokens;
 import java.util.List;
 
 /** One Cassandra ring, spanning all sites. */
@@ -10,7 +10,6 @@ public record Ring(String name, List<Node> nodes) {
     public static final int BULK_PORT = 9043;
 
     private static final int SEEDS_PER_SITE = 2;
-    private static final BigInteger TOKENS = BigInteger.ONE.shiftLeft(Long.SIZE);
 
     public record Node(String name, String site, String address) {
         public String cql() {
@@ -32,15 +31,7 @@ public record Ring(String name, List<Node> nodes) {
                 .toList();
     }
 
-    /**
-     * Each site holds all the data, so each spreads its own nodes evenly over the tokens. Two nodes may not share a
-     * token, so each site is offset by its number.
-     */
     long token(Node node) {
-        List<Node> neighbours = nodesIn(node.site());
-        long share = TOKENS.multiply(BigInteger.valueOf(neighbours.indexOf(node)))
-                .divide(BigInteger.valueOf(neighbours.size()))
-                .longValue();
-        return Long.MIN_VALUE + share + 1 + sites().indexOf(node.site());
+        return RingTokens.of(nodes.stream().map(Node::site).toList(), nodes.indexOf(node));
     }
 }

@@ -5,6 +5,8 @@ rpc_address: ${address}
 storage_port: ${internodePort}
 native_transport_port: ${cqlPort}
 endpoint_snitch: dev.decant.node.SteeringSnitch
+# On, it would steer reads from slow replicas. Off, since SteeringSnitch does that sooner: just after a pause, reads'
+# p50 was about 2 ms against 12 (journal 0031). Turn it on only with another snitch.
 dynamic_snitch: false
 seed_provider:
   - class_name: org.apache.cassandra.locator.SimpleSeedProvider
@@ -13,6 +15,9 @@ seed_provider:
 partitioner: org.apache.cassandra.dht.Murmur3Partitioner
 num_tokens: 1
 initial_token: '${token}'
+# On, a new node would fetch its rows before it joins. Off, since nodes would then start one at a time: hours for a
+# large ring, by estimate and not measured (journal 0022). Never turn it on: a ring keeps its nodes, and they catch up
+# by themselves.
 auto_bootstrap: false
 
 data_file_directories: ['${data}/data']
@@ -20,11 +25,15 @@ commitlog_directory: '${data}/commitlog'
 hints_directory: '${data}/hints'
 saved_caches_directory: '${data}/caches'
 cdc_raw_directory: '${data}/cdc'
+# On, a table that is dropped or truncated by hand would leave a snapshot. Off, since a snapshot keeps the space, and
+# fits only the catalog of its moment (journal 0252). Turn it on only for such work by hand. Not measured.
 auto_snapshot: false
 # The node handles these itself: it ends if it cannot write, and mends what it cannot read. `die` would come before that.
 disk_failure_policy: stop
 commit_failure_policy: die
-# Only the data crosses to another node, with its checksums. That node builds its own filters and indexes.
+# On, a large catch-up would be faster, by how much was not measured. Off, so that only the data crosses to another
+# node, with its checksums, and that node builds its own filters and indexes. Never turn it on while nothing checks such
+# streams (journal 0210).
 stream_entire_sstables: false
 # The node keeps checksums under an SSTable's name, so no name may come twice.
 uuid_sstable_identifiers_enabled: true
@@ -63,7 +72,9 @@ read_request_timeout: 4s
 write_request_timeout: 4s
 range_request_timeout: 4s
 
-# The node holds reads of documents to this. read_thresholds_enabled stays off, as it would hold the catalog to it too.
+# The node holds reads of documents to this. With read_thresholds_enabled, Cassandra would bound one replica's read
+# itself (not measured). That stays off, as it would refuse some reads of the catalog for good: never turn it on
+# (journal 0230).
 local_read_size_fail_threshold: 4MiB
 # Each read, and each answer that waits to be sent, may be that large. The defaults suit a heap of 8 GiB.
 concurrent_reads: ${concurrentReads}
@@ -75,7 +86,8 @@ internode_application_receive_queue_reserve_global_capacity: ${allQueuesMiB}MiB
 # The node paces hints itself. Each peer's hold a thread, and no peer should wait for another's backlog.
 max_hints_delivery_threads: 32
 hints_flush_period: 1s
-# A message's age must not be judged by comparing the clocks of two machines.
+# On, a node would drop sooner what its sender has given up (not measured). Off, since a message's age must not be
+# judged by comparing the clocks of two machines. Never turn it on: clocks may show any time. No journal entry.
 internode_timeout: false
 
 crypto_provider:

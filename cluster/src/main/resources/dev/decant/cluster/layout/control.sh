@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs this host's Decant processes without systemd. Written by `decant deploy render`.
+# Runs this host's Decant processes without systemd, and sees those that systemd runs. Written by `decant deploy render`.
 #
 #   control start|stop|status|wait|go-on [--founding] [storage|server|mover|NAME]
 #
@@ -16,7 +16,14 @@ if [ "${1:-}" = --founding ]; then founding=$1; shift; fi
 only=${1:-}
 
 pid() { cat "${state}/$name.pid" 2>/dev/null; }
-running() { grep -qaF "@${config}/$name/java.args" "/proc/$(pid)/cmdline" 2>/dev/null; }
+# The pattern is on no command line, or grep would find itself.
+# A unit has the path without any doubled slash.
+among() {
+  local argument="@${config}/$name/java.args"
+  grep -qszxF -f - "$@" <<<"$argument"$'\n'"$(tr -s / <<<"$argument")"
+}
+started_here() { among "/proc/$(pid)/cmdline"; }
+running() { started_here || among /proc/[0-9]*/cmdline; }
 listening() { (exec 3<>"/dev/tcp/${host}/$port") 2>/dev/null; }
 
 start() {
@@ -31,10 +38,17 @@ start() {
   set +m
 }
 
-signal() { if running; then kill "$(pid)"; fi; }
+signal() {
+  if started_here; then
+    kill "$(pid)"
+  elif running; then
+    echo "$name was not started by this script: systemctl stop decant-$name"
+    failed=1
+  fi
+}
 
 await_end() {
-  for _ in $(seq 1200); do running || return 0; sleep 0.1; done
+  for _ in $(seq 1200); do started_here || return 0; sleep 0.1; done
   kill -KILL "$(pid)"
 }
 
@@ -45,7 +59,10 @@ await_port() {
   done
 }
 
-go_on() { if [ "$role" = storage ] && running && ! listening; then touch "${state}/$name/go-on"; echo "$name goes on"; fi; }
+go_on() {
+  [ "$role" = storage ] || return 0
+  if running && ! listening; then touch "${state}/$name/go-on"; echo "$name goes on"; else report; fi
+}
 
 failed=0
 report() {

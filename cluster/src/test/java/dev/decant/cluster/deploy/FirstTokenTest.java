@@ -2,6 +2,7 @@ package dev.decant.cluster.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.decant.cluster.ClusterFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +46,16 @@ class FirstTokenTest {
             }
             assertThat(render("")).isEmpty();
         }
+    }
+
+    @Test
+    void aRenderThatStoppedBeforeItWroteTheHostsForgetsNothing() throws IOException {
+        render("");
+        render("firstToken: false\n");
+        ClusterFolder.delete(dir.resolve("out/hosts"));
+
+        assertThat(render("")).isEmpty();
+        assertThat(render("firstToken: true\n")).isNotEmpty().isEqualTo(render(""));
     }
 
     /** Gives the lines that admit a first token. */

@@ -1,12 +1,15 @@
 package dev.decant.cluster.layout;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CredentialRotationTest {
     @Test
@@ -29,5 +32,16 @@ class CredentialRotationTest {
 
         assertThat(before.storageSecrets()).hasSize(1).doesNotContain(first.storageSecret());
         assertThat(before.token()).isEqualTo(first.token());
+    }
+
+    /** As an earlier release left it on a full disk, or at a loss of power. */
+    @ParameterizedTest
+    @ValueSource(strings = {"token", "generation-0/storage-secret", "generation-0/ca.key", "generation-0/ca.crt"})
+    void aSecretThatWasNeverWrittenIsRefused(String name, @TempDir Path folder) throws IOException {
+        Credentials.keptIn(folder, true);
+        for (int zeros : new int[] {0, 49}) {
+            Files.write(folder.resolve(name), new byte[zeros]);
+            assertThatThrownBy(() -> Credentials.keptIn(folder, true)).hasMessageContaining(name);
+        }
     }
 }

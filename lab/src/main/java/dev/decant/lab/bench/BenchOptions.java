@@ -24,9 +24,17 @@ final class BenchOptions {
     @Option(names = "--servers", description = "API servers in each site. Default: ${DEFAULT-VALUE}.")
     int servers = 2;
 
+    /**
+     * Times moves between rings, as real ones go. Off, since it doubles the storage nodes. Turn it on where the machine
+     * has room. Not measured; journal 0090 has the benchmark, but not this flag.
+     */
     @Option(names = "--separate-rings", description = "Give each placement a ring of its own.")
     boolean separateRings;
 
+    /**
+     * Gives the baseline of journal 0091. Off, since it is far dearer: 1,350 to 1,690 µs of CPU a row against 182 to
+     * 318 (journal 0045). Turn it on to compare a commit with that.
+     */
     @Option(names = "--cql-only", description = "Copy and sweep through CQL, as on a ring without the bulk service.")
     boolean cqlOnly;
 
@@ -39,6 +47,10 @@ final class BenchOptions {
     @Option(names = "--quiet", description = "Seconds of each window without moves. Default: ${DEFAULT-VALUE}.")
     int quietSeconds = 15;
 
+    /**
+     * Gives output that a program can read. Off, since people read it by default. Turn it on in scripts. Not measured;
+     * no journal entry.
+     */
     @Option(names = "--json", description = "End with the figures as one line of JSON.")
     boolean json;
 

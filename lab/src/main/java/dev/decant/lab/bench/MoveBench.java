@@ -49,6 +49,10 @@ final class MoveBench implements Callable<Integer> {
     @Option(names = "--tables", description = "How many tables move. As many stay. Default: ${DEFAULT-VALUE}.")
     private int tables = 48;
 
+    /**
+     * Saves the time and disk of two plain copies (not measured). Off, since a move's figures are judged beside theirs.
+     * Turn it on to compare two commits, as journal 0113 does.
+     */
     @Option(names = "--no-references", description = "Leave out rawCopy and rowByRow.")
     private boolean skipReferences;
 

@@ -22,6 +22,10 @@ public final class CheckCommand implements Callable<Integer> {
             description = "Histories of the same tables, the preload's too.")
     private List<Path> files;
 
+    /**
+     * Lets one load's history be checked alone. Off, since it excuses writes that no history explains. Turn it on only
+     * while others' histories are missing. Not measured; journal 0080.
+     */
     @Option(names = "--part", description = "Others wrote to these tables too, and their histories are not here.")
     private boolean part;
 

@@ -29,6 +29,10 @@ public final class FaultsCommand implements Callable<Integer> {
             description = "One of: ${COMPLETION-CANDIDATES}.")
     private List<String> names;
 
+    /**
+     * Fits a small or busy machine; the time saved was not measured by itself. Off, since it proves less than the long
+     * form (journal 0083). Turn it on to repeat what CI runs.
+     */
     @Option(
             names = "--short",
             description = "The form that `mvn verify` runs: two sites, brief faults, no time limits.")
@@ -51,6 +55,10 @@ public final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--seed", description = "Chooses the operators' orders, and the faults that are random.")
     private long seed = 1;
 
+    /**
+     * Puts a stock ring's path under faults. Off, since it is far dearer: 1,350 to 1,690 µs of CPU a row against 182 to
+     * 318 (journal 0045). Turn it on after changing that path.
+     */
     @Option(names = "--cql-only", description = "Copy and sweep through CQL, as on rings without the bulk service.")
     private boolean cqlOnly;
 

@@ -66,14 +66,26 @@ public final class LoadCommand implements Callable<Integer> {
             description = "Create, preload, audit and sight only every Nth table, from I (counted from 0).")
     private String share = "0/1";
 
+    /**
+     * Spares making the tables by hand. Off, since later loads share them. Turn it on for the first. Not measured; no
+     * journal entry.
+     */
     @Option(names = "--create", description = "Create the tables.")
     private boolean create;
 
+    /**
+     * Gives reads something to find. Off, since it is slow and needed once. Turn it on for new tables. Its gain was not
+     * measured; journal 0090 has its cost.
+     */
     @Option(
             names = "--preload",
             description = "Fill the tables. Without it they must have been filled, and audited, before.")
     private boolean preload;
 
+    /**
+     * Lets several loads fill one large table. Off, since whole tables share out well enough. Turn it on when tables
+     * are fewer than loads. Not measured; no journal entry.
+     */
     @Option(
             names = "--spread",
             description = "With --preload: share out each table's documents, instead of the tables.")
@@ -91,9 +103,17 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(names = "--site", description = "Run clients only in these sites.")
     private @Nullable List<String> sites;
 
+    /**
+     * Meets more kinds of bug. Off, since the benchmarks' figures are for the plain mix. Turn it on under faults. Not
+     * measured; no journal entry.
+     */
     @Option(names = "--searching", description = "Add batches, scans and bad puts, and write more than 1 time in 6.")
     private boolean searching;
 
+    /**
+     * Shows what requests cost with no hot keys, and gains nothing else. Off, since real traffic is skewed. Turn it on
+     * to measure reads that miss the caches, as journal 0430 does.
+     */
     @Option(names = "--uniform", description = "Make all tables as busy, and all keys of a table.")
     private boolean uniform;
 
@@ -120,12 +140,20 @@ public final class LoadCommand implements Callable<Integer> {
             description = "Read this many of the written keys in every site, until all have them.")
     private int readBack;
 
+    /**
+     * Finds a lost write that no read met. Off, since it reads every table in every site. Turn it on at the end of a
+     * fault test. Not measured; journal 0080.
+     */
     @Option(names = "--audit", description = "Scan the tables in every site, until all have every write.")
     private boolean audit;
 
     @Option(names = "--patience", description = "Seconds that replication has to settle.")
     private int patience = 180;
 
+    /**
+     * Checks P3 and P4 too. Off, since it waits for every move to end. Turn it on with --operate. Not measured; no
+     * journal entry.
+     */
     @Option(names = "--sight", description = "Check that servers agree on each primary, and that every move is purged.")
     private boolean sight;
 

@@ -15,6 +15,10 @@ import picocli.CommandLine.Option;
 final class RigCpuCommand implements Callable<Integer> {
     private static final double TICKS_PER_SECOND = 100;
 
+    /**
+     * Counts this machine's CPU as storage's. Off, since other machines would spoil that figure. Turn it on where a
+     * node runs. No gain to measure; journal 0410.
+     */
     @Option(names = "--storage", description = "This machine runs a storage node.")
     private boolean storage;
 

@@ -48,6 +48,10 @@ final class RigRunCommand implements Callable<Integer> {
     @Option(names = "--time-limit", description = "Seconds after which a batch is cancelled, and the run ends.")
     private int timeLimit = 900;
 
+    /**
+     * Shows the count's own noise: with nothing moving it gave 1.05 for reads and 1.01 for writes (journal 0410). Off,
+     * since no move is timed. Turn it on once on a new rig.
+     */
     @Option(names = "--no-moves", description = "Check the count: only hold, until the time limit.")
     private boolean noMoves;
 

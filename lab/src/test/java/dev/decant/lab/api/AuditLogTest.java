@@ -40,6 +40,15 @@ class AuditLogTest {
     }
 
     @Test
+    void aStorageNodesClockEndsNoEntry() {
+        world.store().setClocksBack();
+        AuditLog.Entry entry = record(east, 0);
+
+        assertThat(world.await(east.ofAll("", 10)).entries()).containsExactly(entry);
+        assertThat(world.await(east.ofTable("t", "", 10)).entries()).containsExactly(entry);
+    }
+
+    @Test
     void whatALongCutKeptFromASiteReachesItsTablesRecordToo() {
         new Deployment(world, new Deployment.Shape(0, 1, Duration.ofSeconds(10), Limits.STANDARD))
                 .movers()

@@ -27,6 +27,9 @@ import dev.decant.server.http.Caller;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
+import dev.decant.sim.store.CallOutcome;
+import dev.decant.sim.store.Ring;
+import dev.decant.sim.store.Store;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -164,17 +167,33 @@ class DocumentWritesTest {
 
     @Test
     void aPlainTryThatWasHeldUpBehindAFastClockDoesNotUndoALaterWrite() {
-        // The client hangs up just after the look at its connection.
-        CompletableFuture<Version> held = one.documents()
-                .reserve(TABLE, KEY, 0)
-                .thenCompose(reservation -> Async.sleep(fast.machine(), Duration.ofSeconds(5))
-                        .thenCompose(late -> one.documents().put(reservation, DOCUMENT, () -> true)));
-        world.runFor(Duration.ofSeconds(1));
-        Version later = world.await(two.write(TABLE, KEY, DOCUMENT, null, () -> true));
-        world.await(held);
+        Version later = writeAfterATryThatIsHeldUp(one, KEY);
 
         assumeTrue(
                 versionOf(KEY).equals(later), "expected to fail: no other server knows of the version that it chose");
+    }
+
+    /** The key's version is ahead, but no clock is. So a rule about clocks cannot close this. */
+    @Test
+    void norDoesOneOfTheSameServer() {
+        int undone = 0;
+        for (int keys = 0; keys < 20; keys++) {
+            Key key = Key.of("k" + keys);
+            world.await(two.documents().restore(TABLE, key, new Version(FLOOR, 1), DOCUMENT));
+            Version later = writeAfterATryThatIsHeldUp(two, key);
+            undone += versionOf(key).equals(later) ? 0 : 1;
+        }
+
+        assumeTrue(undone == 0, "expected to fail: both count up from the key's version");
+    }
+
+    @Test
+    void aWriteNeedsNoCatalogWhileItsLeaseHolds() {
+        world.await(two.write(TABLE, KEY, DOCUMENT, null, () -> true));
+        world.store().ring(Store.CATALOG).setHealth(0, Ring.Health.DEAD);
+
+        assertThat(world.await(two.write(TABLE, KEY, DOCUMENT, null, () -> true)))
+                .isEqualTo(versionOf(KEY));
     }
 
     /** The first server's clock is ahead, so its order outranks the other's. */
@@ -237,8 +256,13 @@ class DocumentWritesTest {
                 .onWrite(call ->
                         call.payload().stream().filter(Row.class::isInstance).forEach(row -> stored.add((Row) row)));
 
-        world.await(
-                Async.map(textsOfOneChecksum(version), text -> two.documents().restore(TABLE, KEY, version, text)));
+        // Neither is stored before both have read the key, or the second would be refused.
+        holdUpRows();
+        CompletableFuture<List<Version>> both =
+                Async.map(textsOfOneChecksum(version), text -> two.documents().restore(TABLE, KEY, version, text));
+        world.runFor(Duration.ofSeconds(1));
+        world.store().releaseParked();
+        world.await(both);
 
         assertThat(stored.stream().map(DocumentWritesTest::stampOf).distinct()).hasSize(2);
     }
@@ -301,6 +325,25 @@ class DocumentWritesTest {
         assertThat(world.await(new Catalog(portsOf(fast), new Limits() {}).load(RESTORED.name()))
                         .orders())
                 .hasSize(1);
+    }
+
+    /** The try is held up between its server and storage, after the last look at its connection. */
+    private Version writeAfterATryThatIsHeldUp(DocumentWrites first, Key key) {
+        holdUpRows();
+        CompletableFuture<Version> held = first.write(TABLE, key, DOCUMENT, null, () -> true);
+        world.runUntil(world.store()::hasParked, Duration.ofSeconds(10));
+        world.store().setFaultInjector(call -> Optional.empty());
+        world.runFor(Duration.ofSeconds(1));
+        Version later = world.await(two.write(TABLE, key, DOCUMENT, null, () -> true));
+        world.store().releaseParked();
+        world.await(held);
+        return later;
+    }
+
+    private void holdUpRows() {
+        world.store()
+                .setFaultInjector(call -> Optional.of(CallOutcome.PARKED)
+                        .filter(parked -> call.payload().stream().anyMatch(Row.class::isInstance)));
     }
 
     private Version versionOf(Key key) {

@@ -10,6 +10,7 @@ import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
+import dev.decant.server.access.Token;
 import dev.decant.server.access.Tokens;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
@@ -71,6 +72,22 @@ class TokensTest {
 
         world.runFor(Duration.ofDays(31));
         assertThat(world.await(two.list())).containsExactly(issued.token());
+    }
+
+    /** Or a replica that had missed it would bring the token back. */
+    @Test
+    void noStorageNodesClockEndsARevocation() {
+        Token brief = world.await(one.issue(request("brief", Optional.of(Duration.ofDays(7))), ALICE))
+                .token();
+        world.store().setClocksBack();
+
+        world.await(one.revoke(brief.id()));
+        world.await(one.resend());
+
+        assertThat(world.await(two.list()))
+                .filteredOn(it -> it.id().equals(brief.id()))
+                .singleElement()
+                .matches(Token::revoked);
     }
 
     @Test

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.metadata.Node;
 import dev.decant.cassandra.CassandraDoctor;
 import dev.decant.cassandra.CassandraStore;
 import dev.decant.cassandra.DoctorFinding;
 import dev.decant.cassandra.DriverNetwork;
+import dev.decant.cassandra.DriverSettings;
 import dev.decant.cassandra.PlacementConfig;
 import dev.decant.cassandra.RingConfig;
 import dev.decant.cassandra.Schema;
@@ -21,8 +23,10 @@ import dev.decant.server.port.NettyLoop;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -69,6 +73,48 @@ class CassandraStoreIT {
         assertThat(CassandraDoctor.examine(grown))
                 .extracting(DoctorFinding::setting)
                 .containsExactly("read_repair", "additional_write_policy");
+        // As after `placement add`, which changes no file.
+        assertThat(CassandraDoctor.examine(config)).isEqualTo(CassandraDoctor.examine(grown));
+    }
+
+    @Test
+    void aNodeThatKnowsPartOfItsRingGivesANewKeyspaceAllItsReplicas() {
+        StoreConfig own = store.config(0);
+        RingConfig one = RingConfig.plain(List.of(store.nodes(0).get(0).cql()));
+        StoreConfig config =
+                new StoreConfig(own.site(), Map.of(own.catalogRing(), one), own.catalogRing(), own.placements());
+        try (CqlSession session =
+                DriverSettings.builder(own.site(), one, DriverNetwork.OWN).build()) {
+            Node node = session.getMetadata().getNodes().values().stream()
+                    .filter(it -> it.getEndPoint()
+                            .toString()
+                            .endsWith("/" + one.contactPoints().get(0)))
+                    .findAny()
+                    .orElseThrow();
+            Function<String, SimpleStatement> onIt =
+                    cql -> SimpleStatement.newInstance(cql).setNode(node);
+            String peer = " FROM system.peers_v2 WHERE peer = '"
+                    + store.nodes(1).get(0).address() + "'";
+            String saved =
+                    session.execute(onIt.apply("SELECT JSON *" + peer)).one().getString(0);
+            session.execute(onIt.apply("DELETE" + peer));
+            try {
+                assertThat(Schema.statements(config, own.catalogRing(), Schema.sitesOfCatalog(config)))
+                        .filteredOn(it -> it.startsWith("CREATE KEYSPACE"))
+                        .isNotEmpty()
+                        .allMatch(it -> it.matches("[^:]*: 'NetworkTopologyStrategy'(, '[\\w-]+': 3)+}"));
+            } finally {
+                session.execute(onIt.apply("INSERT INTO system.peers_v2 JSON '" + saved + "'"));
+            }
+        }
+    }
+
+    @Test
+    void anInitRefusesARingThatLacksASite() {
+        StoreConfig config = store.config(0);
+        assertThat(Schema.sitesOfCatalog(config)).containsExactlyInAnyOrderElementsOf(store.cluster.sites());
+        assertThatThrownBy(() -> Schema.statements(config, config.catalogRing(), List.of(config.site(), "absent")))
+                .hasMessageContaining("must have nodes in each of");
     }
 
     @Test

@@ -57,6 +57,22 @@ abstract class ChangeLogContract {
         assertThat(nodesWithRows()).isBetween(2L, 3L);
     }
 
+    @Test
+    void eachNodeHasADiskIdOfItsOwn() {
+        List<Long> ids = diskIds();
+
+        write(0, storage, rows);
+
+        assertThat(diskIds()).isEqualTo(ids).doesNotHaveDuplicates();
+    }
+
+    private List<Long> diskIds() {
+        return marks(0).keySet().stream()
+                .sorted()
+                .map(node -> subject.<Long>call(0, ports -> ports.changeLog().diskId("hot", node)))
+                .toList();
+    }
+
     private long nodesWithRows() {
         return marks(0).keySet().stream()
                 .filter(node ->

@@ -32,10 +32,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -100,6 +102,46 @@ abstract class DamageCases extends SiteCases {
             Files.write(index, new byte[(int) Files.size(index)], StandardOpenOption.WRITE);
         }
         assertThat(firstCountOn(a, storage)).isEqualTo(rows.size());
+    }
+
+    /** The values do not compress, so the two files have their chunks at the same offsets. */
+    @Test
+    void anOlderFilesDataUnderARunningNodeIsNotBelieved() throws IOException {
+        byte[] value = new byte[400_000];
+        String row = "storage = 0x" + storage.id() + " AND shard = 0 AND hash = 0 AND key = 'k'";
+        List<Path> versions = new ArrayList<>();
+        flush(a);
+        try (CqlSession session = store.connect()) {
+            for (int version = 1; version <= 2; version++) {
+                List<Path> earlier = new DataFolderFaults(a).files(ROWS + "[^/]*Data.db");
+                new Random(version).nextBytes(value);
+                session.execute(SimpleStatement.newInstance(
+                                "UPDATE decant_hot.rows USING TIMESTAMP " + version + " SET cell = ? WHERE " + row,
+                                ByteBuffer.wrap(value))
+                        .setConsistencyLevel(ConsistencyLevel.ALL));
+                flush(a);
+                new DataFolderFaults(a)
+                        .files(ROWS + "[^/]*Data.db").stream()
+                                .filter(file -> !earlier.contains(file))
+                                .forEach(versions::add);
+            }
+        }
+        Files.write(versions.get(1), Files.readAllBytes(versions.get(0)), StandardOpenOption.WRITE);
+
+        await(() -> {
+            try (CqlSession session = store.connect()) {
+                ByteBuffer read = session.execute(
+                                SimpleStatement.newInstance("SELECT cell FROM decant_hot.rows WHERE " + row)
+                                        .setConsistencyLevel(ConsistencyLevel.LOCAL_ONE)
+                                        .setNode(nodeOf(session, a)))
+                        .one()
+                        .getByteBuffer(0);
+                assertThat(read).isEqualTo(ByteBuffer.wrap(value));
+                return true;
+            } catch (DriverException refused) {
+                return false;
+            }
+        });
     }
 
     @Test

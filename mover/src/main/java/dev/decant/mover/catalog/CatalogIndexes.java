@@ -10,7 +10,6 @@ import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.RecordCodec;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,9 +25,8 @@ public final class CatalogIndexes {
      */
     public static final MetadataPartition OPEN_ORDERS = MetadataPartition.everywhere("open-orders");
 
-    /** The moves of the last months, the latest first. */
-    public static final MetadataPartition MOVES =
-            MetadataPartition.everywhere("moves").keptFor(Duration.ofDays(90));
+    /** Every move, the latest first. */
+    public static final MetadataPartition MOVES = MetadataPartition.everywhere("moves");
 
     /** Every batch of moves, with what operators want of it and how far it has come. */
     public static final MetadataPartition BATCHES = MetadataPartition.everywhere("batches");

@@ -7,15 +7,13 @@ import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.RecordCodec;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** Orders as people look them up once their facts have been pruned. No promise about data rests on them. */
+/** Orders once their facts have been pruned. They stay for good: a repeated call that found none would be obeyed again. */
 public final class OrderArchive {
-    private static final Duration KEEP = Duration.ofDays(90);
     private static final String FILED = "filed";
 
     private final MetadataStore metadata;
@@ -71,7 +69,7 @@ public final class OrderArchive {
 
     /** A partition for each name, since only partitions that are read from their start can share a statement. */
     private static MetadataPartition partitionOf(String table, String idOrKey) {
-        return MetadataPartition.inGroup("history", table + " " + idOrKey).keptFor(KEEP);
+        return MetadataPartition.inGroup("history", table + " " + idOrKey);
     }
 
     private static byte[] encode(List<Fact> facts) {

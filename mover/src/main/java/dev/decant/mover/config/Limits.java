@@ -134,6 +134,11 @@ public interface Limits extends ProtocolLimits {
         return Duration.ofSeconds(60);
     }
 
+    /** How soon a mover first stores how long a copy has been retained. The periods then double, up to {@link #slowPoll}. */
+    default Duration firstRetentionCheckpoint() {
+        return Duration.ofSeconds(1);
+    }
+
     /** How long a deleted table is kept if its deletion, and so its {@code retain}, was lost with a site. */
     default Duration lostDeletionRetain() {
         return Duration.ofDays(30);

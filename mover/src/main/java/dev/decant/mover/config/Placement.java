@@ -40,7 +40,12 @@ public record Placement(String name, boolean cold, boolean closed) {
         return RecordCodec.out().flag(cold).flag(closed).seal();
     }
 
-    static Placement of(String name, byte[] bytes) {
+    /** One of which only the name is left. This is how a topology gives the profile. */
+    public static Placement unrecorded(String name) {
+        return new Placement(name, name.startsWith("cold"), true);
+    }
+
+    public static Placement of(String name, byte[] bytes) {
         return RecordCodec.read(bytes, in -> new Placement(name, in.flag(), in.flag()));
     }
 }

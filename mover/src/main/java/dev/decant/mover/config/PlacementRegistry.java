@@ -17,22 +17,24 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
- * The placements of the configuration file, and those that operators have added or closed since. This only decides
- * where new storages may go. Safety does not rest on it, as a storage itself says where it lies.
+ * The placements of the configuration file, those that operators have added or closed since, and those that another
+ * file named. This decides where new storages may go, and what is repaired. A storage itself says where it lies.
  */
 public final class PlacementRegistry {
-    private static final MetadataPartition PARTITION = MetadataPartition.everywhere("placements");
+    public static final MetadataPartition PARTITION = MetadataPartition.everywhere("placements");
 
     private final Ports ports;
     private final Limits limits;
     private final PeriodicTask polling;
     private final Map<String, Placement> configured = new TreeMap<>();
     private final Map<String, MetadataRow> stored = new TreeMap<>();
+    private final Set<String> noticed = new TreeSet<>();
     private Map<String, Placement> known;
     private boolean loaded;
     private CompletableFuture<Void> lastLook = Async.done();
@@ -79,6 +81,13 @@ public final class PlacementRegistry {
         return opened().filter(it -> it.isCalled(given)).map(Placement::name).findFirst();
     }
 
+    /** One that has been in use may hold tables, so it counts as closed if nothing else names it. */
+    public void notice(String name) {
+        if (!Placement.isOnBuilders(name) && noticed.add(name)) {
+            known = merge();
+        }
+    }
+
     /** By a read that begins after this call, so that it knows of every closing that has returned. Callers share reads. */
     public CompletableFuture<Void> lookAgain() {
         if (!isLookWaiting) {
@@ -98,8 +107,13 @@ public final class PlacementRegistry {
                 .thenApply(settled -> isClosed(name));
     }
 
+    /** Not one that was only noticed: it may be open by a file that is newer than ours. */
     private boolean isClosed(String name) {
-        return known.containsKey(name) && known.get(name).closed();
+        return declared().anyMatch(it -> it.name().equals(name) && it.closed());
+    }
+
+    private Stream<Placement> declared() {
+        return known.values().stream().filter(it -> configured.containsKey(it.name()) || stored.containsKey(it.name()));
     }
 
     /** The open placement that is most like a closed one: by its short name, or else by its profile. */
@@ -123,7 +137,7 @@ public final class PlacementRegistry {
                     "invalid-placement",
                     "ring " + wanted.ring() + " only builds files, and keeps no tables: name another");
         }
-        return settle().thenRun(() -> known.values().stream()
+        return settle().thenRun(() -> declared()
                 .filter(it -> it.name().equals(wanted.name())
                         ? it.cold() != wanted.cold()
                         : it.shortName().equals(wanted.shortName()) && !it.closed())
@@ -200,6 +214,7 @@ public final class PlacementRegistry {
         stored.forEach((name, row) -> all.put(name, Placement.of(name, row.value())));
         Set<String> taken = new HashSet<>();
         all.replaceAll((name, it) -> it.closed() || taken.add(it.shortName()) ? it : it.close());
+        noticed.forEach(name -> all.putIfAbsent(name, Placement.unrecorded(name)));
         return new TreeMap<>(all);
     }
 }

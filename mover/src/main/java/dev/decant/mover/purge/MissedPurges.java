@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A purge asks only a quorum, hints can be lost, and no repair reads a purged storage. So each replica is asked whether it
@@ -92,22 +93,25 @@ final class MissedPurges {
         if (!membership.owns(missed.nextNode())) {
             return CompletableFuture.completedFuture(missed.nextNode());
         }
+        Supplier<CompletableFuture<Void>> forget =
+                () -> ports.metadata().erase(PARTITION, row.key(), row.key(), row.stamp());
+        // The ring of a removed placement may be gone for good. Its nodes still cost one call each in a walk.
+        boolean isRemoved =
+                !settings.placements().open().contains(missed.storage().placement());
         return Async.call(() -> makeUp(missed))
-                .thenCompose(isGone ->
-                        isGone ? ports.metadata().erase(PARTITION, row.key(), row.key(), row.stamp()) : Async.done())
-                .handle((visited, failure) -> failure == null ? MetadataReads.after(row.key()) : missed.nextNode());
+                .thenCompose(isGone -> isGone ? forget.get() : Async.done())
+                .thenApply(visited -> MetadataReads.after(row.key()))
+                .exceptionallyCompose(failure -> (isRemoved ? Async.bestEffort(forget.get()) : Async.done())
+                        .thenApply(done -> missed.nextNode()));
     }
 
     /** Says whether the rows are gone. */
     private CompletableFuture<Boolean> makeUp(Missed missed) {
-        boolean isRemoved =
-                !settings.placements().open().contains(missed.storage().placement());
-        CompletableFuture<Boolean> isGone = hasRows(missed)
+        return hasRows(missed)
                 .thenCompose(has -> has
                         ? erase.apply(missed.storage()).thenCompose(erased -> hasRows(missed))
                         : CompletableFuture.completedFuture(false))
                 .thenApply(has -> !has);
-        return isRemoved ? isGone.exceptionally(unreachable -> true) : isGone;
     }
 
     private CompletableFuture<Boolean> hasRows(Missed missed) {

@@ -16,7 +16,10 @@ import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.protocol.support.RecordCodec;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Deletes a retired storage, and once more later for writes that were still on their way. A write may be held up for any
@@ -26,7 +29,7 @@ public final class TwoPassPurger implements StoragePurger {
     /** Every purged storage, by the time at which its next look is due. */
     private static final MetadataPartition SECOND_PURGES = MetadataPartition.ofSite("graves");
 
-    private static final int ENTRIES_PER_POLL = 256;
+    private static final int ENTRIES_PER_PAGE = 256;
 
     /** Of ten minutes, that makes 20 years. */
     private static final int MOST_DOUBLINGS = 20;
@@ -39,8 +42,8 @@ public final class TwoPassPurger implements StoragePurger {
     private final MissedPurges missed;
     private final PeriodicTask polls;
 
-    /** A run of polls goes on behind the rows that it has erased. */
-    private String pollFrom = "";
+    /** The placements whose looks are under way. */
+    private final Set<String> busy = new TreeSet<>();
 
     public TwoPassPurger(Ports ports, Settings settings, MoverMembership membership, Pacer pacer) {
         this.pacer = pacer;
@@ -50,7 +53,9 @@ public final class TwoPassPurger implements StoragePurger {
         this.eraser = new StorageEraser(ports, settings.limits());
         this.missed = new MissedPurges(ports, settings, membership, storage -> erase(storage, true));
         this.polls = new PeriodicTask(
-                ports, settings.limits()::roundRest, () -> runDueSecondPurges().thenCompose(ran -> missed.makeUp()));
+                ports,
+                settings.limits()::roundRest,
+                () -> forEachDue("", this::startLooks).thenCompose(ran -> missed.makeUp()));
     }
 
     public PeriodicTask routine() {
@@ -71,31 +76,52 @@ public final class TwoPassPurger implements StoragePurger {
         return pacer.admit(storage, 0, storage.shards(), 0).thenCompose(admitted -> eraser.erase(storage, blindly));
     }
 
-    private CompletableFuture<Void> runDueSecondPurges() {
-        String now = HexFormat.of().toHexDigits(ports.loop().wallMicros());
-        return ports.metadata().read(SECOND_PURGES, pollFrom, ENTRIES_PER_POLL).thenCompose(entries -> {
+    /** Those that are this mover's, one after another. */
+    private CompletableFuture<Void> forEachDue(String from, Function<MetadataRow, CompletableFuture<?>> work) {
+        MetadataReads.Pages pages = (key, limit) -> ports.metadata().read(SECOND_PURGES, key, limit);
+        return MetadataReads.walk(pages, from, ENTRIES_PER_PAGE, entries -> {
+            String now = HexFormat.of().toHexDigits(ports.loop().wallMicros());
             List<MetadataRow> due = entries.stream()
                     .filter(entry -> entry.key().compareTo(now) < 0)
                     .toList();
-            pollFrom = due.size() < ENTRIES_PER_POLL
-                    ? ""
-                    : MetadataReads.after(due.get(due.size() - 1).key());
             return Async.forEach(
-                    due, 1, entry -> membership.owns(entry.key()) ? Async.bestEffort(purgeAgain(entry)) : Async.done());
+                            due,
+                            1,
+                            entry -> polls.isStarted() && membership.owns(entry.key())
+                                    ? work.apply(entry)
+                                    : Async.done())
+                    .thenApply(worked -> due.size() == entries.size());
         });
     }
 
+    /** Nothing waits for a placement's looks, since each takes a timeout while its ring is gone. */
+    private CompletableFuture<Void> startLooks(MetadataRow first) {
+        String placement = storageOf(first).placement();
+        if (busy.add(placement)) {
+            forEachDue(
+                            first.key(),
+                            entry -> storageOf(entry).placement().equals(placement)
+                                    ? Async.bestEffort(purgeAgain(entry))
+                                    : Async.done())
+                    .whenComplete((looked, failure) -> {
+                        busy.remove(placement);
+                        if (failure != null) {
+                            PeriodicTask.reportIfBug(ports, placement, failure);
+                        }
+                    });
+        }
+        return Async.done();
+    }
+
     private CompletableFuture<Void> purgeAgain(MetadataRow entry) {
-        Storage storage = RecordCodec.read(entry.value(), RecordCodec.In::storage);
+        Storage storage = storageOf(entry);
         CompletableFuture<Void> looked = Safeguard.PURGE_AGAIN.holds() ? eraseStragglers(storage) : Async.done();
         // The ring of a removed placement may be gone for good, so a failed look waits for the next.
         boolean isRemoved = !settings.placements().open().contains(storage.placement());
         CompletableFuture<Void> filed = (isRemoved ? Async.bestEffort(looked) : looked)
                 .thenCompose(erased -> ports.metadata().write(SECOND_PURGES, List.of(next(entry, storage))));
-        return filed.thenCompose(done -> {
-            polls.hurry();
-            return ports.metadata().erase(SECOND_PURGES, entry.key(), entry.key(), entry.stamp());
-        });
+        return filed.thenCompose(
+                done -> ports.metadata().erase(SECOND_PURGES, entry.key(), entry.key(), entry.stamp()));
     }
 
     private CompletableFuture<Void> eraseStragglers(Storage storage) {
@@ -124,6 +150,10 @@ public final class TwoPassPurger implements StoragePurger {
     /** The stamp counts the looks, since earlier versions read no longer value. */
     private static MetadataRow entry(Storage storage, long dueMicros, long look) {
         return new MetadataRow(HexFormat.of().toHexDigits(dueMicros) + storage.id(), look, encode(storage));
+    }
+
+    private static Storage storageOf(MetadataRow entry) {
+        return RecordCodec.read(entry.value(), RecordCodec.In::storage);
     }
 
     private static byte[] encode(Storage storage) {

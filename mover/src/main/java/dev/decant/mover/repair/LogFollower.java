@@ -63,8 +63,8 @@ final class LogFollower {
         int most = MOST_PENDING_KEYS
                 / (onlySite.isEmpty() ? 1 : context.settings().sites().size());
         // Before the calls: whatever was acknowledged by then is in their answers.
-        return context.clock().passedMicros().thenCompose(micros -> {
-            logs.forEach(log -> log.beginRound(micros));
+        return context.clock().passed().thenCompose(passed -> {
+            logs.forEach(log -> log.beginRound(passed));
             return Async.repeatWhile(
                     () -> pending.size() < most && hasUnread(),
                     () -> Async.map(NodeLogCursor.nextToRead(logs), log -> log.read(pending, () -> onGap.accept(log))));

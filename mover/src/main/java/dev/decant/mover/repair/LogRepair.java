@@ -1,5 +1,6 @@
 package dev.decant.mover.repair;
 
+import dev.decant.protocol.changes.PassedTime;
 import dev.decant.protocol.changes.RepairCursors;
 import dev.decant.protocol.changes.RepairCursors.Progress;
 import dev.decant.protocol.port.Event;
@@ -7,6 +8,7 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -137,10 +139,31 @@ final class LogRepair implements RepairScheduler.Task {
                 .thenCompose(stored -> cursors.progress(placement))
                 .thenCombine(
                         ports.changeLog().nodes(placement),
-                        (stored, all) -> RepairWatermark.ofAll(all.stream()
+                        (stored, all) -> all.stream()
                                 .map(node -> stored.getOrDefault(node, Progress.NONE))
-                                .map(it -> new RepairWatermark(it.agreedMicros(), it.waitingFor()))))
-                .thenCompose(agreement -> agreement.publish(ports, context.settings(), placement));
+                                .sorted(Comparator.comparingLong(
+                                        it -> it.agreed().micros()))
+                                .toList())
+                .thenCompose(all -> publish(all).thenCompose(published -> noteIfMade(all)));
+    }
+
+    /** One dead node leaves the site's part without a time, and the placement would pass for one that was never made. */
+    private CompletableFuture<Void> noteIfMade(List<Progress> earliestFirst) {
+        boolean isHidden = earliestFirst.stream().anyMatch(it -> it.agreed().micros() > 0)
+                && earliestFirst.get(0).agreed().micros() <= 0;
+        return isHidden ? RepairWatermark.noteMade(ports, placement) : Async.done();
+    }
+
+    private CompletableFuture<Void> publish(List<Progress> earliestFirst) {
+        return RepairWatermark.publish(
+                ports,
+                context.settings(),
+                placement,
+                earliestFirst.stream()
+                        .map(Progress::agreed)
+                        .reduce(PassedTime::earliest)
+                        .orElse(PassedTime.UNKNOWN),
+                earliestFirst.stream().flatMap(it -> it.waitingFor().stream()).findFirst());
     }
 
     private void planNextRound() {

@@ -1,6 +1,7 @@
 package dev.decant.mover.repair;
 
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.changes.PassedTime;
 import dev.decant.protocol.changes.RepairCursors.Gap;
 import dev.decant.protocol.changes.RepairCursors.Progress;
 import dev.decant.protocol.port.ChangeLog.Change;
@@ -25,9 +26,9 @@ final class NodeLogCursor {
     private Optional<Gap> gap;
 
     /** When the log last ended at or before the position. */
-    private long endedMicros;
+    private PassedTime ended;
 
-    private long roundMicros;
+    private PassedTime round = PassedTime.UNKNOWN;
     private boolean atEnd;
     private boolean isSilent;
 
@@ -41,7 +42,7 @@ final class NodeLogCursor {
         settled = stored;
         gap = stored.gap();
         position = gap.map(Gap::followed).orElse(stored.cursor());
-        endedMicros = stored.agreedMicros();
+        ended = stored.agreed();
     }
 
     /**
@@ -72,9 +73,8 @@ final class NodeLogCursor {
         return isSilent;
     }
 
-    /** @param passedMicros a time that has passed */
-    void beginRound(long passedMicros) {
-        roundMicros = passedMicros;
+    void beginRound(PassedTime passed) {
+        round = passed;
         atEnd = false;
         isSilent = false;
     }
@@ -96,12 +96,12 @@ final class NodeLogCursor {
                     isBehind = 2 * (pending.size() - before) < writes.size();
                     position = excerpt.next();
                     atEnd = excerpt.atEnd();
-                    endedMicros = atEnd ? roundMicros : endedMicros;
+                    ended = atEnd ? round : ended;
                 })
                 .exceptionally(failure -> {
                     PeriodicTask.reportIfBug(ports, "", failure);
                     isSilent = true;
-                    endedMicros = Safeguard.EVERY_LOG.holds() ? endedMicros : roundMicros;
+                    ended = Safeguard.EVERY_LOG.holds() ? ended : round;
                     return null;
                 });
     }
@@ -127,10 +127,10 @@ final class NodeLogCursor {
     void advance() {
         settled = gap.map(it -> new Progress(
                         settled.cursor(),
-                        settled.agreedMicros(),
+                        settled.agreed(),
                         Optional.of(new Gap(it.id(), it.foundMicros(), position)),
                         Optional.empty()))
-                .orElse(new Progress(position, endedMicros, Optional.empty(), Optional.empty()));
+                .orElse(new Progress(position, ended, Optional.empty(), Optional.empty()));
     }
 
     /** @param obstacle why keys are pending */
@@ -139,6 +139,6 @@ final class NodeLogCursor {
         Optional<String> waitingFor = isSilent
                 ? Optional.of(who + ", whose change log does not answer")
                 : obstacle.or(() -> gap.map(it -> "a full repair of " + who + ", whose change log has a gap"));
-        return new Progress(settled.cursor(), settled.agreedMicros(), settled.gap(), waitingFor);
+        return new Progress(settled.cursor(), settled.agreed(), settled.gap(), waitingFor);
     }
 }

@@ -1,6 +1,7 @@
 package dev.decant.mover.repair;
 
 import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.changes.PassedTime;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
@@ -21,22 +22,24 @@ final class PeriodicRepair implements RepairScheduler.Task {
     private static final MetadataPartition PARTITION = MetadataPartition.ofSite("periodic-repairs");
 
     /** The latest run, as stored. It has not ended while {@code endedMicros} is zero. */
-    private record Run(long stamp, String id, boolean isUrgent, long beganMicros, long endedMicros) {
+    private record Run(long stamp, String id, boolean isUrgent, PassedTime began, long endedMicros) {
         static Run of(MetadataRow row) {
-            return RecordCodec.read(
-                    row.value(), in -> new Run(row.stamp(), in.text(), in.flag(), in.number(), in.number()));
+            return RecordCodec.read(row.value(), in -> {
+                String id = in.text();
+                boolean isUrgent = in.flag();
+                long beganMicros = in.number();
+                long endedMicros = in.number();
+                return new Run(row.stamp(), id, isUrgent, PassedTime.readSetbacks(beganMicros, in), endedMicros);
+            });
         }
 
         MetadataRow toRow(String key) {
-            return new MetadataRow(
-                    key,
-                    stamp,
-                    RecordCodec.out()
-                            .text(id)
-                            .flag(isUrgent)
-                            .number(beganMicros)
-                            .number(endedMicros)
-                            .seal());
+            RecordCodec.Out fields = RecordCodec.out()
+                    .text(id)
+                    .flag(isUrgent)
+                    .number(began.micros())
+                    .number(endedMicros);
+            return new MetadataRow(key, stamp, began.writeSetbacks(fields).seal());
         }
     }
 
@@ -74,7 +77,7 @@ final class PeriodicRepair implements RepairScheduler.Task {
 
     private CompletableFuture<Void> poll() {
         return MetadataReads.line(ports, PARTITION, key).thenCompose(row -> {
-            Run last = row.map(Run::of).orElse(new Run(0, "", false, 0, 1));
+            Run last = row.map(Run::of).orElse(new Run(0, "", false, PassedTime.UNKNOWN, 1));
             if (last.endedMicros() == 0 && !yields(last)) {
                 return repair(last);
             }
@@ -85,12 +88,12 @@ final class PeriodicRepair implements RepairScheduler.Task {
             if (!wasCut && Math.abs(now - last.endedMicros()) < rest.toNanos() / 1000) {
                 return Async.done();
             }
-            return context.clock().passedMicros().thenCompose(began -> begin(last.stamp() + 1, began));
+            return context.clock().passed().thenCompose(began -> begin(last.stamp() + 1, began));
         });
     }
 
-    private CompletableFuture<Void> begin(long stamp, long beganMicros) {
-        Run next = new Run(stamp, OrderRank.newId(ports.loop()), wasCut, beganMicros, 0);
+    private CompletableFuture<Void> begin(long stamp, PassedTime began) {
+        Run next = new Run(stamp, OrderRank.newId(ports.loop()), wasCut, began, 0);
         wasCut = false;
         return store(next)
                 .whenComplete((stored, failure) -> wasCut |= failure != null && next.isUrgent())
@@ -110,16 +113,11 @@ final class PeriodicRepair implements RepairScheduler.Task {
     }
 
     private CompletableFuture<Void> end(Run run) {
-        RepairWatermark agreement = new RepairWatermark(run.beganMicros(), Optional.empty());
         Run ended = new Run(
-                run.stamp() + 1,
-                run.id(),
-                false,
-                run.beganMicros(),
-                ports.loop().wallMicros());
+                run.stamp() + 1, run.id(), false, run.began(), ports.loop().wallMicros());
         return (hasLogs || context.reach().isStandIn()
                         ? Async.done()
-                        : agreement.publish(ports, context.settings(), placement))
+                        : RepairWatermark.publish(ports, context.settings(), placement, run.began(), Optional.empty()))
                 .thenCompose(published -> store(ended));
     }
 

@@ -17,8 +17,7 @@ import java.util.concurrent.CompletableFuture;
  */
 record RepairAdoption(RepairContext context) {
     /** Each is the row of an {@link Open}, under its id and its site. */
-    static final MetadataPartition REQUESTS =
-            MetadataPartition.everywhere("repair-requests").keptFor(RepairRequests.STATES.keep());
+    static final MetadataPartition REQUESTS = MetadataPartition.everywhere("repair-requests");
 
     static CompletableFuture<Void> share(Ports ports, String site, Open open) {
         MetadataRow row = open.toRow();

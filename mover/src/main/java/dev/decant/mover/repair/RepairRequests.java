@@ -11,7 +11,6 @@ import dev.decant.protocol.row.Coded;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.RecordCodec;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -77,8 +76,7 @@ public final class RepairRequests {
     }
 
     static final MetadataPartition OPEN = MetadataPartition.ofSite("repairs");
-    static final MetadataPartition STATES =
-            MetadataPartition.everywhere("repair-states").keptFor(Duration.ofDays(90));
+    static final MetadataPartition STATES = MetadataPartition.everywhere("repair-states");
 
     private final Ports ports;
     private final Settings settings;
@@ -150,15 +148,12 @@ public final class RepairRequests {
 
     private CompletableFuture<Map<String, RepairWatermark>> watermarks(List<String> sites, Optional<Instant> askedAt) {
         long began = ports.loop().nanos();
-        // Against the order in which they are written: a clock shows a setback, and a setback is over, only after the
-        // next.
-        return SiteClock.latestMicros(ports, settings)
-                .thenCompose(latest -> new ClockSetbacks(ports, settings.limits())
-                        .load()
-                        .thenCompose(setbacks -> RepairWatermark.load(ports, settings, sites, setbacks))
+        // One row has both the site's time and its setbacks, so neither shows before the other.
+        return SiteClock.latest(ports, settings)
+                .thenCompose(latest -> RepairWatermark.load(ports, settings, sites, latest.setbackOf(settings.site()))
                         .thenApply(all -> {
-                            long latestByNow = latest + (ports.loop().nanos() - began) / 1000;
-                            long behind = askedAt.map(it -> Math.max(0, latest - 1000 * it.toEpochMilli()))
+                            long latestByNow = latest.micros() + (ports.loop().nanos() - began) / 1000;
+                            long behind = askedAt.map(it -> Math.max(0, latest.micros() - 1000 * it.toEpochMilli()))
                                     .orElse(0L);
                             Map<String, RepairWatermark> shown = new TreeMap<>();
                             all.forEach((placement, parts) -> shown.put(
@@ -170,7 +165,7 @@ public final class RepairRequests {
 
     /** Whether this site's writes, to any placement, are far ahead of their repair. */
     public CompletableFuture<Boolean> hasBacklog() {
-        return RepairWatermark.load(ports, settings, List.of(settings.site()), Map.of())
+        return RepairWatermark.load(ports, settings, List.of(settings.site()), 0)
                 .thenApply(parts -> parts.values().stream()
                         .flatMap(List::stream)
                         .flatMap(part -> part.waitingFor().stream())

@@ -77,12 +77,16 @@ public final class RepairScheduler {
         PeriodicTask tellingTime = new PeriodicTask(
                 ports,
                 context.limits()::lately,
-                () -> context.membership().owns(SiteClock.PARTITION.name())
-                        ? context.clock().publish()
-                        : Async.done());
+                () -> context.clock().watch(context.membership().owns(SiteClock.PARTITION.name())));
         PeriodicTask listening = new PeriodicTask(ports, context.limits()::openOrdersPoll, context.absence()::listen);
         return List.of(
-                sharing, probing, listening, tellingTime, requested.routine(), new RepairAdoption(context).routine());
+                RepairWatermark.noticingPlacements(ports, settings),
+                sharing,
+                probing,
+                listening,
+                tellingTime,
+                requested.routine(),
+                new RepairAdoption(context).routine());
     }
 
     /** For after its routines have been stopped. */

@@ -11,7 +11,6 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.protocol.support.RecordCodec;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,8 +27,7 @@ import java.util.function.Supplier;
  * its id. Each table's facts are settled first, and what fails is tried again.
  */
 final class RepairTableIterator {
-    private static final MetadataPartition PROGRESS =
-            MetadataPartition.ofSite("repair-progress").keptFor(Duration.ofDays(90));
+    private static final MetadataPartition PROGRESS = MetadataPartition.ofSite("repair-progress");
     private static final int TABLES_AT_ONCE = 32;
     private static final int TABLES_PER_CHECKPOINT = 256;
 

@@ -1,14 +1,16 @@
 package dev.decant.mover.repair;
 
 import dev.decant.mover.config.Settings;
-import dev.decant.mover.repair.ClockSetbacks.Setback;
+import dev.decant.protocol.changes.PassedTime;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.protocol.support.RecordCodec;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -48,7 +51,7 @@ public record RepairWatermark(long micros, Optional<String> waitingFor) {
     }
 
     /** The earliest time, and the reason of the earliest part that gives one. */
-    static RepairWatermark ofAll(Stream<RepairWatermark> parts) {
+    public static RepairWatermark ofAll(Stream<RepairWatermark> parts) {
         List<RepairWatermark> sorted =
                 parts.sorted(Comparator.comparingLong(RepairWatermark::micros)).toList();
         return new RepairWatermark(
@@ -56,35 +59,82 @@ public record RepairWatermark(long micros, Optional<String> waitingFor) {
                 sorted.stream().flatMap(it -> it.waitingFor.stream()).findFirst());
     }
 
-    /** By placement, the parts of these sites, as far as this site has heard from the others. */
+    /**
+     * By placement, the parts of these sites, as far as this site has heard from the others.
+     *
+     * @param setbackMicros how far this site's clocks have been set back in all
+     */
     static CompletableFuture<Map<String, List<RepairWatermark>>> load(
-            Ports ports, Settings settings, List<String> sites, Map<String, Setback> setbacks) {
+            Ports ports, Settings settings, List<String> sites, long setbackMicros) {
+        return read(ports, settings).thenApply(rows -> {
+            Map<String, RepairWatermark> byKey = new HashMap<>();
+            rows.forEach(row -> byKey.put(row.key(), of(row)));
+            Function<String, RepairWatermark> partAt = key -> byKey.getOrDefault(key, UNKNOWN)
+                    .setBack(setbackMicros, byKey.getOrDefault(steadyKeyOf(key, settings.site()), UNKNOWN));
+            Map<String, List<RepairWatermark>> all = new TreeMap<>();
+            for (String placement : settings.placements().names()) {
+                all.put(
+                        placement,
+                        sites.stream()
+                                .map(site -> partAt.apply(keyOf(placement, site)))
+                                .toList());
+            }
+            return all;
+        });
+    }
+
+    /** Keeps a process aware of every placement that some site has repaired, whatever its own configuration names. */
+    public static PeriodicTask noticingPlacements(Ports ports, Settings settings) {
+        return new PeriodicTask(ports, settings.limits()::placementPoll, () -> read(ports, settings));
+    }
+
+    private static CompletableFuture<List<MetadataRow>> read(Ports ports, Settings settings) {
         return MetadataReads.all(ports, PARTITION, settings.limits().partitionPageLines())
                 .thenApply(rows -> {
-                    Map<String, RepairWatermark> parts = new HashMap<>();
-                    rows.forEach(row -> parts.put(
-                            row.key(),
-                            of(row).earlierBy(setbacks.getOrDefault(row.key(), Setback.NONE)
-                                    .micros())));
-                    Map<String, List<RepairWatermark>> all = new TreeMap<>();
-                    for (String placement : settings.placements().names()) {
-                        all.put(
-                                placement,
-                                sites.stream()
-                                        .map(site -> parts.getOrDefault(keyOf(placement, site), UNKNOWN))
-                                        .toList());
-                    }
-                    return all;
+                    placementsIn(rows).forEach(settings.placements()::notice);
+                    return rows;
                 });
     }
 
-    /** As this site's part. */
-    CompletableFuture<Void> publish(Ports ports, Settings settings, String placement) {
+    /** A placement whose keyspace was never made has parts too, but no time, and would hold the agreement back for good. */
+    public static Stream<String> placementsIn(List<MetadataRow> rows) {
+        return rows.stream().filter(row -> of(row).micros > 0).map(row -> placementOf(row.key()));
+    }
+
+    /** A line that is no site's part, and only has a time so that the placement is noticed. */
+    static CompletableFuture<Void> noteMade(Ports ports, String placement) {
+        byte[] anyTime = new RepairWatermark(1, Optional.empty()).toBytes();
+        return ports.metadata().write(PARTITION, List.of(new MetadataRow(placement + " is made", 1, anyTime)));
+    }
+
+    private static String placementOf(String key) {
+        return key.substring(0, key.indexOf(' '));
+    }
+
+    /** Each of the two rows is true by itself, so they need not be of one write. */
+    private RepairWatermark setBack(long setbackMicros, RepairWatermark steady) {
+        long followedMicros = Math.max(0, steady.micros - micros);
+        return earlierBy(Math.max(0, setbackMicros - followedMicros));
+    }
+
+    /** As this site's part. The setbacks that it follows are in further rows, which earlier releases pass over. */
+    static CompletableFuture<Void> publish(
+            Ports ports, Settings settings, String placement, PassedTime time, Optional<String> waitingFor) {
         String key = keyOf(placement, settings.site());
-        return MetadataReads.line(ports, PARTITION, key)
-                .thenApply(stored ->
-                        new MetadataRow(key, stored.map(MetadataRow::stamp).orElse(0L) + 1, toBytes()))
-                .thenCompose(row -> ports.metadata().write(PARTITION, List.of(row)));
+        return MetadataReads.line(ports, PARTITION, key).thenCompose(stored -> {
+            long stamp = stored.map(MetadataRow::stamp).orElse(0L) + 1;
+            List<MetadataRow> rows = new ArrayList<>();
+            rows.add(new MetadataRow(key, stamp, new RepairWatermark(time.micros(), waitingFor).toBytes()));
+            for (String site : time.setbacks().keySet()) {
+                RepairWatermark steady = new RepairWatermark(time.steadyMicros(site), Optional.empty());
+                rows.add(new MetadataRow(steadyKeyOf(key, site), stamp, steady.toBytes()));
+            }
+            return ports.metadata().write(PARTITION, rows);
+        });
+    }
+
+    private static String steadyKeyOf(String key, String site) {
+        return key + " for " + site;
     }
 
     byte[] toBytes() {

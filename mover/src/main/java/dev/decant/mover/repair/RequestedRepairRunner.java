@@ -12,7 +12,6 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.protocol.support.RecordCodec;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -29,8 +28,7 @@ import java.util.function.BooleanSupplier;
  */
 final class RequestedRepairRunner {
     /** By repair, the id of its reading, so that any mover goes on from that one's checkpoints. */
-    private static final MetadataPartition READINGS =
-            MetadataPartition.ofSite("repair-readings").keptFor(Duration.ofDays(90));
+    private static final MetadataPartition READINGS = MetadataPartition.ofSite("repair-readings");
 
     private static final int READINGS_AT_ONCE = 16;
 

@@ -89,7 +89,7 @@ final class SiteBySiteRepair {
         boolean isOwn = !own.equals(Progress.NONE)
                 && (own.cursor().log() == ofAll.cursor().log()
                         ? own.cursor().position() >= ofAll.cursor().position()
-                        : own.agreedMicros() > ofAll.agreedMicros());
+                        : own.agreed().micros() > ofAll.agreed().micros());
         return isOwn ? own : ofAll;
     }
 

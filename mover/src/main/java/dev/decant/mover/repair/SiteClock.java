@@ -2,6 +2,7 @@ package dev.decant.mover.repair;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
+import dev.decant.protocol.changes.PassedTime;
 import dev.decant.protocol.lease.HeartbeatTable;
 import dev.decant.protocol.lease.ServerRegistry;
 import dev.decant.protocol.lease.ServerRegistry.Server;
@@ -10,10 +11,15 @@ import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.RecordCodec;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time for which a repair may speak. A mover whose clock is ahead would claim writes that are still to come, so it takes
@@ -21,15 +27,54 @@ import java.util.stream.Stream;
  * hold nothing back. A whole site that is slow does, but so does its own part of the agreement.
  */
 public final class SiteClock {
-    /** By site, a time that half of its clocks have passed, in the form of a {@link RepairWatermark}. */
+    /** By site, its {@link Reading}. */
     static final MetadataPartition PARTITION = MetadataPartition.everywhere("site-clocks");
+
+    /**
+     * One row, so whichever of two writers wins, the next finds any setback that it lacks.
+     *
+     * @param micros a time that half of a site's clocks have passed
+     * @param setbackMicros how far they have been set back in all
+     */
+    private record Reading(long micros, long setbackMicros) {
+        static final Reading NONE = new Reading(0, 0);
+
+        static Reading of(MetadataRow row) {
+            return RecordCodec.read(
+                    row.value(),
+                    in -> new Reading(
+                            in.number(), in.optional(RecordCodec.In::number).orElse(0L)));
+        }
+
+        static Reading of(HeartbeatTable.Seen site) {
+            Reading written = of(site.row());
+            return new Reading(written.micros + site.still().toNanos() / 1000, written.setbackMicros);
+        }
+
+        /** A step back by less than a row's age is none: the clocks that count may have changed. */
+        Reading next(long nowMicros, long ageMicros) {
+            long back = micros - nowMicros;
+            return new Reading(nowMicros, setbackMicros + (back > ageMicros ? back + ageMicros : 0));
+        }
+
+        byte[] toBytes() {
+            return RecordCodec.out()
+                    .number(micros)
+                    .optional(Optional.of(setbackMicros).filter(it -> it > 0), RecordCodec.Out::number)
+                    .seal();
+        }
+    }
+
+    /** The site's row as a mover first saw it, with that mover's two clocks. */
+    private record Sighting(long stamp, Reading row, long wallMicros, long nanos) {}
 
     private final Ports ports;
     private final Settings settings;
     private final ServerRegistry registry;
     private final HeartbeatTable sites;
-    private long passedMicros;
+    private PassedTime lastPassed = PassedTime.UNKNOWN;
     private long ownStamp;
+    private @Nullable Sighting sighted;
 
     public SiteClock(Ports ports, Settings settings) {
         this.ports = ports;
@@ -38,25 +83,29 @@ public final class SiteClock {
         this.sites = new HeartbeatTable(ports, settings.limits(), PARTITION);
     }
 
-    /** Never fails: a time that had passed before still has. Zero if none is known. */
-    CompletableFuture<Long> passedMicros() {
+    /** Never fails: a time that had passed before still has. */
+    CompletableFuture<PassedTime> passed() {
         return passedHere()
-                .thenCombine(passedElsewhere(), Math::min)
-                .thenAccept(
-                        passed -> passedMicros = Math.min(passed, ports.loop().wallMicros()))
-                .handle((read, failure) -> passedMicros);
+                .thenAcceptBoth(
+                        sites.read(),
+                        (here, all) ->
+                                lastPassed = bounded(Math.min(here, ports.loop().wallMicros()), all))
+                .handle((read, failure) -> lastPassed);
     }
 
     /**
      * The latest time that a repair could give now. None gives a later one than this site publishes, and the server's own clock
      * speaks for that should the site's movers be down.
      */
-    static CompletableFuture<Long> latestMicros(Ports ports, Settings settings) {
-        return MetadataReads.line(ports, PARTITION, settings.site())
-                .thenApply(row -> Math.max(
-                        row.map(it -> RepairWatermark.of(it).micros() + ageMicros(settings.limits()))
-                                .orElse(0L),
-                        ports.loop().wallMicros()));
+    static CompletableFuture<PassedTime> latest(Ports ports, Settings settings) {
+        return MetadataReads.line(ports, PARTITION, settings.site()).thenApply(row -> {
+            Reading last = row.map(Reading::of).orElse(Reading.NONE);
+            return new PassedTime(
+                    Math.max(
+                            last.micros() + ageMicros(settings.limits()),
+                            ports.loop().wallMicros()),
+                    Collections.singletonMap(settings.site(), last.setbackMicros()));
+        });
     }
 
     /** How old a site's row gets while its movers run. */
@@ -64,14 +113,38 @@ public final class SiteClock {
         return 2 * limits.lately().toNanos() / 1000;
     }
 
-    /** Tells the other sites. */
-    CompletableFuture<Void> publish() {
-        return MetadataReads.line(ports, PARTITION, settings.site())
-                .thenCompose(last -> passedHere()
-                        .thenCompose(passed -> publish(
-                                last.map(MetadataRow::stamp).orElse(0L) + 1,
-                                last.map(it -> RepairWatermark.of(it).micros()).orElse(0L),
-                                passed)));
+    /** A mover's part. The owner tells the other sites, and the rest keep up with it in case they become that. */
+    CompletableFuture<Void> watch(boolean isOwner) {
+        return MetadataReads.line(ports, PARTITION, settings.site()).thenCompose(row -> {
+            long stamp = row.map(MetadataRow::stamp).orElse(0L);
+            Reading last = withOutage(stamp, row.map(Reading::of).orElse(Reading.NONE));
+            return isOwner
+                    ? passedHere().thenCompose(passed -> {
+                        Sighting own = sight(stamp + 1, last.next(passed, ageMicros(settings.limits())));
+                        return publish(own.stamp(), last, passed).thenRun(() -> sighted = own);
+                    })
+                    : Async.done();
+        });
+    }
+
+    /**
+     * A row that nobody could write for a time would hide as much of a setback. So once this mover's own clock has gone
+     * back, the row counts as having run on since it was last seen to change.
+     */
+    private Reading withOutage(long stamp, Reading row) {
+        Sighting now = sight(stamp, row);
+        Sighting before = sighted == null ? now : sighted;
+        long elapsed = (now.nanos() - before.nanos()) / 1000;
+        if (before.wallMicros() + elapsed - now.wallMicros() <= ageMicros(settings.limits())) {
+            sighted = before.stamp() == stamp ? before : now;
+            return row;
+        }
+        long notedSince = row.setbackMicros() - before.row().setbackMicros();
+        return new Reading(Math.max(row.micros(), before.row().micros() + elapsed - notedSince), row.setbackMicros());
+    }
+
+    private Sighting sight(long stamp, Reading row) {
+        return new Sighting(stamp, row, ports.loop().wallMicros(), ports.loop().nanos());
     }
 
     /** A server's part. Once the site's row stands still it writes that, until somebody else does again. */
@@ -84,17 +157,16 @@ public final class SiteClock {
                         .findFirst()
                         .map(last -> passedByServers().thenCompose(passed -> {
                             ownStamp = last.row().stamp() + 1;
-                            return publish(ownStamp, passedBy(last), passed);
+                            return publish(ownStamp, Reading.of(last), passed);
                         }))
                         .orElse(Async.done()));
     }
 
-    /** A setback is noted first, as only the old row shows it. */
-    private CompletableFuture<Void> publish(long stamp, long lastMicros, long micros) {
-        return new ClockSetbacks(ports, settings.limits())
-                .note(lastMicros, micros)
-                .thenCompose(noted ->
-                        sites.write(settings.site(), stamp, new RepairWatermark(micros, Optional.empty()).toBytes()));
+    private CompletableFuture<Void> publish(long stamp, Reading last, long micros) {
+        return sites.write(
+                settings.site(),
+                stamp,
+                last.next(micros, ageMicros(settings.limits())).toBytes());
     }
 
     /** No earlier than a mover would say, so that taking over does not look like a setback. */
@@ -115,15 +187,21 @@ public final class SiteClock {
         });
     }
 
-    /** The clocks of a site that is cut off go on. One that has never told its time runs an older version, and bounds nothing. */
-    private CompletableFuture<Long> passedElsewhere() {
-        return sites.read()
-                .thenApply(all -> all.stream()
-                        .filter(it -> !it.row().key().equals(settings.site())
-                                && settings.sites().contains(it.row().key()))
-                        .mapToLong(SiteClock::passedBy)
-                        .min()
-                        .orElse(Long.MAX_VALUE));
+    /**
+     * Also by this site's own row, since a time follows only the setbacks of the rows that bound it. The clocks of a site that is
+     * cut off go on. One that has never told its time runs an older version, and bounds nothing.
+     */
+    private PassedTime bounded(long mostMicros, List<HeartbeatTable.Seen> all) {
+        long micros = mostMicros;
+        Map<String, Long> setbacks = new TreeMap<>();
+        for (HeartbeatTable.Seen site : all) {
+            if (settings.sites().contains(site.row().key())) {
+                Reading reading = Reading.of(site);
+                micros = Math.min(micros, reading.micros());
+                setbacks.put(site.row().key(), reading.setbackMicros());
+            }
+        }
+        return new PassedTime(micros, setbacks);
     }
 
     /** A dead server's last heartbeat may have been minutes old when it was first read, so it counts only where none is alive. */
@@ -134,10 +212,6 @@ public final class SiteClock {
                 timed.stream().filter(it -> !it.leaseEndsWithin(it.still())).toList();
         return (alive.isEmpty() ? timed : alive)
                 .stream().map(SiteClock::passedBy).toList();
-    }
-
-    private static long passedBy(HeartbeatTable.Seen site) {
-        return RepairWatermark.of(site.row()).micros() + site.still().toNanos() / 1000;
     }
 
     private static long passedBy(Server server) {

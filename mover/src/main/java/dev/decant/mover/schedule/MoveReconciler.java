@@ -246,8 +246,11 @@ public final class MoveReconciler {
 
     /** What each incarnation of the table needs, the most pressing first. */
     private List<MoveTask> plan(TableJob job, TableFacts facts) {
+        MoveStateMachine machine = MoveStateMachine.of(settings);
+        Set<OrderRank> over = job.retentions().count(facts);
         return Stream.concat(
-                        facts.driven().stream().map(it -> new MoveTask(facts, it, next(job, it))),
+                        facts.driven().stream()
+                                .map(it -> new MoveTask(facts, it, machine.next(it, loop.wallMicros(), over))),
                         facts.lackingDeletion().stream()
                                 .map(it -> new MoveTask(facts, it, new NextAction.RecoverDeletion())))
                 .filter(task -> !(task.action() instanceof NextAction.Finished))
@@ -256,35 +259,6 @@ public final class MoveReconciler {
                         || task.incarnation().orders().size() > 1)
                 .sorted(Comparator.comparingInt(task -> urgency(task.action())))
                 .toList();
-    }
-
-    /** A wall clock that was set back must not keep an old copy for longer than this mover has itself seen it kept. */
-    private NextAction next(TableJob job, TableIncarnation incarnation) {
-        NextAction action = MoveStateMachine.of(settings).next(incarnation, loop.wallMicros());
-        return action instanceof NextAction.AwaitRetention retention && leftOf(job, incarnation, retention) <= 0
-                ? new NextAction.EndRetention(seenOut(job, incarnation, retention))
-                : action;
-    }
-
-    /** That retention, and the spared copies' that this mover has seen out too, so that one expiry takes them all. */
-    private List<OrderRank> seenOut(TableJob job, TableIncarnation incarnation, NextAction.AwaitRetention retention) {
-        Duration seen = job.retainedFor(incarnation.top().rank());
-        Stream<OrderRank> spared = incarnation.stillRetained(settings.sites()).stream()
-                .flatMap(it -> incarnation.find(it.by()).stream())
-                .filter(it -> it.order().terms().retain().compareTo(seen) <= 0)
-                .map(OrderState::rank);
-        return Stream.concat(Stream.of(retention.rank()), spared).distinct().toList();
-    }
-
-    /** In milliseconds, by whichever clock says less. */
-    private long leftOf(TableJob job, TableIncarnation incarnation, NextAction.AwaitRetention retention) {
-        long byWallClock = (retention.untilMicros() - loop.wallMicros()) / 1000 + 1;
-        return Math.min(
-                byWallClock,
-                retention
-                        .length()
-                        .minus(job.retainedFor(incarnation.top().rank()))
-                        .toMillis());
     }
 
     private static int urgency(NextAction action) {
@@ -365,19 +339,12 @@ public final class MoveReconciler {
             // again.
             Async.bestEffort(catalogAccess.catalog().settle(job.table()));
         }
-        if (task.action() instanceof NextAction.AwaitRetention retention) {
-            return Duration.ofMillis(Math.max(
-                    1,
-                    Math.min(
-                            leftOf(job, task.incarnation(), retention),
-                            limits.slowPoll().toMillis())));
-        }
         if (task.action() instanceof NextAction.AwaitClocks) {
             if (job.isTimeToSend(limits.sendAgainAfter())) {
                 Async.bestEffort(catalogAccess.catalog().settle(job.table()));
             }
             return backOff;
         }
-        return limits.slowPoll();
+        return job.retentions().rest();
     }
 }

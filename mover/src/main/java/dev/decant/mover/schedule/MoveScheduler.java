@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class MoveScheduler {
     private final Ports ports;
+    private final Settings settings;
     private final Limits limits;
     private final MoverMembership membership;
     private final BatchingDelay batchingDelay;
@@ -45,6 +46,7 @@ public final class MoveScheduler {
             MoveReconciler reconciler) {
         this.batchingDelay = batchingDelay;
         this.ports = ports;
+        this.settings = settings;
         this.limits = settings.limits();
         this.membership = membership;
         this.reconciler = reconciler;
@@ -66,7 +68,7 @@ public final class MoveScheduler {
     void wake(String table) {
         TableJob job = jobs.get(table);
         if (job == null && owns(table)) {
-            job = new TableJob(ports.loop(), limits, table, () -> wake(table));
+            job = new TableJob(ports, settings, table, () -> wake(table));
             jobs.put(table, job);
             schedule(job);
         } else if (job != null) {

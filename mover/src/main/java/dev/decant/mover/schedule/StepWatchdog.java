@@ -117,6 +117,8 @@ public final class StepWatchdog {
 
         void reconsider(TableFacts facts) {
             announcer.notice(facts, false);
+            // Or the next mover would count all of this task's time again.
+            job.retentions().count(facts);
             boolean stands = facts.isDriven(task.order().rank())
                     && !facts.incarnationOf(task.order().rank())
                             .orElseThrow()

@@ -1,13 +1,13 @@
 package dev.decant.mover.schedule;
 
 import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.Settings;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.move.MoveTask;
+import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -17,6 +17,7 @@ final class TableJob {
     private final Limits limits;
     private final String table;
     private final Runnable lookAgain;
+    private final RetentionTimer retentions;
 
     private String indexKey = "";
     private boolean mayClose;
@@ -26,16 +27,16 @@ final class TableJob {
     private Object stuckAt = List.of();
     private long stuckSince;
     private long sentAt;
-    private final Map<OrderRank, Long> retainedSince = new HashMap<>();
 
     private final Set<OrderRank> aside = new TreeSet<>();
 
     /** @param lookAgain has the table looked at soon */
-    TableJob(ProtocolLoop loop, Limits limits, String table, Runnable lookAgain) {
+    TableJob(Ports ports, Settings settings, String table, Runnable lookAgain) {
         this.lookAgain = lookAgain;
-        this.loop = loop;
-        this.limits = limits;
+        this.loop = ports.loop();
+        this.limits = settings.limits();
         this.table = table;
+        this.retentions = new RetentionTimer(ports, settings, table, lookAgain);
     }
 
     String table() {
@@ -109,10 +110,8 @@ final class TableJob {
         return Duration.ofNanos(Math.min(stuck, limits.lastRetry().toNanos()));
     }
 
-    /** For how long this job has seen the order wait for a retention, which began before that. */
-    Duration retainedFor(OrderRank rank) {
-        return Duration.ofNanos(
-                loop.nanos() - retainedSince.computeIfAbsent(rank.firstAttempt(), first -> loop.nanos()));
+    RetentionTimer retentions() {
+        return retentions;
     }
 
     /** True at most once in each such time for which the job stays stuck at the same point. */

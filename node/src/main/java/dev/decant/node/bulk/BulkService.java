@@ -176,6 +176,11 @@ public final class BulkService implements BulkNode {
     }
 
     @Override
+    public long diskId() {
+        return changes.diskId();
+    }
+
+    @Override
     public List<ChangePage> changes(String keyspace, String storageId, Mark from, int limit) {
         return changes.read(RowTable.of(keyspace).store(), storageId, from, limit).stream()
                 .toList();

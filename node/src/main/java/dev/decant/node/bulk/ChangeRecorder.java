@@ -32,10 +32,12 @@ public final class ChangeRecorder {
     private final NodeChangeLog log;
     private final SSTableChanges sstables;
     private final DigestCache digests;
+    private final long diskId;
 
-    private ChangeRecorder(NodeChangeLog log, SSTableChanges sstables, DigestCache digests) {
+    private ChangeRecorder(ChangeLogFolder folder, SSTableChanges sstables, DigestCache digests) {
         this.digests = digests;
-        this.log = log;
+        this.log = folder.log();
+        this.diskId = folder.diskId();
         this.sstables = sstables;
     }
 
@@ -47,8 +49,7 @@ public final class ChangeRecorder {
                 .filter(store -> RowTable.isOne(store.metadata()))
                 .toList();
         DigestCache digests = new DigestCache();
-        ChangeRecorder recorder =
-                new ChangeRecorder(folder.log(), new SSTableChanges(folder, digests, stores), digests);
+        ChangeRecorder recorder = new ChangeRecorder(folder, new SSTableChanges(folder, digests, stores), digests);
         WriteHook.reportTo(recorder);
         StorageService.instance.addPostShutdownHook(folder::syncAtStop);
         return recorder;
@@ -84,6 +85,10 @@ public final class ChangeRecorder {
     Optional<ChangePage> read(ColumnFamilyStore store, String storageId, Mark from, int limit) {
         awaitShownRows(store);
         return log.read(store.getKeyspaceName(), storageId, from, limit);
+    }
+
+    long diskId() {
+        return diskId;
     }
 
     DigestCache digests() {

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.cassandra.gms.Gossiper;
 import org.apache.cassandra.locator.InetAddressAndPort;
@@ -42,6 +43,7 @@ public final class CatchUp implements ReplicaPeers {
     private final List<InetAddressAndPort> distant;
     private final Duration lease;
     private final RetiredSites retired;
+    private final Predicate<InetAddressAndPort> hasFencedThisSite;
     private @Nullable UUID schema;
     private int missedDeadlines;
 
@@ -52,13 +54,15 @@ public final class CatchUp implements ReplicaPeers {
             List<InetAddressAndPort> neighbours,
             List<InetAddressAndPort> distant,
             Duration lease,
-            RetiredSites retired) {
+            RetiredSites retired,
+            Predicate<InetAddressAndPort> hasFencedThisSite) {
         this.goOn = goOn;
         this.staleDiskDetector = staleDiskDetector;
         this.neighbours = neighbours;
         this.distant = distant;
         this.lease = lease;
         this.retired = retired;
+        this.hasFencedThisSite = hasFencedThisSite;
     }
 
     /** Returns when the node may answer reads, however long that takes. The log says what it waits for. */
@@ -102,7 +106,7 @@ public final class CatchUp implements ReplicaPeers {
     public List<String> inOtherSites() {
         return sourcesAmong(distant.stream()
                 .filter(peer -> !retired.contains(peer))
-                .filter(peer -> !goOn.isGiven() || Gossiper.instance.isAlive(peer))
+                .filter(peer -> !goOn.isGiven() || (Gossiper.instance.isAlive(peer) && !hasFencedThisSite.test(peer)))
                 .toList());
     }
 
@@ -147,6 +151,10 @@ public final class CatchUp implements ReplicaPeers {
     public CompletableFuture<Void> pull(String peer) {
         InetAddressAndPort address = addressOf(peer);
         if (!PeerRequests.hasSchema(address, requireNonNull(schema)).join()) {
+            if (distant.contains(address) && hasFencedThisSite.test(address)) {
+                // Not by itself: the disk may be old, and this site's servers may still be answering reads.
+                throw new Unavailable(peer + " has retired this site, and will give it nothing. " + goOn.howToGive());
+            }
             PeerRequests.pullSchema(address).join();
             throw new Unavailable("waiting for " + peer + " to have the same schema");
         }

@@ -6,11 +6,13 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import dev.decant.protocol.port.Unavailable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * after the position that the log had then reached. A start logs each row of every SSTable that it does not name.
  *
  * <p>The file {@code synced} says that the node stopped in good order, so that a reboot has lost nothing.
+ *
+ * <p>The file {@code disk-id} has a random number, which only an untouched disk keeps. The log's own id cannot serve: it
+ * outlasts a reboot, behind which the disk may be an older one.
  */
 public final class ChangeLogFolder {
     private static final Logger LOG = LoggerFactory.getLogger(ChangeLogFolder.class);
@@ -47,6 +52,7 @@ public final class ChangeLogFolder {
     private final Path folder;
     private final Path covered;
     private final Path synced;
+    private final long diskId;
     private NodeChangeLog log;
     private Optional<Set<String>> coveredAtStart = Optional.empty();
 
@@ -55,6 +61,7 @@ public final class ChangeLogFolder {
         this.covered = folder.resolve("covered");
         this.synced = folder.resolve("synced");
         boolean wasSynced = Files.deleteIfExists(synced);
+        this.diskId = diskId(folder.resolve("disk-id"), history);
         // Before anything is logged, or the note could outlive a loss of power in this run.
         sync(folder);
         if (history == History.UNTOUCHED || (history == History.REBOOTED && wasSynced)) {
@@ -64,6 +71,26 @@ public final class ChangeLogFolder {
             Files.deleteIfExists(covered);
             log = NodeChangeLog.create(folder, maxBytes, history == History.FOUNDING);
         }
+    }
+
+    /** It need not be synced, since no disk counts as untouched after a loss of power. */
+    private static long diskId(Path file, History history) throws IOException {
+        if (history == History.UNTOUCHED && Files.exists(file) && Files.size(file) == Long.BYTES) {
+            return Longs.fromByteArray(Files.readAllBytes(file));
+        }
+        long id = new SecureRandom().nextLong();
+        Files.deleteIfExists(file);
+        try {
+            Files.write(file, Longs.toByteArray(id));
+        } catch (IOException e) {
+            LOG.warn("The next start will take this disk for another: {}", e.toString());
+        }
+        return id;
+    }
+
+    /** See {@link dev.decant.protocol.port.ChangeLog#diskId}. */
+    public long diskId() {
+        return diskId;
     }
 
     private void resume(long maxBytes) {

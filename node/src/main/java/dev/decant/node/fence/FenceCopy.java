@@ -53,7 +53,7 @@ public final class FenceCopy {
         add(Set.of());
     }
 
-    /** Then no fence was made that it lacks, unless it is an old one. */
+    /** Then this release has run on the machine before. */
     boolean wasFound() {
         return wasFound;
     }

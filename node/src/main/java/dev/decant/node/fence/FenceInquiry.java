@@ -22,7 +22,7 @@ final class FenceInquiry<P> {
     enum Knowledge {
         SURE,
         UNSURE,
-        /** It has neither a schema nor a note in {@code run.dir}, and no mover has vouched for it. */
+        /** Its disk and its note may both be empty or old, and nobody has told it yet what the catalog says. */
         BLANK
     }
 
@@ -40,7 +40,7 @@ final class FenceInquiry<P> {
         answers.put(peer, knowledge);
     }
 
-    /** Whether a blank node must wait for a mover's word, even once this is over. */
+    /** Whether a blank node must wait for the catalog's word, even once this is over. */
     boolean leavesBlank(Set<String> retired) {
         return peersBySite.keySet().stream().anyMatch(site -> !site.equals(ownSite) && !retired.contains(site))
                 && peersBySite.getOrDefault(ownSite, List.of()).stream()

@@ -62,6 +62,7 @@ public final class FenceKeeper implements NodeFence {
     private final FenceCopy copy;
     private final Set<InetAddressAndPort> beingAsked = ConcurrentHashMap.newKeySet();
     private final String run = UUID.randomUUID().toString();
+    private volatile boolean isBeingUpgraded;
     private volatile boolean isSure;
     private volatile boolean needsWord;
     private volatile BooleanSupplier isToldToGoOn = () -> false;
@@ -73,14 +74,16 @@ public final class FenceKeeper implements NodeFence {
             List<InetAddressAndPort> distant,
             FenceCopy copy,
             boolean isDiskIntact,
-            boolean holdsCatalog) {
+            boolean holdsCatalog,
+            boolean isDiskUpgraded) {
         this.retired = retired;
         this.neighbours = neighbours;
         this.peers = Stream.concat(neighbours.stream(), distant.stream()).collect(toMap(it -> it, retired::siteOf));
         this.inquiry = new FenceInquiry<>(retired.ownSite(), peers);
         this.copy = copy;
-        // No mover can run before the catalog does.
-        this.needsWord = !holdsCatalog && !copy.wasFound();
+        // Nobody can read the catalog before its ring runs.
+        this.needsWord = !holdsCatalog;
+        this.isBeingUpgraded = !isDiskUpgraded && !copy.wasFound();
         this.isSure = isDiskIntact;
         FENCES.answerLaterWith(
                 (from, question) -> confirm(Fences.of(question).sites()).thenApply(Fences::bytes));
@@ -104,6 +107,15 @@ public final class FenceKeeper implements NodeFence {
     /** It then has the schema of every replica that it depends on. */
     public void caughtUp() {
         isSure = true;
+        isBeingUpgraded = false;
+    }
+
+    /** Asks it, and blocks. Such a peer still gossips, but will never give this node a schema or a row. */
+    public boolean isFencedBy(InetAddressAndPort peer) {
+        return exchange(peer)
+                .join()
+                .filter(it -> it.sites().contains(retired.ownSite()))
+                .isPresent();
     }
 
     @Override
@@ -167,7 +179,8 @@ public final class FenceKeeper implements NodeFence {
             return;
         }
         if (knowledge() == Knowledge.BLANK && inquiry.leavesBlank(retired.names()) && !isToldToGoOn.getAsBoolean()) {
-            NOW_AND_THEN.info("Hearing no other site until a neighbour or a mover of this one says who is retired");
+            NOW_AND_THEN.info(
+                    "Hearing no other site until a neighbour, a server or a mover of this one says who is retired");
         } else if (inquiry.isOver(retired.names())) {
             isSure = true;
             return;
@@ -196,13 +209,17 @@ public final class FenceKeeper implements NodeFence {
         return new Fences(knowledge(), retired.names());
     }
 
+    /** An upgrade begins with the nodes, and the servers and movers of the earlier release give no word. */
     private Knowledge knowledge() {
-        return isSure ? Knowledge.SURE : needsWord && !retired.knowsOfRows() ? Knowledge.BLANK : Knowledge.UNSURE;
+        if (isSure) {
+            return Knowledge.SURE;
+        }
+        return needsWord && !(isBeingUpgraded && retired.knowsOfRows()) ? Knowledge.BLANK : Knowledge.UNSURE;
     }
 
-    /** A blank node writes no note, or it would not be blank after a restart. */
+    /** No note until it has caught up, or a node that restarts within its upgrade would seem to have finished that. */
     private void note(Fences own) {
-        if (own.knowledge() != Knowledge.BLANK) {
+        if (!isBeingUpgraded) {
             copy.add(own.sites());
         }
     }

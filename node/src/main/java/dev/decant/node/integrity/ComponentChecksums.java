@@ -18,11 +18,12 @@ import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
+import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A checksum for each page of each component of an SSTable but its data. Cassandra checksums the data, but would believe
- * a damaged Bloom filter or index that says a row is not there.
+ * A checksum for each page of each component of an SSTable but its data, which has {@link ChunkChecksums}. Cassandra
+ * would believe a damaged Bloom filter or index that says a row is not there.
  *
  * <p>They are kept under {@code checksums/}, since Cassandra counts the files in a table's own folder. They are not
  * synced: if they are missing or damaged themselves, the SSTable is rewritten from its data.
@@ -32,10 +33,12 @@ final class ComponentChecksums {
     /** No node of an index crosses the end of a page of this size. */
     static final int PAGE_BYTES = 4096;
 
-    private static final int FORMAT = 1;
+    private static final int WITHOUT_CHUNKS = 1;
+    private static final int WITH_CHUNKS = 2;
     private static final int PAGES_A_READ = 16;
 
     private final SortedMap<String, int[]> pages = new TreeMap<>();
+    private @Nullable ChunkChecksums chunks;
 
     private ComponentChecksums() {}
 
@@ -47,6 +50,22 @@ final class ComponentChecksums {
             }
         }
         return checksums;
+    }
+
+    /** Only once the other components are known to be right. */
+    void add(ChunkChecksums ofData) {
+        chunks = ofData;
+    }
+
+    /** Empty if an earlier release took these checksums. */
+    Optional<ChunkChecksums> chunks() {
+        return Optional.ofNullable(chunks);
+    }
+
+    /** From now on each read of the SSTable's data and indexes is checked. */
+    void guard(SSTableReader reader) {
+        chunks().orElseThrow().guard(reader);
+        CheckedIndex.install(reader, this);
     }
 
     void forget(String component) {
@@ -93,7 +112,10 @@ final class ComponentChecksums {
     void save(Path file, OpenOption... options) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         DataOutputStream out = new DataOutputStream(bytes);
-        out.writeByte(FORMAT);
+        out.writeByte(chunks == null ? WITHOUT_CHUNKS : WITH_CHUNKS);
+        if (chunks != null) {
+            chunks.writeTo(out);
+        }
         for (Map.Entry<String, int[]> component : pages.entrySet()) {
             out.writeUTF(component.getKey());
             out.writeInt(component.getValue().length);
@@ -110,12 +132,15 @@ final class ComponentChecksums {
         byte[] bytes = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
         int end = bytes.length - Integer.BYTES;
         if (end < 1
-                || bytes[0] != FORMAT
+                || (bytes[0] != WITHOUT_CHUNKS && bytes[0] != WITH_CHUNKS)
                 || ByteBuffer.wrap(bytes).getInt(end) != crc(ByteBuffer.wrap(bytes, 0, end))) {
             return Optional.empty();
         }
         ComponentChecksums checksums = new ComponentChecksums();
         DataInputStream in = new DataInputStream(new ByteArrayInputStream(bytes, 1, end - 1));
+        if (bytes[0] == WITH_CHUNKS) {
+            checksums.add(ChunkChecksums.readFrom(in));
+        }
         while (in.available() > 0) {
             String component = in.readUTF();
             int[] pages = new int[in.readInt()];

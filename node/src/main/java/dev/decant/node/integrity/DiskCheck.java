@@ -39,9 +39,6 @@ public final class DiskCheck {
     /** Those, their checksum, the two bytes {@code {}}, and a checksum of both. */
     private static final int HINTS_HEADER_BYTES = HINTS_FIELDS_BYTES + 10;
 
-    /** The fewer chunks a file has, the likelier it is that another's lie at the same offsets. */
-    static final int SMALL_DATA_BYTES = 256 << 10;
-
     private final Path dataDir;
     private final DiskContinuityMarker marker;
     private final CommitLogProgress progress;
@@ -165,25 +162,23 @@ public final class DiskCheck {
             // One that was being deleted has lost its data first.
             if (checksums.isPresent()
                     && Files.exists(sstable.file(SSTableFiles.DATA))
-                    && (wasWrittenAgain(sstable)
-                            || faultIn(() -> checksums.get().verify(sstable, bytes -> {}))
-                                    .isPresent())) {
+                    && faultIn(() -> verifyBriefly(sstable, checksums.get())).isPresent()) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Data that another file's has replaced can have good checksums in every chunk, so no read would notice. */
-    private boolean wasWrittenAgain(SSTableFiles sstable) throws IOException {
+    /** The data is read through only if it was written after its checksums. */
+    private void verifyBriefly(SSTableFiles sstable, ComponentChecksums checksums) throws IOException {
+        checksums.verify(sstable, bytes -> {});
+        if (checksums.chunks().isPresent()) {
+            checksums.chunks().get().verifyLast(sstable);
+        }
         FileTime finished = Files.getLastModifiedTime(ComponentChecksums.fileFor(dataDir, sstable));
-        Path data = sstable.file(SSTableFiles.DATA);
-        // A copy may have kept its time, but not its change time. That of a load is late too, and those can be
-        // terabytes.
-        FileTime changed = (FileTime) Files.getAttribute(data, "unix:ctime");
-        return (Files.getLastModifiedTime(data).compareTo(finished) > 0
-                        || (changed.compareTo(finished) > 0 && Files.size(data) <= SMALL_DATA_BYTES))
-                && faultIn(() -> sstable.verifyData(bytes -> true)).isPresent();
+        if (Files.getLastModifiedTime(sstable.file(SSTableFiles.DATA)).compareTo(finished) > 0) {
+            sstable.verifyData((position, piece) -> true);
+        }
     }
 
     private void setAsideBadSSTables() throws IOException {
@@ -196,7 +191,7 @@ public final class DiskCheck {
             Optional<String> fault = faultIn(() -> {
                 (checksums.isPresent() ? checksums.get() : ComponentChecksums.compute(sstable))
                         .verify(sstable, bytes -> {});
-                sstable.verifyData(bytes -> true);
+                sstable.verifyData((position, piece) -> true);
             });
             // Without its data it holds nothing that a ring's only node could wait for, or give up a keyspace for.
             boolean matters = hasPeers || Files.exists(sstable.file(SSTableFiles.DATA));

@@ -14,7 +14,6 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -100,18 +99,19 @@ record SSTableFiles(Path folder, String prefix) {
         return failure instanceof NoSuchFileException || !(failure instanceof FileSystemException);
     }
 
-    /**
-     * Reads all the data, and fails unless it has the checksum that Cassandra wrote beside it.
-     *
-     * @param goOn is told of each piece's size, and may take its time or end the check
-     */
-    void verifyData(IntPredicate goOn) throws IOException {
+    /** May take its time, or end the check by saying false. */
+    interface PieceObserver {
+        boolean see(long position, ByteBuffer piece);
+    }
+
+    /** Reads all the data, and fails unless it has the checksum that Cassandra wrote beside it. */
+    void verifyData(PieceObserver observer) throws IOException {
         CRC32 crc = new CRC32();
         ByteBuffer piece = ByteBuffer.allocate(PIECE_BYTES);
         try (FileChannel data = FileChannel.open(file(DATA))) {
-            while (data.read(piece.clear()) > 0) {
+            for (long position = 0; data.read(piece.clear()) > 0; position += piece.limit()) {
                 crc.update(piece.flip());
-                if (!goOn.test(piece.limit())) {
+                if (!observer.see(position, piece.rewind())) {
                     return;
                 }
             }

@@ -4,16 +4,23 @@ import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.decant.bulk.wire.RpcThreads;
 import dev.decant.node.admission.BackgroundBudget;
+import dev.decant.node.catchup.DiskState;
 import dev.decant.protocol.port.WorkPriority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.Directories;
 import org.apache.cassandra.db.Keyspace;
@@ -33,7 +40,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Saves the {@link ComponentChecksums} of each SSTable, and gives it a {@link CheckedIndex}. It also rereads all of them, slowly
+ * Saves the {@link ComponentChecksums} of each SSTable, and has its reads checked. It also rereads all of them, slowly
  * and for ever, so that damage which no client meets is mended while the other replicas still have the rows.
  */
 public final class SSTableVerifier implements INotificationConsumer, SchemaChangeListener {
@@ -44,40 +51,58 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
     private static final Duration BETWEEN_PASSES = Duration.ofSeconds(20);
 
     private final Path dataDir;
-    private final DiskErrorHandler errors;
+    private final BiConsumer<SSTableFiles, String> onDamage;
+    private final Set<SSTableReader> suspects = Collections.newSetFromMap(new WeakHashMap<>());
     private final RateLimiter pace = RateLimiter.create(BYTES_PER_SECOND);
 
-    private SSTableVerifier(Path dataDir, DiskErrorHandler errors) {
+    SSTableVerifier(Path dataDir, BiConsumer<SSTableFiles, String> onDamage) {
         this.dataDir = dataDir;
-        this.errors = errors;
+        this.onDamage = onDamage;
     }
 
-    /** Once Cassandra has opened its tables, and before the node answers reads. */
-    public static void start(Path dataDir, DiskErrorHandler errors) {
-        SSTableVerifier verifier = new SSTableVerifier(dataDir, errors);
+    /** Before any compaction runs, and before the node listens: it serves repairs even while it catches up. */
+    public static void start(Path dataDir, DiskErrorHandler errors, DiskState disk) {
+        SSTableVerifier verifier = new SSTableVerifier(dataDir, errors::handleDamaged);
+        verifier.rewriteUnchecked(/* onlyIfThereIsRoom= */ disk != DiskState.DAMAGED);
         Schema.instance.registerListener(verifier);
         ColumnFamilyStore.all().forEach(verifier::watch);
         long rest = BETWEEN_PASSES.toMillis();
         Executors.newSingleThreadScheduledExecutor(RpcThreads.named("sstable-verifier"))
                 .scheduleWithFixedDelay(verifier::rereadAll, rest, rest, TimeUnit.MILLISECONDS);
+        Executors.newSingleThreadScheduledExecutor(RpcThreads.named("suspect-verifier"))
+                .scheduleWithFixedDelay(verifier::rereadSuspects, 1, 1, TimeUnit.SECONDS);
     }
 
     /**
-     * Before any compaction runs. Nothing vouches for the filter and indexes of an SSTable that has
-     * lost its checksums. Its data has checksums of its own, and a compaction builds the rest from that alone.
+     * Nothing vouches for the filter and indexes of an SSTable that has
+     * lost its checksums. Its data has a digest, and a compaction builds the rest from that alone.
      */
-    public static void rewriteUnchecked(Path dataDir, boolean onlyIfThereIsRoom) {
+    private void rewriteUnchecked(boolean onlyIfThereIsRoom) {
         for (String keyspace : Schema.instance.getUserKeyspaces()) {
             for (ColumnFamilyStore table : Keyspace.open(keyspace).getColumnFamilyStores()) {
                 finished(table).stream()
                         .filter(reader -> lacksChecksums(dataDir, filesOf(reader)))
                         .filter(reader -> !onlyIfThereIsRoom || hasRoomToRewrite(reader))
+                        .filter(this::guardDataByItsDigest)
                         .map(reader -> table.getTracker().tryModify(reader, OperationType.COMPACTION))
                         .filter(Objects::nonNull)
                         .forEach(rewrite -> new CompactionTask(table, rewrite, CompactionManager.NO_GC)
                                 .setUserDefined(true)
                                 .execute(CompactionManager.instance.active));
             }
+        }
+    }
+
+    private boolean guardDataByItsDigest(SSTableReader reader) {
+        try {
+            ChunkChecksums.take(reader).guard(reader);
+            return true;
+        } catch (IOException fault) {
+            if (!SSTableFiles.isDamage(fault)) {
+                throw new UncheckedIOException(fault);
+            }
+            report(reader, fault);
+            return false;
         }
     }
 
@@ -122,7 +147,7 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
 
     private void protect(SSTableReader reader) {
         try {
-            CheckedIndex.install(reader, checksumsOf(reader));
+            checksumsOf(reader).guard(reader);
         } catch (IOException fault) {
             report(reader, fault);
         }
@@ -132,12 +157,15 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
         SSTableFiles sstable = filesOf(reader);
         Path file = ComponentChecksums.fileFor(dataDir, sstable);
         Optional<ComponentChecksums> kept = ComponentChecksums.load(file);
-        if (kept.isPresent()) {
+        if (kept.flatMap(ComponentChecksums::chunks).isPresent()) {
             WrittenChecksums.KNOWN.putIfAbsent(reader.descriptor, kept.get());
             return kept.get();
         }
-        ComponentChecksums earlier = WrittenChecksums.KNOWN.get(reader.descriptor);
-        ComponentChecksums fresh = earlier != null ? earlier : ComponentChecksums.compute(sstable);
+        ComponentChecksums fresh = WrittenChecksums.KNOWN.get(reader.descriptor);
+        if (fresh == null) {
+            fresh = kept.isPresent() ? kept.get() : ComponentChecksums.compute(sstable);
+            fresh.add(ChunkChecksums.take(reader));
+        }
         WrittenChecksums.KNOWN.put(reader.descriptor, fresh);
         try {
             fresh.save(file);
@@ -147,22 +175,33 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
         return fresh;
     }
 
-    /** A failure must not end the passes to come. */
     private void rereadAll() {
+        reread(reader -> true, this::rest);
+    }
+
+    /** Cassandra marks an SSTable that fails a read, but may lose the error: that of a read's first chunk, always. */
+    void rereadSuspects() {
+        reread(reader -> reader.isMarkedSuspect() && suspects.add(reader), bytes -> {});
+    }
+
+    /** A failure must not end the passes to come. */
+    private void reread(Predicate<SSTableReader> which, IntConsumer pacer) {
         try {
-            ColumnFamilyStore.all().forEach(table -> finished(table).forEach(this::reread));
+            for (ColumnFamilyStore table : ColumnFamilyStore.all()) {
+                finished(table).stream().filter(which).forEach(reader -> reread(reader, pacer));
+            }
         } catch (RuntimeException e) {
             LOG.warn("A pass over the SSTables failed", e);
         }
     }
 
     /** Takes no reference, which would keep a compacted file's space for hours. */
-    private void reread(SSTableReader reader) {
+    private void reread(SSTableReader reader, IntConsumer pacer) {
         SSTableFiles sstable = filesOf(reader);
         try {
-            checksumsOf(reader).verify(sstable, this::rest);
-            sstable.verifyData(bytes -> {
-                rest(bytes);
+            checksumsOf(reader).verify(sstable, pacer);
+            sstable.verifyData((position, piece) -> {
+                pacer.accept(piece.limit());
                 return !reader.isMarkedCompacted();
             });
         } catch (IOException fault) {
@@ -182,7 +221,7 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
             return;
         }
         if (SSTableFiles.isDamage(fault)) {
-            errors.handleDamaged(filesOf(reader), fault.toString());
+            onDamage.accept(filesOf(reader), fault.toString());
         } else {
             LOG.warn("Could not check {}", reader, fault);
         }

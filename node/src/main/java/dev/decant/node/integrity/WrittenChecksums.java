@@ -43,6 +43,7 @@ public final class WrittenChecksums {
      */
     public static void start(Consumer<String> giveUp) {
         FileHooks.observeWrites(WrittenChecksums::observerOf);
+        FileHooks.observeReads(ChunkChecksums::checkRead);
         FileHooks.beforeShowingSSTable(reader -> {
             try {
                 protect(reader);
@@ -61,11 +62,12 @@ public final class WrittenChecksums {
         return Optional.of(pages);
     }
 
-    /** Fails as {@link #verify} does. From then on each read of its indexes is checked. */
+    /** Fails as {@link #verify} does, or if the data lacks its digest. From then on each read is checked. */
     public static void protect(SSTableReader reader) throws IOException {
         ComponentChecksums checksums = verified(reader.descriptor);
+        checksums.add(ChunkChecksums.take(reader));
         KNOWN.put(reader.descriptor, checksums);
-        CheckedIndex.install(reader, checksums);
+        checksums.guard(reader);
     }
 
     /** Fails if a component that Cassandra has just written here has changed. Any other is taken as it is now. */

@@ -7,6 +7,8 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -25,6 +27,13 @@ public final class FileHooks {
         void beforeWriting(long position, ByteBuffer bytes);
     }
 
+    /** The bytes begin at index 0. It fails the read by throwing. */
+    public interface ReadObserver {
+        void afterReading(Path file, long position, ByteBuffer bytes);
+    }
+
+    private static final Map<FileChannel, Path> READ_ONLY =
+            new MapMaker().weakKeys().makeMap();
     private static final Map<WritableByteChannel, WriteObserver> OBSERVED =
             new MapMaker().weakKeys().makeMap();
 
@@ -32,12 +41,18 @@ public final class FileHooks {
     private static volatile Consumer<SSTableReader> ofNewSSTables = reader -> {};
     private static volatile Consumer<LifecycleTransaction> ofCommits = transaction -> {};
     private static volatile Runnable ofReads = () -> {};
+    private static volatile ReadObserver readObserver = (file, position, bytes) -> {};
 
     private FileHooks() {}
 
     /** The function is asked about each file that has just been opened for writing. */
     public static void observeWrites(Function<Path, Optional<WriteObserver>> function) {
         observerOf = function;
+    }
+
+    /** The observer sees all that is read of an SSTable's data, also what is streamed to another node. */
+    public static void observeReads(ReadObserver observer) {
+        readObserver = observer;
     }
 
     /** The action gets each SSTable that was written here, before any read can. So none is read while it is written. */
@@ -71,7 +86,12 @@ public final class FileHooks {
     // Only Cassandra calls the rest.
 
     public static FileChannel open(Path file, OpenOption... options) throws IOException {
-        return observed(file, FileChannel.open(file, options));
+        FileChannel channel = FileChannel.open(file, options);
+        if (List.of(options).contains(StandardOpenOption.WRITE)) {
+            return observed(file, channel);
+        }
+        READ_ONLY.put(channel, file.toAbsolutePath());
+        return channel;
     }
 
     public static FileChannel newWriteChannel(File file, File.WriteMode mode) throws IOException {
@@ -94,7 +114,12 @@ public final class FileHooks {
         Runnable around = ofReads;
         around.run();
         try {
-            return file.read(into, position);
+            int size = file.read(into, position);
+            Path path = READ_ONLY.get(file);
+            if (size > 0 && path != null) {
+                readObserver.afterReading(path, position, into.slice(into.position() - size, size));
+            }
+            return size;
         } finally {
             around.run();
         }

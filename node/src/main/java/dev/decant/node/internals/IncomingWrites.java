@@ -18,7 +18,10 @@ public final class IncomingWrites {
 
     private IncomingWrites() {}
 
-    /** Empty for a hint that Cassandra would not apply: one that has expired, or is for a table or a node other than this one's. */
+    /**
+     * Empty for a hint that Cassandra would not apply: one that has expired, or is for a table or a node other than this one's,
+     * or comes before this node knows its place in the ring.
+     */
     public static Optional<Mutation> mutationOf(Message<?> message) {
         if (message.payload instanceof Mutation mutation) {
             return Optional.of(mutation);
@@ -27,6 +30,11 @@ public final class IncomingWrites {
                 .filter(hint -> hint.isLive()
                         && Stages.read(ADDRESSEE, message.payload).equals(StorageService.instance.getLocalHostUUID()))
                 .map(hint -> (Mutation) Stages.read(MUTATION, hint))
+                // Cassandra's look-up fails in a ring without tokens.
+                .filter(mutation -> !StorageService.instance
+                        .getTokenMetadata()
+                        .sortedTokens()
+                        .isEmpty())
                 .filter(StorageProxy.instance::appliesLocally);
     }
 }

@@ -2,8 +2,10 @@ package dev.decant.node.internals;
 
 import io.netty.util.concurrent.Promise;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.cassandra.config.DatabaseDescriptor;
+import org.apache.cassandra.cql3.QueryProcessor;
 import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.db.SystemKeyspace;
 import org.apache.cassandra.gms.ApplicationState;
@@ -12,11 +14,14 @@ import org.apache.cassandra.gms.VersionGenerator;
 import org.apache.cassandra.gms.VersionedValue;
 import org.apache.cassandra.io.FSErrorHandler;
 import org.apache.cassandra.io.util.FileUtils;
+import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.net.MessagingService;
 import org.apache.cassandra.net.OutboundConnection;
 import org.apache.cassandra.net.OutboundConnections;
+import org.apache.cassandra.schema.SchemaConstants;
 import org.apache.cassandra.service.CassandraDaemon;
 import org.apache.cassandra.service.StorageProxy;
+import org.apache.cassandra.utils.FBUtilities;
 
 /** Sets what Cassandra means to set by itself, and has no setting for. */
 public final class Overrides {
@@ -32,6 +37,23 @@ public final class Overrides {
         SystemKeyspace.persistLocalMetadata(() -> id);
         // That leaves the id out if there is a commit log to replay.
         SystemKeyspace.setLocalHostId(id);
+    }
+
+    /** As gossip would, with all that a driver needs to count the peer. It shares this node's rack and ports. */
+    public static void savePeer(InetAddressAndPort peer, UUID hostId, String site, long token) {
+        QueryProcessor.executeInternal(
+                "INSERT INTO system.peers_v2 (peer, peer_port, host_id, data_center, rack, tokens, native_address,"
+                        + " native_port, release_version, schema_version) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                peer.getAddress(),
+                peer.getPort(),
+                hostId,
+                site,
+                DatabaseDescriptor.getEndpointSnitch().getLocalRack(),
+                Set.of(Long.toString(token)),
+                peer.getAddress(),
+                DatabaseDescriptor.getNativeTransportPort(),
+                FBUtilities.getReleaseVersionString(),
+                SchemaConstants.emptyVersion);
     }
 
     /** Cassandra allows it a moment later, just before it replays the commit log. */

@@ -76,7 +76,7 @@ public final class Patches {
         redirect(DataPosition.class, "BufferedDataOutputStreamPlus", "doFlush", "write");
         redirect(DataPosition.class, "FileOutputStreamPlus", "<init>", "newWriteChannel");
         redirect(DataPosition.class, "SequentialWriter", Map.of("flushData", "write", "openChannel", "open"));
-        redirect(DataPosition.class, "ChannelProxy", "read", "read");
+        redirect(DataPosition.class, "ChannelProxy", Map.of("read", "read", "openChannel", "open"));
         redirect(SSTableSet.class, "LifecycleTransaction", "doPrepare", "checkpoint");
         redirect(ScrubPartitionIterator.class, "BtiTableWriter", "openInternal", "build");
         redirect(BufferType.class, "CompressedSequentialWriter", "flushData", "write");

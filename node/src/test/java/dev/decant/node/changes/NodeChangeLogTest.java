@@ -210,6 +210,23 @@ class NodeChangeLogTest {
     }
 
     @Test
+    void onlyAnUntouchedDiskKeepsItsId() throws IOException {
+        start(History.FOUNDING);
+        long first = folder.diskId();
+        start(History.UNTOUCHED);
+        assertThat(folder.diskId()).isEqualTo(first);
+
+        folder.syncAtStop();
+        start(History.REBOOTED);
+        long second = folder.diskId();
+        start(History.UNTOUCHED);
+        assertThat(folder.diskId()).isEqualTo(second).isNotEqualTo(first);
+
+        start(History.ALTERED);
+        assertThat(folder.diskId()).isNotIn(first, second);
+    }
+
+    @Test
     void theFormatIsPinned() {
         ChangeSegment segment = new ChangeSegment(dir, 0xab, 1, 2, 3, 3);
         ByteBuffer entry = ByteBuffer.allocate(ChangeSegment.ENTRY_BYTES);

@@ -94,7 +94,8 @@ class FenceKeeperTest {
                 List.of(peer),
                 new FenceCopy(runDir, "node", List.of(), Set.of()),
                 /* isDiskIntact= */ true,
-                /* holdsCatalog= */ true);
+                /* holdsCatalog= */ true,
+                /* isDiskUpgraded= */ true);
         keeper.caughtUp();
         WriteHook.onPurge((storage, micros) -> atTheMemtable.pass());
     }

@@ -2,7 +2,6 @@ package dev.decant.node.integrity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.node.catchup.DiskContinuityMarker;
 import dev.decant.node.catchup.DiskState;
@@ -80,6 +79,21 @@ class DiskCheckTest {
     }
 
     @Test
+    void soAreThoseWithItsChunks(@TempDir Path folder) throws IOException {
+        byte[] stored = HexFormat.of()
+                .parseHex("02" + "0000000000000100" + "00000002" + "0000000500000006" + "000946696c7465722e6462"
+                        + "00000001" + "00000007" + "2114e9c7");
+
+        ComponentChecksums checksums = ComponentChecksums.load(Files.write(folder.resolve("old"), stored))
+                .orElseThrow();
+        checksums.save(folder.resolve("new"));
+
+        assertThat(checksums.chunks()).isPresent();
+        assertThat(checksums.of("Filter.db")).containsExactly(7);
+        assertThat(folder.resolve("new")).hasBinaryContent(stored);
+    }
+
+    @Test
     void onADamagedDiskTheDataIsReadTooAndHalfWrittenFilesGo() throws IOException {
         SSTableFiles good = sstable("hot", 1);
         flipFirstByte(sstable("hot", 2).file("Data.db"));
@@ -109,14 +123,14 @@ class DiskCheckTest {
 
     @Test
     void soIsSmallDataThatKeptAnOlderTime() throws IOException {
-        replaceDataByAnOlderFileOf(DiskCheck.SMALL_DATA_BYTES);
+        replaceDataByAnOlderFileOf(256 << 10);
         assertThat(check(DiskState.INTACT)).isEqualTo(DiskState.DAMAGED);
     }
 
     @Test
     void soIsLargeDataThatKeptAnOlderTime() throws IOException {
-        replaceDataByAnOlderFileOf(DiskCheck.SMALL_DATA_BYTES + 1);
-        assumeTrue(check(DiskState.INTACT) == DiskState.DAMAGED, "expected to fail: only the slow rereading finds it");
+        replaceDataByAnOlderFileOf((256 << 10) + 1);
+        assertThat(check(DiskState.INTACT)).isEqualTo(DiskState.DAMAGED);
     }
 
     private void replaceDataByAnOlderFileOf(int bytes) throws IOException {
@@ -313,7 +327,9 @@ class DiskCheckTest {
         int digest = ComponentChecksums.crc(ByteBuffer.wrap("rows".getBytes(StandardCharsets.UTF_8)));
         Files.writeString(sstable.file("Digest.crc32"), Integer.toUnsignedString(digest));
         Files.writeString(sstable.file("TOC.txt"), String.join("\n", BESIDE_THE_DATA) + "\nData.db\n");
-        ComponentChecksums.compute(sstable).save(ComponentChecksums.fileFor(disk, sstable));
+        ComponentChecksums checksums = ComponentChecksums.compute(sstable);
+        checksums.add(new ChunkChecksums(4, "rows".getBytes(StandardCharsets.UTF_8)));
+        checksums.save(ComponentChecksums.fileFor(disk, sstable));
         return sstable;
     }
 

@@ -42,10 +42,12 @@ public record PlanValidator(List<Checked> moves, List<Problem> problems) {
 
     private CompletableFuture<Void> check(
             MovePlan.Move move, TableFacts facts, PlacementRegistry placements, StorageSizer sizer) {
-        Optional<TableIncarnation> incarnation =
-                move.table().in(facts).filter(it -> it.primary().isPresent());
+        Optional<TableIncarnation> incarnation = move.table().in(facts);
         if (incarnation.isEmpty()) {
             return object(move, "there is no table " + move.table());
+        }
+        if (incarnation.get().primary().isEmpty()) {
+            return object(move, "table " + move.table() + " is still being created");
         }
         Storage from = incarnation.get().primary().orElseThrow();
         Optional<String> open = placements.resolve(move.placement().orElse(from.placement()));

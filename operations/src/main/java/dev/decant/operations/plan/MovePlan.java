@@ -154,6 +154,8 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
                 terms.put(parts[0], parts[1]);
             }
             require(terms.containsKey("placement") || terms.containsKey("shards"), "give placement=, shards= or both");
+            // Lets an operator pick the moment of this table's switch. Off, since the move then never ends unattended.
+            // Turn it on for a table that must be watched. Not measured; journal 0005.
             String hold = terms.getOrDefault("hold", "false");
             require(hold.matches("true|false"), "hold must be true or false");
             String priority = terms.getOrDefault("priority", "0");

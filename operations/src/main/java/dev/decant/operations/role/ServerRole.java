@@ -9,6 +9,7 @@ import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.pacing.BackgroundControl;
 import dev.decant.mover.repair.RepairRequests;
+import dev.decant.mover.repair.RepairWatermark;
 import dev.decant.mover.repair.SiteClock;
 import dev.decant.operations.batch.BatchCommands;
 import dev.decant.operations.plan.PlanCommands;
@@ -43,6 +44,7 @@ public final class ServerRole {
     private final PeriodicTask sitePolls;
     private final PeriodicTask tellingTime;
     private final PlacementRegistry placements;
+    private final PeriodicTask noticingPlacements;
     private final PlanCommands plans;
     private final BatchCommands batches;
 
@@ -70,6 +72,7 @@ public final class ServerRole {
                 new PeriodicTask(ports, limits::lately, () -> isReady() ? clock.publishIfNoMoverDoes() : Async.done());
 
         placements = settings.placements();
+        noticingPlacements = RepairWatermark.noticingPlacements(ports, settings);
         StorageSizer sizer = new StorageSizer(ports, limits, placements);
         plans = new PlanCommands(
                 ports.loop(),
@@ -82,6 +85,7 @@ public final class ServerRole {
     public void start() {
         sitePolls.start();
         placements.routine().start();
+        noticingPlacements.start();
         usage.routine().start();
         cache.routine().start();
         tellingTime.start();
@@ -97,6 +101,7 @@ public final class ServerRole {
         sitePolls.stop();
         tellingTime.stop();
         placements.routine().stop();
+        noticingPlacements.stop();
         usage.routine().stop();
         cache.routine().stop();
         return lease.giveUp();

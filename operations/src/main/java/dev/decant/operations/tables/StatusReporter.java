@@ -49,7 +49,15 @@ final class StatusReporter {
                 TableRef.of(facts.table(), incarnation.number()),
                 incarnation.primary(),
                 incarnation.storages(settings.sites()),
-                latest));
+                latest,
+                wasNeverServed(incarnation)));
+    }
+
+    /** In a retired site no creation ever ends, and no lost fact comes back. */
+    private boolean wasNeverServed(TableIncarnation incarnation) {
+        return settings.siteRegistry().isRetiredHere()
+                ? incarnation.primary().isEmpty()
+                : incarnation.wasNeverServedIn(settings.site(), settings.sites());
     }
 
     /** The movers' notes and checkpoints only add detail, so a status does without them if it must. */
@@ -128,8 +136,10 @@ final class StatusReporter {
             return Optional.of("an operator to promote it");
         }
         if (action instanceof NextAction.AwaitRetention retention) {
-            return Optional.of("the old copy's retention to end, at "
-                    + Instant.ofEpochSecond(retention.untilMicros() / 1_000_000));
+            return Optional.of("the old copy's retention to end, "
+                    + (retention.untilMicros() > now
+                            ? "at " + Instant.ofEpochSecond(retention.untilMicros() / 1_000_000)
+                            : "by the time that this site's movers have counted"));
         }
         if (action instanceof NextAction.AwaitClocks clocks) {
             return Optional.of("the old copy's retention to end by the clocks of " + String.join(", ", clocks.sites()));

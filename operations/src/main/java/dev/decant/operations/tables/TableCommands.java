@@ -56,7 +56,6 @@ public final class TableCommands {
             String table, String placement, int shards, long versionFloor, Optional<String> idempotencyKey, String by) {
         String key = TableCommandQueue.digest("creation", idempotencyKey);
         return commandQueue.change(table, facts -> {
-            String fullName = commandQueue.resolve(placement);
             TableCommandQueue.checkShards(shards);
             return commandQueue
                     .findRepeated(
@@ -65,8 +64,16 @@ public final class TableCommands {
                         if (earlier.isPresent()) {
                             return repeated(facts, earlier.get());
                         }
+                        if (versionFloor != 0 && facts.current().isPresent()) {
+                            throw new RequestRefused(
+                                    RequestRefused.Kind.CONFLICT,
+                                    "table-exists",
+                                    "table " + table + " is there already");
+                        }
+                        // Only now, or a repeat would be refused once its placement has been removed.
+                        String fullName = commandQueue.resolve(placement);
                         return facts.current().isPresent()
-                                ? existing(facts, placement, shards, versionFloor)
+                                ? existing(facts, placement, shards)
                                 : begin(facts, fullName, shards, versionFloor, commandQueue.origin(by, key));
                     });
         });
@@ -190,14 +197,10 @@ public final class TableCommands {
         // The promotion may get here before a third site's confirmation.
         return bySite.stream().allMatch(Optional::isPresent)
                 ? table
-                : new TableStatus(table.table(), Optional.empty(), table.storages(), table.move());
+                : new TableStatus(table.table(), Optional.empty(), table.storages(), table.move(), false);
     }
 
-    private CompletableFuture<Created> existing(TableFacts facts, String placement, int shards, long versionFloor) {
-        if (versionFloor != 0) {
-            throw new RequestRefused(
-                    RequestRefused.Kind.CONFLICT, "table-exists", "table " + facts.table() + " is there already");
-        }
+    private CompletableFuture<Created> existing(TableFacts facts, String placement, int shards) {
         TableIncarnation incarnation = facts.current().orElseThrow();
         Storage has =
                 incarnation.primary().or(incarnation.top().order()::target).orElseThrow();

@@ -55,7 +55,8 @@ public record TableFacts(String table, List<TableIncarnation> incarnations) {
                 .filter(incarnation -> incarnation.top().retains()
                         && incarnation
                                 .retained()
-                                .flatMap(TableIncarnation::primary)
+                                .filter(it ->
+                                        !it.orMaybeServed(it.view().live()).isEmpty())
                                 .isPresent());
     }
 

@@ -35,20 +35,21 @@ public final class RepairCursors {
     /**
      * One node's row. It is true by itself, so it does not matter which of two movers wrote last.
      *
-     * @param agreedMicros when the log ended at or before the cursor. Zero if that is not known
+     * @param agreed when the log ended at or before the cursor
      * @param waitingFor what held the cursor back in the last round
      */
-    public record Progress(Mark cursor, long agreedMicros, Optional<Gap> gap, Optional<String> waitingFor) {
-        public static final Progress NONE = new Progress(Mark.BEGINNING, 0, Optional.empty(), Optional.empty());
+    public record Progress(Mark cursor, PassedTime agreed, Optional<Gap> gap, Optional<String> waitingFor) {
+        public static final Progress NONE =
+                new Progress(Mark.BEGINNING, PassedTime.UNKNOWN, Optional.empty(), Optional.empty());
 
         public static Progress of(MetadataRow row) {
-            return RecordCodec.read(
-                    row.value(),
-                    in -> new Progress(
-                            mark(in),
-                            in.number(),
-                            in.optional(it -> new Gap(it.text(), it.number(), mark(it))),
-                            in.optional(RecordCodec.In::text)));
+            return RecordCodec.read(row.value(), in -> {
+                Mark cursor = mark(in);
+                long micros = in.number();
+                Optional<Gap> gap = in.optional(it -> new Gap(it.text(), it.number(), mark(it)));
+                Optional<String> waitingFor = in.optional(RecordCodec.In::text);
+                return new Progress(cursor, PassedTime.readSetbacks(micros, in), gap, waitingFor);
+            });
         }
 
         private static Mark mark(RecordCodec.In in) {
@@ -60,11 +61,11 @@ public final class RepairCursors {
         }
 
         byte[] toBytes() {
-            return write(RecordCodec.out(), cursor)
-                    .number(agreedMicros)
+            RecordCodec.Out fields = write(RecordCodec.out(), cursor)
+                    .number(agreed.micros())
                     .optional(gap, (out, it) -> write(out.text(it.id).number(it.foundMicros), it.followed))
-                    .optional(waitingFor, RecordCodec.Out::text)
-                    .seal();
+                    .optional(waitingFor, RecordCodec.Out::text);
+            return agreed.writeSetbacks(fields).seal();
         }
     }
 

@@ -236,7 +236,11 @@ public final class Documents {
                         .filter(incarnation -> table.allows(incarnation.number()))
                         .findFirst()
                         .flatMap(TableIncarnation::retained)
-                        .map(incarnation -> incarnation.viewIn(sites.facts().site()))
+                        .map(incarnation -> new TableView(
+                                incarnation.number(),
+                                incarnation.orMaybeServed(
+                                        incarnation.viewIn(sites.facts().site()).live()),
+                                incarnation.versionFloor()))
                         .orElseThrow(() -> new RequestRefused(
                                 RequestRefused.Kind.NOT_FOUND,
                                 "table-not-found",

@@ -2,7 +2,6 @@ package dev.decant.protocol.move;
 
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.Step;
-import java.time.Duration;
 import java.util.List;
 
 /** What one site does next about one order. */
@@ -43,7 +42,8 @@ public sealed interface NextAction {
 
     record AwaitRelease() implements NextAction {}
 
-    record AwaitRetention(OrderRank rank, Duration length, long untilMicros) implements NextAction {}
+    /** @param untilMicros when the first should end, if clocks are right and movers stay up. Only to be shown */
+    record AwaitRetention(long untilMicros) implements NextAction {}
 
     /** The retention is over here, but not yet by the clocks of these sites. */
     record AwaitClocks(List<String> sites) implements NextAction {}

@@ -2,14 +2,17 @@ package dev.decant.protocol.move;
 
 import dev.decant.protocol.ProcessIdentity;
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.CopyTotals;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.AdaptivePageSize;
 import dev.decant.protocol.support.Async;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -20,6 +23,12 @@ import java.util.function.Supplier;
  */
 record StepCarries(Ports ports, ProcessIdentity settings, Copier copier, MoveTask task, TableIncarnation incarnation) {
     private static final String SWEEP = "sweep";
+
+    /** The tally of a site's confirmation of DROPPED, if it {@linkplain #vouch vouches} for its writes. */
+    private static final CopyTotals VOUCHED = new CopyTotals(0, 0, 1);
+
+    /** Added to that tally, if it vouches for the time since the fill of each mirror that is given up. */
+    private static final CopyTotals VOUCHED_SINCE_FILL = new CopyTotals(1, 0, 0);
 
     /** The only carry that also writes to its source, which a rollback will need. */
     CompletableFuture<Void> sweep(Storage from) {
@@ -86,20 +95,129 @@ record StepCarries(Ports ports, ProcessIdentity settings, Copier copier, MoveTas
     }
 
     /** All of them, not only the last primary: a later order may have overtaken any step of an earlier one. */
-    CompletableFuture<Void> fromRetired() {
-        return Safeguard.CARRY_BEFORE_PURGE.holds() ? fromRetired(Step.DROPPED) : Async.done();
+    CompletableFuture<CopyTotals> fromRetiredAndVouch(Supplier<CompletableFuture<Void>> push) {
+        return Safeguard.CARRY_BEFORE_PURGE.holds()
+                ? fromRetired(Step.DROPPED).thenCompose(carried -> vouch(push))
+                : CompletableFuture.completedFuture(VOUCHED);
+    }
+
+    /**
+     * Whether every site's target has every write that this site acknowledged. A carry reads
+     * quorums, and a write that this site's quorum has lost may be left on a single replica of any site. The disks are asked
+     * last, so that no loss falls between that and the push.
+     */
+    private CompletableFuture<CopyTotals> vouch(Supplier<CompletableFuture<Void>> push) {
+        if (!settings.retiredSites().isEmpty()) {
+            return CompletableFuture.completedFuture(CopyTotals.NONE);
+        }
+        if (retired(Step.CREATED).isEmpty()) {
+            return CompletableFuture.completedFuture(VOUCHED);
+        }
+        return Async.map(retired(Step.CREATED), this::isNeedless)
+                .thenCompose(needless -> !needless.contains(false)
+                        ? keptItsDisks(everLive()).thenApply(kept -> tally(kept, true))
+                        : askDisks()
+                                .thenCompose(tally ->
+                                        !tally.equals(CopyTotals.NONE) && Safeguard.PUSH_BEFORE_VOUCHING.holds()
+                                                ? push.get().thenCompose(pushed -> askDisks())
+                                                : CompletableFuture.completedFuture(tally)));
+    }
+
+    private CompletableFuture<CopyTotals> askDisks() {
+        return keptItsDisks(everLive()).thenCombine(keptSinceFill(), StepCarries::tally);
+    }
+
+    private static CopyTotals tally(boolean sinceMade, boolean sinceFill) {
+        return (sinceMade ? VOUCHED : CopyTotals.NONE).plus(sinceFill ? VOUCHED_SINCE_FILL : CopyTotals.NONE);
+    }
+
+    private List<Storage> everLive() {
+        return incarnation.everLive(settings.sites());
+    }
+
+    private CompletableFuture<Boolean> keptItsDisks(List<Storage> storages) {
+        return Async.map(storages, new FirstDisks(ports, task.table())::areKept)
+                .thenApply(kept -> !kept.contains(false) || !Safeguard.VOUCH_BY_DISKS.holds());
+    }
+
+    /**
+     * A cancel keeps the primary. What that had lost before a mirror's fill is not in the mirror, or is still where the fill
+     * read it. So only the time since counts, but then for each replica, as a load reads just one.
+     */
+    private CompletableFuture<Boolean> keptSinceFill() {
+        Optional<Storage> primary = task.order().target();
+        if (primary.isEmpty() || !retired(Step.PROMOTED).isEmpty()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        ProofStore proofs = new ProofStore(ports, settings.limits());
+        return Async.map(retired(Step.CREATED), mirror -> proofs.noLossShows(task.table(), primary.get(), mirror))
+                .thenCompose(stands -> stands.contains(false)
+                        ? CompletableFuture.completedFuture(false)
+                        : keptItsDisks(sources(everLive())));
+    }
+
+    /**
+     * All in the same way: a write that one site had lost before the fill may have been loaded from a replica that another
+     * has lost since. Nobody vouches for a retired site's writes, and a mover of an earlier version vouches for none.
+     */
+    private boolean everySiteVouches() {
+        return settings.retiredSites().isEmpty() && (everySiteSays(VOUCHED) || everySiteSays(VOUCHED_SINCE_FILL));
+    }
+
+    private boolean everySiteSays(CopyTotals word) {
+        return settings.sites().stream()
+                .allMatch(site -> incarnation
+                        .top()
+                        .confirmation(Step.DROPPED, site)
+                        .filter(it -> it.tally().equals(word) || it.tally().equals(tally(true, true)))
+                        .isPresent());
     }
 
     /** The other sites' confirmations may have taken days, and this site's tombstones end the old copy in all of them. */
-    CompletableFuture<Void> beforeFirstPurge() {
-        if (settings.retiredSites().isEmpty()) {
+    CompletableFuture<Void> beforeFirstPurge(Supplier<CompletableFuture<Void>> push) {
+        List<Storage> retired = retired(Step.CREATED);
+        if (retired.isEmpty() || everySiteVouches() || !Safeguard.GATHER_BEFORE_PURGE.holds()) {
             return targetHasLogs() && Safeguard.FIRST_TO_PURGE_CARRIES.holds()
                     ? fromRetired(Step.PURGED)
                     : Async.done();
         }
-        // No site's quorum answers for a retired site's write. It may be on one replica of any other.
-        return Async.forEach(Safeguard.GATHER_BEFORE_PURGE.holds() ? retired(Step.CREATED) : List.of(), 1, this::gather)
-                .thenCompose(gathered -> fromRetired(Step.PURGED));
+        return Async.forEach(retired, 1, storage -> requireRoomToGather(storage).thenCompose(room -> gather(storage)))
+                .thenCompose(gathered -> carry(retired, "gathered"))
+                .thenCompose(carried -> push.get());
+    }
+
+    /** Each site fills its own mirror, so gathering one that was given up early may give a site most of the table. */
+    private CompletableFuture<Void> requireRoomToGather(Storage storage) {
+        Storage table = task.order().target().orElseThrow();
+        if (retired(Step.MIRRORING).contains(storage)
+                || !ports.bulk().serves(storage.placement())
+                || !ports.bulk().serves(table.placement())) {
+            return Async.done();
+        }
+        return ports.bulk()
+                .footprint(table)
+                .thenCompose(size -> size.bytes() < settings.limits().smallTableBytes()
+                        ? Async.done()
+                        : ports.bulk()
+                                .requireRoom(storage, HashRange.ALL, size.bytes())
+                                .exceptionallyCompose(full -> isSmallEverywhere(storage)
+                                        .thenCompose(isSmall ->
+                                                isSmall ? Async.done() : CompletableFuture.failedFuture(full))));
+    }
+
+    /** Only a gathering sees what the other sites hold. This one always starts anew, so no retry spreads more. */
+    private CompletableFuture<Boolean> isSmallEverywhere(Storage storage) {
+        AdaptivePageSize size = new AdaptivePageSize(settings.limits(), ports.events());
+        HashRange[] rest = {HashRange.ALL};
+        long[] bytes = {0};
+        return Async.repeatWhile(
+                        () -> !rest[0].isEmpty() && bytes[0] < settings.limits().smallTableBytes(),
+                        () -> size.read(rows -> ports.rows().gather(storage, rest[0], rows))
+                                .thenAccept(page -> {
+                                    bytes[0] += page.bytes();
+                                    rest[0] = rest[0].startingAt(page.end());
+                                }))
+                .thenApply(ended -> rest[0].isEmpty());
     }
 
     /** Its checkpoints are named after the retired sites, as one that was not yet fenced may have written behind them. */
@@ -111,18 +229,23 @@ record StepCarries(Ports ports, ProcessIdentity settings, Copier copier, MoveTas
             Throwable cause = Async.cause(failure);
             throw cause instanceof Unavailable
                     ? new Unavailable("every replica of " + storage + " to answer, as one may have the only copy of a"
-                            + " retired site's write (" + cause.getMessage() + ")")
+                            + " write whose site was retired or may have lost disks (" + cause.getMessage() + ")")
                     : new CompletionException(cause);
         });
     }
 
     private CompletableFuture<Void> fromRetired(Step step) {
-        List<Storage> used = retired(Step.MIRRORING);
         return Async.forEach(
                 retired(Step.CREATED),
                 1,
-                from -> (used.contains(from) ? CompletableFuture.completedFuture(false) : holdsOnlyCopies(from))
+                from -> isNeedless(from)
                         .thenCompose(needless -> needless ? Async.done() : carry(List.of(from), step.toString())));
+    }
+
+    private CompletableFuture<Boolean> isNeedless(Storage storage) {
+        return retired(Step.MIRRORING).contains(storage)
+                ? CompletableFuture.completedFuture(false)
+                : holdsOnlyCopies(storage);
     }
 
     /**

@@ -62,6 +62,12 @@ public interface ChangeLog {
     CompletableFuture<Optional<Excerpt>> read(
             String placement, String node, Optional<String> storage, Mark from, int limit);
 
+    /**
+     * A number that no other node has, and that stays the same only while the node has all that it acknowledged. It changes whenever the node must
+     * catch up. Unlike a mark, it outlasts a log that overflows.
+     */
+    CompletableFuture<Long> diskId(String placement, String node);
+
     /** Whether the node by itself shows any row of the storage, in the shards that it holds now. */
     CompletableFuture<Boolean> hasRows(String node, Storage storage);
 

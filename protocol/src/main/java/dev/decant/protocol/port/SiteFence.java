@@ -16,7 +16,7 @@ public interface SiteFence {
     CompletableFuture<Void> fence(Collection<String> sites);
 
     /**
-     * Tells a ring that has lost all its machines in this site who is retired, since it hears no other site until then.
+     * Tells who is retired to a ring none of whose nodes in this site can prove its disk. It hears no other site until then.
      *
      * @param retired asked only if there is such a ring, and only after that has been seen
      */

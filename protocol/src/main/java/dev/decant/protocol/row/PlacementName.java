@@ -20,9 +20,9 @@ public record PlacementName(String shortName, String ring) {
         return parse(fullName).shortName();
     }
 
-    /** Whether an operator may mean this one, by its short name or its full one. */
+    /** Whether an operator may mean this one, by its short name or with its ring. */
     public boolean isCalled(String given) {
-        return shortName.equals(given) || fullName().equals(given);
+        return shortName.equals(given) || (shortName + '@' + ring).equals(given);
     }
 
     public String fullName() {

@@ -3,7 +3,6 @@ package dev.decant.protocol.sites;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.SiteFence;
-import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.sites.SiteFact.Stage;
 import dev.decant.protocol.support.Async;
 import java.util.List;
@@ -39,17 +38,7 @@ public record SiteRetirer(SiteRegistry sites, SiteFence fence, EventListener eve
     public CompletableFuture<?> keepFenced() {
         List<String> retired = sites.facts().retired();
         return CompletableFuture.allOf(
-                retired.isEmpty() ? Async.done() : fence.fence(retired), fence.vouch(this::retiredNow));
-    }
-
-    /** Not while a retirement is under way: its fence may have been on the machines that are gone. */
-    private CompletableFuture<List<String>> retiredNow() {
-        return sites.refresh().thenApply(read -> {
-            if (!sites.facts().awaited().isEmpty()) {
-                throw new Unavailable("the retirement of " + sites.facts().leaving() + " to end");
-            }
-            return sites.facts().retired();
-        });
+                retired.isEmpty() ? Async.done() : fence.fence(retired), fence.vouch(sites::retiredNow));
     }
 
     /**

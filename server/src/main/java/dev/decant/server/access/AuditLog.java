@@ -27,19 +27,18 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What operators did, in every site, for a year. One partition holds a week of all tables, and one the whole year of a
+ * What operators did, in every site, for good. One partition holds a week of all tables, and one the whole record of a
  * single table. Keys count down with time, so that a partition reads newest first. One more lists the weeks, since
  * a server's clock may show any time.
  */
 public final class AuditLog {
-    private static final Duration KEPT = Duration.ofDays(366);
+    private static final int UNLISTED_WEEKS = 53;
     private static final long WEEK_MILLIS = Duration.ofDays(7).toMillis();
     private static final long END_OF_TIME = 9_999_999_999_999L;
     private static final int TIME_DIGITS = 13;
     private static final int PAGE_LINES = 256;
     private static final int TABLES_AT_ONCE = 32;
-    private static final MetadataPartition WEEKS =
-            MetadataPartition.everywhere("audit/weeks").keptFor(KEPT.plusDays(7));
+    private static final MetadataPartition WEEKS = MetadataPartition.everywhere("audit/weeks");
 
     /** An entry without a status was begun, and nobody knows how it ended. */
     public record Entry(
@@ -95,9 +94,8 @@ public final class AuditLog {
                 ? Long.MAX_VALUE
                 : (END_OF_TIME - Long.parseLong(from.substring(0, TIME_DIGITS))) / WEEK_MILLIS;
         return weeks((first, lines) -> metadata.read(WEEKS, first, lines)).thenCompose(weeks -> {
-            // Earlier versions listed no weeks.
-            LongStream.rangeClosed(thisWeek() - KEPT.toMillis() / WEEK_MILLIS - 1, thisWeek() + 1)
-                    .forEach(weeks::add);
+            // Earlier versions listed no weeks, and kept a year.
+            LongStream.rangeClosed(thisWeek() - UNLISTED_WEEKS, thisWeek() + 1).forEach(weeks::add);
             return gather(weeks.headSet(newest, true).descendingIterator(), from, limit + 1, new ArrayList<>())
                     .thenApply(lines -> page(lines, limit));
         });
@@ -185,11 +183,11 @@ public final class AuditLog {
     }
 
     private static MetadataPartition partitionOf(long week) {
-        return MetadataPartition.everywhere("audit/week/" + week).keptFor(KEPT);
+        return MetadataPartition.everywhere("audit/week/" + week);
     }
 
     private static MetadataPartition partitionOf(String table) {
-        return MetadataPartition.inGroup("audit/tables", table).keptFor(KEPT);
+        return MetadataPartition.inGroup("audit/tables", table);
     }
 
     private static byte[] encode(Entry entry) {

@@ -281,7 +281,7 @@ public final class Tokens {
     }
 
     private CompletableFuture<Void> resend(MetadataRow line) {
-        Optional<Instant> expiry = RevokedTokens.isOne(line)
+        Optional<Instant> expiry = line.stamp() == REVOKED
                 ? Optional.empty()
                 : Json.readStored(line.value(), Token.class).map(Token::expiresAt);
         if (expiry.isEmpty()) {
@@ -293,9 +293,9 @@ public final class Tokens {
                 : metadata.write(PARTITION.keptFor(left.plus(LISTED_AFTER_EXPIRY)), List.of(line));
     }
 
-    /** An expired token makes room in the end. Its revocation is written later, and so is kept at least as long as its issue. */
+    /** An expired token makes room in the end. A revocation stays, or a storage node's clock could end it before the issue. */
     private CompletableFuture<Void> store(String digest, long stamp, Token token) {
-        MetadataPartition partition = token.expiresAt() == null
+        MetadataPartition partition = stamp == REVOKED || token.expiresAt() == null
                 ? PARTITION
                 : PARTITION.keptFor(
                         Duration.between(token.createdAt(), token.expiresAt()).plus(LISTED_AFTER_EXPIRY));

@@ -25,7 +25,11 @@ record BatchOp(
     static final int MOST = 1000;
     static final String TOO_MANY = "batch-too-large";
 
-    /** The query's flag by which a client says that it reserves. A release that cannot do that refuses the whole batch. */
+    /**
+     * The query's flag by which a client says that it reserves, so that no late try undoes a later write. A release
+     * that cannot do that refuses the whole batch. Off, since a reservation takes a request of its own: a put took
+     * 5.6 ms against 4.2 (journal 0640). Turn it on in any client that retries, as Decant's does.
+     */
     static final String RESERVED = "reserved";
 
     private static final int LONGEST_NAME_BYTES = 6 * InputValidation.KEY_BYTES + 2;

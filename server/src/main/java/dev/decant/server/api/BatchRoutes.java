@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 public record BatchRoutes(BatchCommands batches, PlanCommands plans) implements RouteGroup {
     private static final int PLAN_BYTES = 16 << 20;
 
+    /**
+     * A {@code dryRun} gives a plan's faults, size and time. Off, since it moves nothing. Turn it on before applying a
+     * plan. Not measured; journal 0061.
+     */
     record Submission(String plan, Boolean dryRun) {
         Submission {
             if (plan == null) {

@@ -31,6 +31,10 @@ public record MoveRoutes(MoveCommands moves) implements RouteGroup {
                     Stream.of(Step.values()).map(Step::toString), Stream.of(MoveStatus.SUPERSEDED))
             .toList();
 
+    /**
+     * With {@code hold} the move stops at consistent, so that an operator picks the moment of the switch. Off, since it
+     * then never ends unattended. Turn it on to look at the copy first. Not measured; journal 0005.
+     */
     record Wanted(String placement, Integer shards, Duration retain, Boolean hold) {}
 
     @Override

@@ -34,6 +34,8 @@ public final class ScanRoutes implements RouteGroup {
 
     private CompletableFuture<Reply> scan(ApiCall call) {
         int limit = InputValidation.limit(call);
+        // Keeps each document's bytes. Off, since documents then come as strings, and not as JSON. Turn it on for a
+        // backup. Not measured; journal 0252.
         boolean exact = InputValidation.flag(call, "exact");
         Cursors cursors = new Cursors("docs of " + call.table());
         HashRange segment = segmentOf(call);
@@ -58,6 +60,8 @@ public final class ScanRoutes implements RouteGroup {
 
     /** Whoever deleted a table took it from its readers, so only an operator sees what is retained. */
     private CompletableFuture<Documents.Scanned> read(ApiCall call, Position at, int limit) {
+        // Gets a deleted table's documents back. Off, so that no scan reads one by accident. Turn it on after a
+        // deletion by mistake. Not measured; journal 0250.
         if (!InputValidation.flag(call, "deleted")) {
             return documents.scan(at.table(), at.range(), limit);
         }

@@ -107,10 +107,17 @@ public record StatusRoutes(
     private Status summarize(List<Site> sites, Map<String, RepairWatermark> agreed) {
         List<Placement> all = reports.placements().stream()
                 .sorted()
-                .map(name -> placement(
-                        PlacementName.shorten(name), sites, agreed.getOrDefault(name, RepairWatermark.UNKNOWN)))
+                .map(PlacementName::shorten)
+                .map(name -> placement(name, sites, agreementOf(name, agreed)))
                 .toList();
         return new Status(settings.name(), settings.site(), sites, all, traffic(sites));
+    }
+
+    /** Tables show the short name, also those on a closed placement that had it before. */
+    private static RepairWatermark agreementOf(String shortName, Map<String, RepairWatermark> agreed) {
+        return RepairWatermark.ofAll(agreed.entrySet().stream()
+                .filter(it -> PlacementName.shorten(it.getKey()).equals(shortName))
+                .map(Map.Entry::getValue));
     }
 
     private static Placement placement(String name, List<Site> sites, RepairWatermark agreement) {

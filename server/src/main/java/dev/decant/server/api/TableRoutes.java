@@ -36,11 +36,17 @@ public record TableRoutes(TableCommands tables) implements RouteGroup {
             String id,
             @Nullable Storage primary,
             List<Storage> storages,
-            @Nullable MoveJson move) {
+            @Nullable MoveJson move,
+            boolean neverServed) {
         static TableJson of(TableStatus table, Grant reader) {
             MoveJson move = table.move().map(it -> MoveJson.of(it, reader)).orElse(null);
             return new TableJson(
-                    table.table().name(), table.table().id(), table.primary().orElse(null), table.storages(), move);
+                    table.table().name(),
+                    table.table().id(),
+                    table.primary().orElse(null),
+                    table.storages(),
+                    move,
+                    table.neverServed());
         }
     }
 

@@ -38,7 +38,7 @@ public record Authorizer(ProtocolLoop loop, String site, String server, Tokens t
     /** See {@link Tokens#check}. */
     CompletableFuture<Optional<Grant>> identify(HttpRequest head) {
         String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-        if (!header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+        if (!header.stripTrailing().regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw new Problem(401, "token-missing", "send the header Authorization: Bearer TOKEN");
         }
         return tokens.check(header.substring(BEARER.length()).strip());

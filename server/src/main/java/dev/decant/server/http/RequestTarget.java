@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -18,16 +20,20 @@ record RequestTarget(String path, List<String> segments, String query) {
     /** More than any route has. The last one keeps the rest, with its slashes. */
     private static final int MOST_SEGMENTS = 8;
 
+    private static final Pattern ORIGIN = Pattern.compile("https?://[^/?#]*");
+
     static RequestTarget of(String uri) {
-        int start = 0;
-        if (uri.startsWith("http://") || uri.startsWith("https://")) {
-            start = Math.max(0, uri.indexOf('/', uri.indexOf("//") + 2));
-        }
+        int start = uri.startsWith("/") ? 0 : endOfOrigin(uri);
         int mark = uri.indexOf('?', start);
         String path = uri.substring(start, mark < 0 ? uri.length() : mark);
         List<String> segments =
                 path.startsWith("/") ? Arrays.asList(path.substring(1).split("/", MOST_SEGMENTS)) : List.of();
         return new RequestTarget(path, segments, mark < 0 ? "" : uri.substring(mark + 1));
+    }
+
+    private static int endOfOrigin(String uri) {
+        Matcher origin = ORIGIN.matcher(uri);
+        return origin.lookingAt() ? origin.end() : 0;
     }
 
     /** One with no value counts as empty, not as absent: a script's unset variable must not widen a request. */

@@ -89,6 +89,14 @@ class HttpListenerTest {
     }
 
     @Test
+    void anAbsoluteTargetIsNotRoutedByItsQueryOrFragment() throws IOException {
+        assertThat(ask(get("http://host?x=/name/a")).status())
+                .isEqualTo(ask(get("/?x=/name/a")).status())
+                .isEqualTo(404);
+        assertThat(ask(get("http://host#/name/a")).status()).isEqualTo(404);
+    }
+
+    @Test
     void pathsAreDecodedButNeverNormalized() throws IOException {
         assertThat(ask(get("/name/a%2Fb+c%20d")).body()).isEqualTo("\"a/b+c d\"");
         assertThat(ask(get("/name/../x//")).body()).isEqualTo("\"../x//\"");

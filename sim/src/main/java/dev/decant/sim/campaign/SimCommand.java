@@ -55,9 +55,17 @@ public final class SimCommand implements Callable<Integer> {
     @Option(names = "--failures", description = "Stop after this many failed runs. Default: ${DEFAULT-VALUE}.")
     private int mostFailures = 1;
 
+    /**
+     * Shows how a seed came to its end. Off, since it is long. Turn it on for a seed that fails. Not measured; journal
+     * 0070.
+     */
     @Option(names = "--trace", description = "Tell the whole of the first seed. Twice: with every call to the store.")
     private boolean[] trace = {};
 
+    /**
+     * Gives output that a program can read. Off, since people read it by default. Turn it on in scripts. Not measured;
+     * no journal entry.
+     */
     @Option(names = "--json", description = "Print the summary as JSON.")
     private boolean json;
 

@@ -1,5 +1,7 @@
 package dev.decant.sim.check;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
@@ -7,6 +9,7 @@ import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.row.Storage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,10 +19,15 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * Checks that no order gives up the old copy of a promoted move before its retention has ended. Clocks may show any
- * time, so it has ended once a site has said so, an operator has waived it, or the table has gone back to that copy.
+ * Checks that no order gives up the old copy of a promoted move before its retention has ended: a site has said
+ * so, an operator has waived it, or the table has gone back to that copy. And that no site says so, of a move or of a
+ * deletion, before the time has truly passed.
  */
 final class RetentionChecker {
+    /** The fastest clock of the simulator. */
+    private static final double FASTEST_RATE = 1.05;
+
+    private final Map<OrderRank, Long> promotedNanos = new TreeMap<>();
     private final Map<OrderRank, Order> promoted = new TreeMap<>();
     private final List<Fact.Confirmed> confirmedPromotions = new ArrayList<>();
     private final Map<OrderRank, Set<String>> sweptFrom = new TreeMap<>();
@@ -27,8 +35,14 @@ final class RetentionChecker {
     private final Set<OrderRank> ended = new HashSet<>();
     private final Set<OrderRank> dropped = new HashSet<>();
 
-    /** @param remains whether the other sites still hear that one */
-    void sent(Fact fact, Predicate<String> remains) {
+    /**
+     * @param nanos true time
+     * @param remains whether the other sites still hear that one
+     */
+    void sent(Fact fact, long nanos, Predicate<String> remains) {
+        if (fact instanceof Fact.Elapsed it) {
+            expectPassed(it, nanos);
+        }
         if (fact instanceof Fact.Elapsed || fact instanceof Fact.Waived) {
             ended.add(fact.rank());
         } else if (fact instanceof Fact.Confirmed it && it.step() == Step.MIRRORING) {
@@ -39,6 +53,7 @@ final class RetentionChecker {
             }
         } else if (fact instanceof Fact.Reached it && it.step() == Step.PROMOTED) {
             promoted.put(it.rank(), it.order());
+            promotedNanos.putIfAbsent(it.rank(), nanos);
             lostPromotions.remove(it.rank());
         } else if (fact instanceof Fact.Reached it && it.step() == Step.DROPPED && dropped.add(it.rank())) {
             if (!it.order().isDeletion() && remains.test(it.order().origin().site())) {
@@ -60,6 +75,20 @@ final class RetentionChecker {
             }
         }
         confirmedPromotions.removeIf(it -> lostPromotions.contains(it.rank()));
+    }
+
+    private void expectPassed(Fact.Elapsed fact, long nanos) {
+        Duration retain = requireNonNull(promoted.get(fact.rank())).terms().retain();
+        Duration passed = Duration.ofNanos(nanos - requireNonNull(promotedNanos.get(fact.rank())));
+        if (passed.toNanos() * FASTEST_RATE < retain.toNanos()) {
+            throw new Violation(
+                    "retention",
+                    "%s ends the retention of %s after %s of %s",
+                    fact.site(),
+                    fact.rank().moveId(),
+                    passed,
+                    retain);
+        }
     }
 
     private void expectKept(Order move, Order dropping) {

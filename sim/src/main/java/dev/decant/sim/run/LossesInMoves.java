@@ -5,13 +5,17 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
+import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.Deployment;
+import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.machine.SeededRandom;
@@ -28,8 +32,10 @@ import java.util.TreeMap;
 /**
  * Losses that make a move's records false, and that it must survive since another storage still has the rows: a mirror
  * or a retained copy is emptied, a site forgets a promotion that it alone knew, or a site is lost in the middle of a move.
+ * Or a site loses a write that is then left on one replica, which no quorum asks.
  */
 final class LossesInMoves {
+    private final InvariantChecker checker;
     private final Deployment deployment;
     private final World world;
     private final Store store;
@@ -39,7 +45,9 @@ final class LossesInMoves {
     private final Traffic traffic;
     private final double emptiedCopies;
     private final double forgottenPromotions;
+    private final double strayWrites;
     private double lostSites;
+    private int strays;
 
     /** For each table, the furthest step that was ever sent of each order. */
     private final Map<String, NavigableMap<OrderRank, Fact.Reached>> furthest = new HashMap<>();
@@ -48,8 +56,9 @@ final class LossesInMoves {
     private final Set<OrderRank> released = new HashSet<>();
     private boolean isCut;
 
-    LossesInMoves(Deployment deployment, Nemesis nemesis, Operators operators, Traffic traffic) {
-        this.deployment = deployment;
+    LossesInMoves(InvariantChecker checker, Nemesis nemesis, Operators operators, Traffic traffic) {
+        this.checker = checker;
+        this.deployment = checker.deployment();
         this.world = deployment.world();
         this.store = world.store();
         this.random = world.random();
@@ -59,6 +68,7 @@ final class LossesInMoves {
         emptiedCopies = random.oneOf(0.0, 0.0, 0.2, 0.5);
         forgottenPromotions = world.sites().size() == 1 ? 0 : random.oneOf(0.0, 0.0, 0.05, 0.5);
         lostSites = world.sites().size() == 1 ? 0 : random.oneOf(0.0, 0.0, 0.0, 0.05);
+        strayWrites = random.oneOf(0.0, 0.0, 0.01, 0.1);
     }
 
     void start() {
@@ -94,6 +104,9 @@ final class LossesInMoves {
     }
 
     private void reached(int site, String table, Order order, Step step) {
+        if (random.chance(strayWrites)) {
+            nemesis.later(0, () -> loseWrite(table));
+        }
         if (changesRings(order)
                 && (step == Step.MIRRORING || isHeld(order, step) || random.chance(0.1))
                 && random.chance(emptiedCopies)) {
@@ -160,6 +173,28 @@ final class LossesInMoves {
             }
         }
         return false;
+    }
+
+    /** One that a server could acknowledge now. */
+    private void loseWrite(String table) {
+        SimulatedProcess<ServerRole> server = random.pick(deployment.servers());
+        if (server.machine().isCrashed()
+                || !server.role().isReady()
+                || world.unfencedSites().size() < world.sites().size()) {
+            return;
+        }
+        server.role().forEachCachedView((name, view) -> {
+            if (name.equals(table) && !view.live().isEmpty()) {
+                Storage storage = random.pick(view.live());
+                Row row = checker.history(table).doomed(server.site(), view.incarnation(), Key.of("s" + strays++));
+                note(server.site(), "LOSES " + row + " of " + storage + ", but for one replica");
+                store.loseAllButOneCopy(
+                        storage,
+                        row,
+                        server.site(),
+                        random.nextInt(world.sites().size()));
+            }
+        });
     }
 
     /** Its movers stop, its servers write on, and then it is cut off and retired. */

@@ -217,7 +217,8 @@ final class Nemesis {
         note(site, "LOSES ITS CATALOG'S DISKS");
         Duration lease = deployment.shape().lease();
         catalog.setShut(site, true);
-        store.loseSitePartitions(site, name -> name.matches("roster|movers|bulletin.*|baselines#.*|proofs#.*"));
+        store.loseSitePartitions(
+                site, name -> name.matches("roster|movers|bulletin.*|baselines#.*|proofs#.*|disks#.*"));
         world.timeline().after(lease.plus(lease.dividedBy(5)).toNanos(), () -> catalog.setShut(site, false));
     }
 

@@ -20,5 +20,7 @@ public enum CallOutcome {
     /** Fails. A write lands on one replica, the one that reads avoid, and nothing sends it on. */
     GHOST,
     /** Fails. Each part of a write lands on any replicas, at any later time, or never. */
-    SCATTERED
+    SCATTERED,
+    /** Only in stories. A load uses just the replica that reads avoid, of both storages. A measure is the median one's. */
+    LOPSIDED
 }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 @SuppressWarnings("ReferenceEquality") // newer() answers with one of its arguments
 record SimulatedBulk(StoreConnection session) implements BulkTransfer {
@@ -87,7 +88,8 @@ record SimulatedBulk(StoreConnection session) implements BulkTransfer {
                 exchange.fail("cannot use ring " + destination + ", which is " + health);
                 return;
             }
-            boolean meetsGhosts = verb == Verb.LOAD && exchange.outcome() == CallOutcome.GHOST;
+            boolean isLopsided = verb == Verb.LOAD && exchange.outcome() == CallOutcome.LOPSIDED;
+            boolean meetsGhosts = isLopsided || (verb == Verb.LOAD && exchange.outcome() == CallOutcome.GHOST);
             int asked = meetsGhosts ? session.store.ring(from.placement()).avoidedReplica(session.site) : replicas;
             Map<Key, Row> byKey = new TreeMap<>();
             if (verb == Verb.COMPARE) {
@@ -98,12 +100,17 @@ record SimulatedBulk(StoreConnection session) implements BulkTransfer {
             exchange.next(() -> {
                 try {
                     boolean isIdle = verb == Verb.LOAD && exchange.outcome() == CallOutcome.SKIMPED;
-                    exchange.answer(visit(from, rows, range, budget, isIdle ? (row, doubts) -> {} : visit));
+                    BiConsumer<Row, Doubts> reach = isLopsided ? (row, doubts) -> loadOnOne(to, row) : visit;
+                    exchange.answer(visit(from, rows, range, budget, isIdle ? (row, doubts) -> {} : reach));
                 } catch (CorruptRow corrupt) {
                     exchange.fail(corrupt);
                 }
             });
         });
+    }
+
+    private void loadOnOne(Storage to, Row row) {
+        session.partition(to).put(session.ring(to).avoidedReplica(session.site), Store.cell(row), Partition.BY_FILE);
     }
 
     private static Chunk visit(
@@ -128,11 +135,22 @@ record SimulatedBulk(StoreConnection session) implements BulkTransfer {
     public CompletableFuture<Footprint> footprint(Storage storage) {
         Call call = new Call(session.machine, Verb.MEASURE, storage);
         return session.send(call, session.store.ring(storage.placement()), exchange -> {
-            long bytes = session.store.visible(session.site, storage).stream()
-                    .mapToLong(Row::bytes)
-                    .sum();
+            long bytes = exchange.outcome() == CallOutcome.LOPSIDED
+                    ? medianBytes(storage)
+                    : bytesOf(session.store.visible(session.site, storage));
             exchange.answer(new Footprint(bytes, 0));
         });
+    }
+
+    private long medianBytes(Storage storage) {
+        return IntStream.range(0, Replicas.PER_SITE)
+                .mapToLong(replica -> bytesOf(session.store.heldBy(session.site, replica, storage)))
+                .sorted()
+                .toArray()[Replicas.PER_SITE / 2];
+    }
+
+    private static long bytesOf(List<Row> rows) {
+        return rows.stream().mapToLong(Row::bytes).sum();
     }
 
     @Override

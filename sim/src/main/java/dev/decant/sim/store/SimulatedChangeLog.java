@@ -63,6 +63,12 @@ record SimulatedChangeLog(StoreConnection session) implements ChangeLog {
                 Verb.CHANGES, placement, node, (logs, number) -> logs.read(session.site, number, wanted, from, limit));
     }
 
+    /** Here a node that loses its log has always had to catch up. */
+    @Override
+    public CompletableFuture<Long> diskId(String placement, String node) {
+        return mark(placement, node).thenApply(mark -> mark.log() * NodeLogs.NODES_PER_SITE + Integer.parseInt(node));
+    }
+
     @Override
     public CompletableFuture<Boolean> hasRows(String node, Storage storage) {
         return ask(

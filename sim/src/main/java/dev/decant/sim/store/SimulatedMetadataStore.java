@@ -17,7 +17,9 @@ record SimulatedMetadataStore(StoreConnection session) implements MetadataStore 
     @Override
     public CompletableFuture<Void> write(MetadataPartition partition, List<MetadataRow> rows) {
         Partition<String, MetadataRow> replicas = replicas(partition);
-        long expiresAt = partition.keep().isZero() ? Partition.NEVER : in(partition.keep());
+        long expiresAt = partition.keep().isZero()
+                ? Partition.NEVER
+                : in(session.store.clocksAreBehind ? Duration.ZERO : partition.keep());
         List<IntConsumer> parts = new ArrayList<>(rows.size());
         for (MetadataRow row : rows) {
             parts.add(replicas.writing(new Partition.Cell<>(row.key(), row, row.stamp(), expiresAt), session.site));

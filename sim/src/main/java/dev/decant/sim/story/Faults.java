@@ -11,6 +11,7 @@ import dev.decant.sim.store.Store;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The commands of a story that break things, and mend them. None of them answers. */
 record Faults(StoryWorld stage, CallTraps traps) {
@@ -34,13 +35,16 @@ record Faults(StoryWorld stage, CallTraps traps) {
                                 store.ring(words.word(1)).logs().restart(stage.site(words.after("in")), replica));
             case "lose-site-catalog" -> store.loseSitePartitions(stage.site(words.after("in")));
             case "lose-disks" -> store.loseDisks(stage.site(words.after("in")), storageOf(words.word(1)), false);
+            case "lose-replica" -> store.loseReplica(stage.site(words.after("in")), storageOf(words.word(1)));
             case "stray" ->
                 store.stray(
                         storageOf(words.after("in")),
                         Key.of(words.word(1)),
                         stage.site(words.after("from")),
                         stage.site(words.after("to")));
+            case "doomed" -> putDoomed(Key.of(words.word(1)), words.after("in"), stage.site(words.after("from")));
             case "forget-facts" -> store.forgetOwnFacts(stage.site(words.after("in")), StoryWorld.TABLE);
+            case "slow-store-clocks" -> store.setClocksBack();
             case "lose-hints" -> store.replication().loseHints();
             case "silence" -> eachLog(words, (logs, site, node) -> logs.setSilent(site, node, true));
             case "overflow" -> eachLog(words, NodeLogs::trim);
@@ -52,6 +56,11 @@ record Faults(StoryWorld stage, CallTraps traps) {
             case "release" -> store.releaseParked();
             default -> throw new IllegalArgumentException("no such command: " + words.verb());
         }
+    }
+
+    private void putDoomed(Key key, String shapes, int site) {
+        Row row = stage.invariantChecker().history(StoryWorld.TABLE).doomed(site, 1, key);
+        Stream.of(shapes.split(",")).forEach(shape -> stage.world().store().plantIn(site, storageOf(shape), row));
     }
 
     /** Damages the row's last byte, on every replica. */

@@ -188,7 +188,8 @@ final class Requests {
                 .filter(storage -> !table.primary().equals(Optional.of(storage)))
                 .map(StoryWorld::nameOf)
                 .toList();
-        return "primary " + table.primary().map(StoryWorld::nameOf).orElse("none")
+        return "primary "
+                + table.primary().map(StoryWorld::nameOf).orElse(table.neverServed() ? "none" : "none for now")
                 + (others.isEmpty() ? "" : ", also " + String.join(" and ", others));
     }
 

@@ -24,7 +24,7 @@ record StoryWorld(
         PurgeChecker purgeChecker) {
     static final String TABLE = "t";
 
-    private record StoryLimits(int logBacklog, Duration roundRest) implements Limits {
+    private record StoryLimits(int logBacklog, Duration roundRest, long smallTableBytes) implements Limits {
         @Override
         public Duration repairRound() {
             return roundRest.multipliedBy(2);
@@ -37,7 +37,8 @@ record StoryWorld(
         world.store().setFaultRates(FaultRates.NONE.withPageBytes(deploy.number("page-bytes", Integer.MAX_VALUE)));
         Limits limits = new StoryLimits(
                 deploy.number("log-backlog", Limits.STANDARD.logBacklog()),
-                deploy.duration("round-rest", Limits.STANDARD.roundRest()));
+                deploy.duration("round-rest", Limits.STANDARD.roundRest()),
+                deploy.number("small-table", (int) Limits.STANDARD.smallTableBytes()));
         Deployment deployment = new Deployment(
                 world, new Deployment.Shape(deploy.number("servers", 2), 1, Duration.ofSeconds(10), limits));
         InvariantChecker invariantChecker = new InvariantChecker(deployment);

@@ -10,6 +10,7 @@ import dev.decant.operations.batch.InvalidPlan;
 import dev.decant.operations.plan.MovePlan;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
+import dev.decant.operations.tables.TableCommands.Created;
 import dev.decant.operations.tables.TableStatus;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
@@ -195,6 +196,40 @@ class PlacementTest {
 
         assertThatThrownBy(() -> ask(EAST, server -> server.plans().remove("cold")))
                 .hasMessageContaining("drain it");
+    }
+
+    @Test
+    void aCreationAndAMoveAreRepeatedThoughTheirPlacementIsRemoved() {
+        Function<ServerRole, CompletableFuture<Created>> creation =
+                server -> server.tables().create("t", "cold", 1, Optional.of("key"), "test");
+        MoveRequest request = new MoveRequest(Optional.of("cold"), Optional.of(2), BRIEFLY, Optional.of("key"));
+        Function<ServerRole, CompletableFuture<String>> move = server ->
+                server.moves().start(TableRef.named("t"), request, "test").thenApply(it -> it.id());
+        ask(EAST, creation);
+        world.runFor(Duration.ofSeconds(15));
+        String id = ask(EAST, move);
+        world.runFor(Duration.ofMinutes(2));
+        move(EAST, "t", "hot");
+        world.runFor(Duration.ofMinutes(5));
+        ask(EAST, server -> server.plans().remove("cold"));
+        world.runFor(Duration.ofSeconds(15));
+
+        assertThat(ask(WEST, move)).isEqualTo(id);
+        assertThat(ask(WEST, creation).isNew()).isFalse();
+        // So a restore that is resumed tells its own creation from an earlier attempt.
+        assertThatThrownBy(() ->
+                        ask(WEST, server -> server.tables().create("t", "cold", 1, 1, Optional.of("other"), "test")))
+                .hasMessageContaining("there already");
+        assertThatThrownBy(() -> create(WEST, "t", "cold")).hasMessageEndingWith("one of: hot");
+    }
+
+    @Test
+    void aCreationThatWasSentElsewhereIsRepeated() {
+        Function<ServerRole, CompletableFuture<Created>> creation =
+                server -> server.tables().create("t", "cold", 1, Optional.of("key"), "test");
+        pauseThroughARemoval(creation);
+
+        assertThat(ask(WEST, creation).isNew()).isFalse();
     }
 
     private void create(int site, String table, String placement) {

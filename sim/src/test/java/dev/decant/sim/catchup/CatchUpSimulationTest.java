@@ -84,6 +84,52 @@ class CatchUpSimulationTest {
         assumeTrue(resumed.disk.get(7), "expected to fail: it made no later call");
     }
 
+    /** The most that a node could do beforehand. It only moves the knowledge to a replica that may be away. */
+    @Test
+    void waitingForAWitnessBeforeEachAcknowledgementWouldNotPreventAStaleRead() {
+        CatchUpSimulation world = new CatchUpSimulation(1, null);
+        SimulatedReplica resumed = world.replicas.get(0);
+        SimulatedReplica witness = world.replicas.get(1);
+        SimulatedReplica third = world.replicas.get(2);
+        world.keepCallingTheRoll();
+        world.pass(Duration.ofMinutes(1));
+        world.cut = true;
+        third.stop();
+        resumed.copyDisk();
+        long atTheSnapshot = witness.heardFrom(resumed);
+        List.of(resumed, witness).forEach(replica -> replica.take(7));
+        world.pass(Duration.ofMinutes(1));
+        assertThat(witness.heardFrom(resumed)).isGreaterThan(atTheSnapshot + 1);
+
+        witness.stop();
+        resumed.putBackOldDiskAndMemory();
+        third.kill();
+        world.pass(Duration.ofMinutes(10));
+
+        assertThat(List.of(resumed, third)).allMatch(replica -> replica.answersReads() && !replica.disk.get(7));
+    }
+
+    /** To catch up they need the resumed node, and bring back all that any replica still has. */
+    @Test
+    void witnessesThatHaveLostTheirDisksMakeNoStaleQuorumWithAResumedMachine() {
+        for (long seed = 1; seed <= SEEDS / 100; seed++) {
+            CatchUpSimulation world = new CatchUpSimulation(seed, null);
+            SimulatedReplica first = world.replicas.get(0);
+            SimulatedReplica survivor = world.replicas.get(5);
+            resumeFromBeforeAWrite(world, () -> {
+                first.stop();
+                world.replicas.subList(1, 5).forEach(SimulatedReplica::emptyDisk);
+            });
+            for (int second = 0; second < 600; second++) {
+                world.pass(Duration.ofSeconds(1));
+                assertThat(world.replicas.subList(1, 3)).allMatch(it -> !it.answersReads() || it.disk.get(7));
+            }
+            assertThat(first.timesFoundOut).isZero();
+            assertThat(survivor.disk.get(7)).isTrue();
+            assertThat(world.replicas).allMatch(SimulatedReplica::answersReads);
+        }
+    }
+
     @Test
     void noOtherFaultPassesForThat() {
         for (long seed = 1; seed <= SEEDS / 40; seed++) {

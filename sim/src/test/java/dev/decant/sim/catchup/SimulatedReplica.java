@@ -131,6 +131,11 @@ final class SimulatedReplica {
         oldMemory.forEach(run::remember);
     }
 
+    /** The greatest call that it remembers of that node. */
+    long heardFrom(SimulatedReplica caller) {
+        return heardCalls.getOrDefault(caller.name, 0L);
+    }
+
     /** Calls and answers are late, and some are lost. */
     void callTheRoll() {
         if (run != null) {

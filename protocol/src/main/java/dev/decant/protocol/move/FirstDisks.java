@@ -1,0 +1,88 @@
+package dev.decant.protocol.move;
+
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.RecordCodec;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The disks that this site's replicas of a storage had before any write rested on it alone. While most replicas of each
+ * shard still have those, the site's quorum has every write that it acknowledged. Losing the record only costs a gathering.
+ */
+record FirstDisks(Ports ports, String table) {
+    /** A paused node must not hold up a creation. */
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    /** @param isInTime asked once the nodes have answered, since this mover may have been paused, and they have lost writes */
+    CompletableFuture<Void> note(Storage storage, Supplier<CompletableFuture<Boolean>> isInTime) {
+        if (!ports.changeLog().covers(storage.placement())) {
+            return Async.done();
+        }
+        Set<Long> ids = new HashSet<>();
+        CompletableFuture<Void> asked = Async.bestEffort(ports.changeLog()
+                .replicas(storage)
+                .thenCompose(replicas -> Async.map(
+                        List.copyOf(replicas.keySet()),
+                        node -> Async.bestEffort(idOf(storage, node).thenAccept(ids::add)))));
+        return CompletableFuture.anyOf(asked, Async.sleep(ports.loop(), PATIENCE))
+                .thenApply(ended -> new MetadataRow(
+                        storage.id(),
+                        1 + ids.size(),
+                        encode(ids.stream().sorted().toList())))
+                .thenCompose(row -> isInTime.get()
+                        .thenCompose(
+                                inTime -> inTime ? ports.metadata().write(partition(), List.of(row)) : Async.done()));
+    }
+
+    /** A node that does not answer counts as one that has lost its disk, and so do all of a ring that cannot say. */
+    CompletableFuture<Boolean> areKept(Storage storage) {
+        return MetadataReads.line(ports, partition(), storage.id())
+                .thenCompose(row -> row.isEmpty() || !ports.changeLog().covers(storage.placement())
+                        ? CompletableFuture.completedFuture(false)
+                        : ports.changeLog()
+                                .replicas(storage)
+                                .thenCompose(replicas -> areKept(storage, replicas, decode(row.get()))));
+    }
+
+    private CompletableFuture<Boolean> areKept(Storage storage, Map<String, List<Integer>> replicas, List<Long> first) {
+        int[] majority = new int[storage.shards()];
+        return Async.map(
+                        List.copyOf(replicas.entrySet()),
+                        replica -> idOf(storage, replica.getKey())
+                                .handle((id, failure) -> failure == null && first.contains(id))
+                                .thenAccept(
+                                        kept -> replica.getValue().forEach(shard -> majority[shard] += kept ? 1 : -1)))
+                .thenApply(asked -> Arrays.stream(majority).allMatch(lead -> lead > 0));
+    }
+
+    CompletableFuture<Void> forget(Storage storage) {
+        return ports.metadata().erase(partition(), storage.id(), storage.id(), Integer.MAX_VALUE);
+    }
+
+    private CompletableFuture<Long> idOf(Storage storage, String node) {
+        return ports.changeLog().diskId(storage.placement(), node);
+    }
+
+    private static byte[] encode(List<Long> ids) {
+        return RecordCodec.out().list(ids, RecordCodec.Out::number).seal();
+    }
+
+    private static List<Long> decode(MetadataRow row) {
+        return RecordCodec.read(row.value(), in -> in.list(RecordCodec.In::number));
+    }
+
+    private MetadataPartition partition() {
+        return MetadataPartition.ofSite("disks#" + table);
+    }
+}
