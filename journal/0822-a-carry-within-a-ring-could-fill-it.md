@@ -4,6 +4,6 @@
 
 **Fix.** It asks. If there is no room, each storage still gets about a page, 1 MiB, out of what moves leave free, so that single failed writes hold up no purge. Beyond that it waits, and names the node.
 
-**Tests.** `KeyCopierTest` has the limit, and the story `a-cancel-makes-room-on-its-own-ring` the allowance.
+**Tests.** `KeyCopierTest` has the limit, and the story `a-cancel-makes-room-on-its-own-ring` the allowance. The first was seen to fail when the carry never asks, and the second without the allowance.
 
 **Cost.** One more call for each page that such a carry writes. A mover that restarts grants the page again.

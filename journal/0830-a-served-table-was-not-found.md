@@ -9,5 +9,5 @@ Before that step no site can have served the table, and the answer is 404 as eve
 
 **Cost.** A client that does not wait for `primary` can get a 503 where it got a 404.
 
-**What stays open.** For that time the table shows no primary, so a backup that begins just then leaves it out. The site cannot tell it from a creation that was never promoted.
-To fail such a backup would let one creation that is stuck in a cut stop every backup of the site, which is far likelier. `StoriesTest.aTableWhoseCreationsPromotionIsForgottenStillShowsItsPrimary` is expected to fail.
+**What stays open.** For that time the table shows no primary, and a backup that began just then left it out, until [1001](1001-a-backup-left-out-a-served-table.md).
+`StoriesTest.aTableWhoseCreationsPromotionIsForgottenStillShowsItsPrimary` is expected to fail.

@@ -1,7 +1,9 @@
 # A write that is left on one distant replica is not moved
 
-**What remains.** A site acknowledges a write, and both replicas that have it lose their disks. They catch up from the other sites, which lack it. Only then does a hint or a late message give it to a single replica elsewhere.
-No quorum need include that replica, so a move can leave the write behind, and the purge erases it. Once a site is retired, the gathering finds it ([0820](0820-a-purge-took-a-write-on-one-replica.md)).
+This has since been fixed ([1000](1000-a-site-vouches-for-its-writes.md)), and its test replaced.
+
+**What remained.** A site acknowledges a write, and both replicas that have it lose their disks. They catch up from the other sites, which lack it. Only then does a hint or a late message give it to a single replica elsewhere.
+No quorum need include that replica, so a move can leave the write behind, and the purge erases it. Once a site is retired, the gathering finds it ([0820](0820-a-purge-took-a-write-that-one-replica-had.md)).
 `StoriesTest.aWriteThatOutlivesItsSitesDisksOnOneDistantReplicaIsMoved` shows it, and is expected to fail.
 
 **Why the purge cannot save it in general.** At the moment of the loss the write was on no replica's disk, and its own site has answered without it since. It comes back by luck, and the message may as well arrive after any last look, or never.

@@ -1,6 +1,6 @@
 # Attacking the switch and the gathering
 
-A reviewer who wrote none of it went over [0820](0820-a-purge-took-a-write-on-one-replica.md) to [0828](0828-retentions-that-ended-one-by-one.md).
+A reviewer who wrote none of it went over [0820](0820-a-purge-took-a-write-that-one-replica-had.md) to [0828](0828-retentions-ended-one-by-one.md).
 
 ## What broke
 

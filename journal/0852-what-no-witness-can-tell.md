@@ -13,3 +13,5 @@ Two ways remain for a node to vote without its writes, beside the first moment o
 That puts a round trip into every write, and the witness may be the very replica that is away afterwards, so the argument of 0842 stands even then. It was not built.
 
 In both no row is lost: the other replica has it, and a full repair brings it back.
+
+[1043](1043-a-resumed-machine-that-no-witness-finds-out.md) has the proof for the first, and what it leaves open.

@@ -13,3 +13,5 @@ A row that is read with another file's timestamps fails its document's checksum.
 **Tests.** `DiskCheckTest.soIsSmallDataThatKeptAnOlderTime`. `soIsLargeDataThatKeptAnOlderTime` is expected to fail.
 
 **Cost.** Each start reads the data of its small loaded files.
+
+[1040](1040-a-chunk-was-believed-in-any-file.md) has since closed what was open, and goes by no change time.

@@ -16,4 +16,4 @@ The mover asks for that node's doubt, which names its run, then reads who is ret
 A site that has replaced all its machines of such a ring waits up to 15 s for a mover of this release, or for `go-on`. A node that has lost only its disk, or has a neighbour that has not, waits for nothing new.
 
 **What stays.** No mover can run without the catalog, so its ring cannot wait for one, and 0905 shows that nothing else can know. `FenceInquiryTest.aCatalogWhoseMachinesAreAllReplaced…` is expected to fail.
-Nor is a ring blank whose disks and notes all go back to before the retirement, in every remaining site. It looks like one that has rebooted, and to wait there would tie every such reboot to a mover. That was not built.
+Nor is a ring blank whose disks and notes all go back to before the retirement, in every remaining site. It looks like one that has rebooted, and to wait there would tie every such reboot to a mover. That was built later, in [1020](1020-an-old-ring-took-a-retired-sites-rows.md).

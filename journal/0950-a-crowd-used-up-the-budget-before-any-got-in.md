@@ -26,3 +26,5 @@ The hellos used up the budget, which comes back only when somebody authenticates
 **What stays.** The bulk port does not see that a caller has given up while it waited, and computes its hello all the same. So 0940's "without a flood nobody waits for the budget" holds only for a crowd whose handshakes in flight cost under two seconds.
 
 **Cost.** Under a flood from its own address, a connection is spared from its first turn on, and no longer from its admission. Without TLS the bulk port has no turns, so there it is never spared.
+
+[1042](1042-a-hello-of-a-caller-that-had-gone.md) has since fixed what stayed.

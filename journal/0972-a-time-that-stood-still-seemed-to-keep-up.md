@@ -10,4 +10,4 @@ A part moved once more just after a setback, to a time from before it, and then 
 **Test.** `aPartThatMovesOnceMoreAndThenStands…`, which fails without that. **Cost.** A write when a part moves during a setback. No format changes.
 
 **What stays.** The gap that 0893 names: a part that arrives late by just the setback, when most clocks of every site were ahead. `soDoesOneThatArrivesOnlyThen` is expected to fail.
-A part would have to say which of its site's setbacks it follows, which changes its format. That was not tried.
+A part would have to say which of its site's setbacks it follows, which changes its format. That was done later, in [1021](1021-a-time-names-the-setbacks-that-it-follows.md).

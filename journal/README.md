@@ -462,3 +462,61 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 
 - [0990](0990-the-promises-checked-on-four-sites.md) The promises, checked on four sites.
 - [0991](0991-the-promises-checked-after-the-fixes.md) The promises, checked after the fixes.
+
+## What the testers found
+
+- [1080](1080-a-key-was-taken-for-a-call-for-help.md) A key was taken for a call for help.
+- [1081](1081-one-name-spoilt-a-clients-scans.md) One document's name spoilt a client's scans.
+- [1082](1082-a-call-that-was-given-up-went-on.md) A call that was given up went on.
+- [1083](1083-an-import-went-past-a-bad-line.md) An import went past a bad line.
+- [1084](1084-the-doctor-skipped-added-placements.md) The doctor skipped placements that were added.
+- [1020](1020-an-old-ring-took-a-retired-sites-rows.md) An old ring took a retired site's rows.
+- [1021](1021-a-time-names-the-setbacks-that-it-follows.md) A time names the setbacks that it follows.
+- [1022](1022-a-ring-that-was-gone-delayed-other-looks.md) A ring that was gone delayed the looks at others.
+- [1023](1023-noting-each-version-in-the-catalog.md) Noting each version in the catalog.
+- [1040](1040-a-chunk-was-believed-in-any-file.md) A chunk of data was believed in any file.
+- [1041](1041-a-hint-was-acknowledged-and-discarded.md) A node that had forgotten the ring discarded hints.
+- [1042](1042-a-hello-of-a-caller-that-had-gone.md) A bulk port computed the hello of a caller that had gone.
+- [1085](1085-a-storage-nodes-clock-ended-records.md) A storage node's clock ended records at once.
+- [1043](1043-a-resumed-machine-that-no-witness-finds-out.md) A resumed machine that no witness finds out.
+- [1044](1044-garbled-sectors-and-failed-syncs.md) Garbled sectors, XFS, and a loss of power after a failed sync.
+
+- [1060](1060-a-placement-that-no-file-named.md) A placement that no file named was not repaired.
+- [1061](1061-an-emptied-node-knew-part-of-its-ring.md) An emptied node knew only part of its ring.
+- [1062](1062-a-full-disk-left-an-empty-secret.md) A full disk left an empty secret.
+- [1063](1063-control-did-not-see-systemds-processes.md) `control` did not see systemd's processes.
+- [1064](1064-a-rebooted-retired-site-never-opened.md) A rebooted retired site never opened.
+- [1090](1090-the-promises-checked-with-more-faults.md) The promises, checked with more faults.
+- [1000](1000-a-site-vouches-for-its-writes.md) A purge took a write that its own site had lost.
+- [1001](1001-a-backup-left-out-a-served-table.md) A backup left out a table that showed no primary.
+- [1086](1086-a-letter-was-taken-for-a-hex-digit.md) A letter was taken for a hex digit.
+- [1110](1110-a-stock-node-voted-before-its-repair.md) The recipes let a stock node vote before its repair.
+- [1111](1111-the-console-sent-no-key.md) The console sent no idempotency key.
+- [1112](1112-an-import-said-that-nothing-changed.md) An import said that nothing had changed.
+- [1113](1113-an-export-replaced-a-link.md) An export replaced a link or a pipe.
+- [1114](1114-the-doctor-passed-a-ring-that-lacked-a-site.md) The doctor passed a ring that lacked a site.
+- [1115](1115-a-page-timed-out-for-good.md) A page that timed out was asked for again as it was.
+- [1116](1116-a-request-was-routed-by-its-query.md) A request was routed by its query.
+- [1117](1117-a-loss-of-power-on-stock-nodes.md) A loss of power on stock nodes.
+- [1118](1118-the-release-has-older-libraries.md) The release has older libraries than the pom names.
+- [1100](1100-two-movers-clocks-cut-a-retention.md) Two movers' clocks cut a retention short.
+- [1123](1123-a-repeat-on-a-removed-placement.md) A repeated creation was refused once its placement was removed.
+- [1124](1124-a-failed-render-forgot-a-revocation.md) A failed render forgot the first token's revocation.
+- [1121](1121-a-keyspace-from-a-partial-ring.md) A keyspace took its replicas from a partial ring.
+- [1122](1122-init-left-out-added-placements.md) `init` left out the placements that were added.
+- [1120](1120-a-resumed-restore-trusted-its-notes.md) A resumed restore trusted its notes.
+- [1087](1087-a-storage-nodes-clock-ended-a-revocation.md) A storage node's clock ended a revocation.
+- [1088](1088-an-outage-hid-a-setback.md) An outage of the catalog hid a setback.
+- [1091](1091-a-restart-within-an-upgrade-kept-a-node-shut.md) A restart within an upgrade kept a node shut.
+- [1092](1092-damage-that-a-read-met-was-not-mended.md) Damage that a read met was not mended.
+- [1093](1093-a-long-step-lost-a-retentions-count.md) A long step lost a retention's count.
+- [1094](1094-a-dead-node-hid-a-placement.md) A dead node hid a placement.
+- [1095](1095-a-trailing-slash-hid-systemds-processes.md) A trailing slash hid systemd's processes.
+- [1130](1130-a-cancel-waited-for-the-room-it-lacked.md) A cancel waited for the room that its move lacked.
+- [1131](1131-a-cancel-asked-about-the-primarys-past.md) A cancel asked about its primary's whole past.
+- [1132](1132-a-refill-forgot-the-loss.md) A second fill forgot that its source had lost rows.
+- [1140](1140-an-old-disk-resumed-its-change-log.md) An old disk resumed its change log.
+- [1141](1141-one-empty-replica-spoke-for-a-mirror.md) One empty replica spoke for a mirror.
+- [1142](1142-the-stock-recipe-skipped-a-newer-keyspace.md) The stock recipe skipped a newer keyspace.
+- [1150](1150-what-the-testers-fixes-cost.md) What the fixes of the testers' finds cost.
+- [1151](1151-the-runs-after-the-testers-fixes.md) The runs after the fixes of the testers' finds.
