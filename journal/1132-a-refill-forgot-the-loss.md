@@ -10,6 +10,5 @@
 
 **Cost.** A fill measures its mirror once. If another site's sweep got there first, and the source has no note of its disks, a cancel gathers that mirror.
 
-**What stays.** The measure is the median of the replicas that answer, so a mirror whose every row is on just one replica of three passes for empty, and a cancel purges it.
-This was found by reading. The simulator had hidden it, as its measure counts the rows of any replica. Given the median, it lost the write in 20 of 20 seeds, and with its usual measure in none.
-`StoriesTest.aCancelKeepsAWriteThatAForgottenFill…` is expected to fail. No fix was tried. One would take a mirror for empty only if every replica says so.
+**What stayed.** The measure was the median of the replicas that answer, so a mirror whose every row is on just one replica of three passed for empty, and a cancel purged it.
+The simulator had hidden it, as its measure counts the rows of any replica. [1141](1141-one-empty-replica-spoke-for-a-mirror.md) has replaced that measure.

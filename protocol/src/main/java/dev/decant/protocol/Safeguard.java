@@ -105,7 +105,7 @@ public enum Safeguard {
     PUSH_BEFORE_VOUCHING,
     /** A mirror that was never live is carried from too, if its source may have lost rows. {@code StepCarries} */
     CARRY_FROM_UNUSED,
-    /** A fill that may have lost its first marks with the source's disks stores none. {@code ProofStore} */
+    /** A fill that may have lost its first marks with the source's disks stores none for those. {@code ProofStore} */
     REFILL_PROVES_NOTHING,
     /** The sites exchange all facts before a purge, so that none overlooks a storage. {@code StepExecutor} */
     SETTLE_BEFORE_PURGE,

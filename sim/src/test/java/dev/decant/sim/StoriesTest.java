@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With {@code -Drewrite}, each story's file takes the answers that it got, to be read in the diff. */
 class StoriesTest {
@@ -180,14 +182,32 @@ class StoriesTest {
                 "a silent replica of the primary is taken to have its disk");
     }
 
+    /** The first replica alone has the write. So many are silent, from the first on, when the fill begins again. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aCancelKeepsAWriteThatAForgottenFillLeftOnOneReplica(int silent) throws IOException {
+        assertGoesAsWritten(
+                refillBeside(silent).replace("\nmove ", "\ntrap east-m1 load cold/4 lopsided always\nmove "));
+    }
+
     @Test
-    void aCancelKeepsAWriteThatAForgottenFillLeftOnOneReplica() throws IOException {
-        expectToPurgeTheLastCopy(
-                Files.readString(STORIES.resolve("a-refill-forgets-the-loss.txt"))
-                        .replace("\nmove ", "\ntrap east-m1 load cold/4 lopsided always\nmove ")
-                        .replace("\nmove ", "\ntrap east-m1 measure cold/4 lopsided always\nmove ")
-                        .replace("await back purged\n", "await back purged\nsurface hot\n"),
-                "a mirror whose median replica has no rows passes for empty");
+    void aCancelKeepsAWriteThatAForgottenFillLeftOnTwoReplicasThatAreDown() throws IOException {
+        assertGoesAsWritten(
+                refillBeside(2).replace("\nlose-disks ", "\nempty-last-replica cold/4 in east\nlose-disks "));
+    }
+
+    private static String refillBeside(int silent) throws IOException {
+        return Files.readString(STORIES.resolve("a-refill-forgets-the-loss.txt"))
+                .replace("\nmove ", "\ntrap east-m1 measure cold/4 lopsided always\nmove ")
+                .replace("\nrecover east-m1\n", "\nsilence cold in east replicas " + silent + "\nrecover east-m1\n")
+                .replace("\nuntrap\n", "\nuntrap\nheal\n")
+                .replace("await back purged\n", "await back purged\nsurface hot\n");
+    }
+
+    private static void assertGoesAsWritten(String story) {
+        for (long seed = 1; seed <= SEEDS; seed++) {
+            assertThat(SafeguardRemover.all().tell(story, seed, null)).isEqualTo(story);
+        }
     }
 
     /** The story must let the primary's replicas repair each other before its read, so that no copy is just hidden. */

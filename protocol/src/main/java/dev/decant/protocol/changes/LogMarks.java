@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /** A mark in the log of each replica of a storage. Of a node that has none here, nothing is known. */
 public record LogMarks(SortedMap<String, Mark> byNode) {
@@ -20,6 +21,19 @@ public record LogMarks(SortedMap<String, Mark> byNode) {
 
     public boolean hasNodesOf(LogMarks other) {
         return byNode.keySet().containsAll(other.byNode.keySet());
+    }
+
+    public LogMarks only(Predicate<String> nodes) {
+        SortedMap<String, Mark> some = new TreeMap<>(byNode);
+        some.keySet().removeIf(nodes.negate());
+        return new LogMarks(some);
+    }
+
+    /** For the same nodes, the marks from before they held any row. */
+    public LogMarks atBeginning() {
+        SortedMap<String, Mark> first = new TreeMap<>(byNode);
+        first.replaceAll((node, mark) -> Mark.BEGINNING);
+        return new LogMarks(first);
     }
 
     /** A short name that stands for just these marks. */

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -47,23 +46,32 @@ record FirstDisks(Ports ports, String table) {
 
     /** A node that does not answer counts as one that has lost its disk, and so do all of a ring that cannot say. */
     CompletableFuture<Boolean> areKept(Storage storage) {
-        return MetadataReads.line(ports, partition(), storage.id())
-                .thenCompose(row -> row.isEmpty() || !ports.changeLog().covers(storage.placement())
-                        ? CompletableFuture.completedFuture(false)
-                        : ports.changeLog()
-                                .replicas(storage)
-                                .thenCompose(replicas -> areKept(storage, replicas, decode(row.get()))));
+        if (!ports.changeLog().covers(storage.placement())) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return ports.changeLog()
+                .replicas(storage)
+                .thenCompose(replicas -> keptBy(storage, replicas.keySet()).thenApply(kept -> {
+                    int[] majority = new int[storage.shards()];
+                    replicas.forEach(
+                            (node, shards) -> shards.forEach(shard -> majority[shard] += kept.contains(node) ? 1 : -1));
+                    return Arrays.stream(majority).allMatch(lead -> lead > 0);
+                }));
     }
 
-    private CompletableFuture<Boolean> areKept(Storage storage, Map<String, List<Integer>> replicas, List<Long> first) {
-        int[] majority = new int[storage.shards()];
-        return Async.map(
-                        List.copyOf(replicas.entrySet()),
-                        replica -> idOf(storage, replica.getKey())
-                                .handle((id, failure) -> failure == null && first.contains(id))
-                                .thenAccept(
-                                        kept -> replica.getValue().forEach(shard -> majority[shard] += kept ? 1 : -1)))
-                .thenApply(asked -> Arrays.stream(majority).allMatch(lead -> lead > 0));
+    /** Those of the nodes that answer, and still have their first disks. */
+    CompletableFuture<Set<String>> keptBy(Storage storage, Set<String> nodes) {
+        Set<String> kept = new HashSet<>();
+        return MetadataReads.line(ports, partition(), storage.id())
+                .thenApply(row -> row.map(FirstDisks::decode).orElse(List.of()))
+                .thenCompose(first -> Async.map(
+                        first.isEmpty() ? List.<String>of() : List.copyOf(nodes),
+                        node -> Async.bestEffort(idOf(storage, node).thenAccept(id -> {
+                            if (first.contains(id)) {
+                                kept.add(node);
+                            }
+                        }))))
+                .thenApply(asked -> kept);
     }
 
     CompletableFuture<Void> forget(Storage storage) {

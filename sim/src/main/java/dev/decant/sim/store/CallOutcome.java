@@ -21,6 +21,6 @@ public enum CallOutcome {
     GHOST,
     /** Fails. Each part of a write lands on any replicas, at any later time, or never. */
     SCATTERED,
-    /** Only in stories. A load uses just the replica that reads avoid, of both storages. A measure is the median one's. */
+    /** Only in stories. A load uses just the replica that reads avoid, of both storages. A measure is the median of those that are not silent. */
     LOPSIDED
 }

@@ -143,10 +143,13 @@ record SimulatedBulk(StoreConnection session) implements BulkTransfer {
     }
 
     private long medianBytes(Storage storage) {
-        return IntStream.range(0, Replicas.PER_SITE)
+        NodeLogs logs = session.store.ring(storage.placement()).logs();
+        long[] answers = IntStream.range(0, Replicas.PER_SITE)
+                .filter(replica -> !logs.isSilent(session.site, 2 * replica))
                 .mapToLong(replica -> bytesOf(session.store.heldBy(session.site, replica, storage)))
                 .sorted()
-                .toArray()[Replicas.PER_SITE / 2];
+                .toArray();
+        return answers.length == 0 ? 0 : answers[answers.length / 2];
     }
 
     private static long bytesOf(List<Row> rows) {

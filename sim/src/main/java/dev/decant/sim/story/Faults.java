@@ -6,6 +6,7 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.store.NodeLogs;
+import dev.decant.sim.store.Replicas;
 import dev.decant.sim.store.Ring;
 import dev.decant.sim.store.Store;
 import java.time.Duration;
@@ -33,9 +34,14 @@ record Faults(StoryWorld stage, CallTraps traps) {
                 IntStream.range(0, words.number("replicas", 1))
                         .forEach(replica ->
                                 store.ring(words.word(1)).logs().restart(stage.site(words.after("in")), replica));
-            case "lose-site-catalog" -> store.loseSitePartitions(stage.site(words.after("in")));
+            case "lose-site-catalog" ->
+                store.loseSitePartitions(
+                        stage.site(words.after("in")),
+                        name -> name.startsWith(words.option("only").orElse("")));
             case "lose-disks" -> store.loseDisks(stage.site(words.after("in")), storageOf(words.word(1)), false);
             case "lose-replica" -> store.loseReplica(stage.site(words.after("in")), storageOf(words.word(1)));
+            case "empty-last-replica" ->
+                store.emptyLastReplica(stage.site(words.after("in")), storageOf(words.word(1)));
             case "stray" ->
                 store.stray(
                         storageOf(words.after("in")),
@@ -86,7 +92,7 @@ record Faults(StoryWorld stage, CallTraps traps) {
 
     private void eachLog(StoryCommand words, LogFault fault) {
         NodeLogs logs = stage.world().store().ring(words.word(1)).logs();
-        for (int node = 0; node < NodeLogs.NODES_PER_SITE; node++) {
+        for (int node = 0; node < 2 * words.number("replicas", Replicas.PER_SITE); node++) {
             fault.strike(logs, stage.site(words.after("in")), node);
         }
     }
