@@ -520,3 +520,8 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1142](1142-the-stock-recipe-skipped-a-newer-keyspace.md) The stock recipe skipped a newer keyspace.
 - [1150](1150-what-the-testers-fixes-cost.md) What the fixes of the testers' finds cost.
 - [1151](1151-the-runs-after-the-testers-fixes.md) The runs after the fixes of the testers' finds.
+- [1241](1241-a-batch-lifted-an-operators-pause.md) A batch lifted an operator's pause.
+- [1242](1242-a-killed-command-went-on-writing.md) A killed command went on writing.
+- [1243](1243-a-jvm-warning-went-into-an-export.md) A JVM's warning went into an export.
+- [1244](1244-the-hold-command-never-worked.md) The hold command never worked.
+- [1245](1245-a-wait-ended-before-a-released-move.md) A wait ended before a released move did.

@@ -981,6 +981,7 @@ components:
         step: {$ref: "#/components/schemas/State", description: "How far it came, also if it was superseded."}
         undoable: {type: boolean, description: Whether a cancel or rollback would still be taken.}
         hold: {type: boolean}
+        released: {type: boolean, description: Whether an operator has told this held move to be promoted.}
         retain: {$ref: "#/components/schemas/Duration"}
         batch: {type: [string, "null"]}
         orderedBy: {type: string}

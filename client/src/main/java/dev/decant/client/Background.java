@@ -1,5 +1,7 @@
 package dev.decant.client;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +38,23 @@ public final class Background {
 
     /** Replaces all the limits. */
     public Call<State> set(Wanted limits) {
-        return transport.call(Request.put("background").body(limits), State.class);
+        record Body(
+                @Nullable Long minBytesPerSecond,
+                @Nullable Long maxBytesPerSecond,
+                @Nullable Long nodeSharePercent,
+                @Nullable String finishWithin) {}
+        Body body = new Body(
+                limits.minBytesPerSecond(),
+                limits.maxBytesPerSecond(),
+                limits.nodeSharePercent(),
+                Request.spell(limits.finishWithin()));
+        return transport.call(Request.put("background").body(body), State.class);
     }
 
     /** Stops the answering server's site's background work for at most 10 minutes. Zero ends a hold. */
     public Call<State> hold(Duration length) {
-        return transport.call(Request.post("background", "hold").body(Map.of("for", length)), State.class);
+        return transport.call(
+                Request.post("background", "hold").body(Map.of("for", requireNonNull(Request.spell(length)))),
+                State.class);
     }
 }

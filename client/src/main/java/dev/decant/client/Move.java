@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
  *
  * @param waitingFor what holds it up, in words, or null
  * @param undoable whether a cancel or rollback would still be taken
+ * @param released whether an operator has told this held move to be promoted
  * @param sites those that it waits for, which are all but the retired. Null from a server of an earlier release
  */
 public record Move(
@@ -25,6 +26,7 @@ public record Move(
         boolean undoable,
         String kind,
         boolean hold,
+        boolean released,
         String retain,
         String batch,
         String orderedBy,
@@ -44,6 +46,11 @@ public record Move(
                 .collect(Collectors.toSet());
         return state.hasReached(State.EXPIRED)
                 || (state == State.PROMOTED && !promoted.isEmpty() && promoted.containsAll(needed));
+    }
+
+    /** As far as it goes without an operator, once it is not paused. */
+    public State restingState() {
+        return hold && !released ? State.CONSISTENT : State.PROMOTED;
     }
 
     /** How far the copy has come. */

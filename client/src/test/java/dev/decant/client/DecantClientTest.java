@@ -57,6 +57,21 @@ class DecantClientTest {
     }
 
     @Test
+    void spellsTheDurationsOfBackgroundWork() {
+        server.answers(200, "{}");
+        Background background = to(server.url()).build().background();
+
+        background.hold(Duration.ofSeconds(20)).execute();
+        background
+                .set(new Background.Wanted(null, 5L, null, Duration.ofHours(6)))
+                .execute();
+
+        assertThat(server.heard)
+                .extracting(ScriptedServer.Heard::body)
+                .containsExactly("{\"for\":\"20000ms\"}", "{\"maxBytesPerSecond\":5,\"finishWithin\":\"21600000ms\"}");
+    }
+
+    @Test
     void failsOverFromADeadAndAFailingServer() {
         server.answers(200, WRITTEN);
         other.answers(503, "<html>");

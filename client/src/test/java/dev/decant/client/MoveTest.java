@@ -23,4 +23,13 @@ class MoveTest {
 
         assertThat(move.isPromotedEverywhere()).isEqualTo(isEverywhere);
     }
+
+    @ParameterizedTest
+    @CsvSource({"false,false,PROMOTED", "true,false,CONSISTENT", "true,true,PROMOTED"})
+    void aHeldMoveThatWasReleasedGoesOnByItself(boolean hold, boolean released, Move.State rest) throws IOException {
+        String json = "{\"hold\": %s, \"released\": %s}".formatted(hold, released);
+
+        assertThat(new ObjectMapper().readValue(json, Move.class).restingState())
+                .isEqualTo(rest);
+    }
 }

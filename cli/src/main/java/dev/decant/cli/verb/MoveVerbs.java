@@ -77,7 +77,7 @@ public final class MoveVerbs {
                 .moves()
                 .start(table, request, key == null ? UUID.randomUUID().toString() : key)
                 .execute();
-        report(change, watch, move, restingState(move));
+        report(change, watch, move, move.restingState());
     }
 
     @Command(description = "Show where a move stands, what it waits for, and whether it can be undone.")
@@ -173,7 +173,8 @@ public final class MoveVerbs {
     void resume(@Mixin Which which, @Mixin ProgressWatcher.IfAsked watch, @Mixin ChangeSession change) {
         Move move = which.find(change);
         if (change.proceedsTo("resume the move of " + move.table() + ", which is " + MoveText.state(move))) {
-            report(change, watch, moves(change).resume(move.table(), move.id()).execute(), restingState(move));
+            Move resumed = moves(change).resume(move.table(), move.id()).execute();
+            report(change, watch, resumed, resumed.restingState());
         }
     }
 
@@ -199,11 +200,6 @@ public final class MoveVerbs {
                     ? refused
                     : ExitCode.REFUSED.because(refused.problems().get(0).message());
         }
-    }
-
-    /** As far as the move goes without an operator. */
-    private static State restingState(Move move) {
-        return move.hold() ? State.CONSISTENT : State.PROMOTED;
     }
 
     private static void report(CommandSession session, ProgressWatcher.IfAsked watch, Move move, State goal) {

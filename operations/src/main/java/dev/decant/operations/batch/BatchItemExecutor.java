@@ -68,8 +68,8 @@ final class BatchItemExecutor {
 
     private CompletableFuture<Seen> judge(BatchItem item, MoveStatus move, DesiredState desired) {
         if (move.step().isAtLeast(Step.PROMOTED)) {
-            // A pause can cross the promotion. The batch lets go of the move here, and would never lift it.
-            CompletableFuture<?> running = move.paused() ? moves.resume(move.table(), move.id()) : Async.done();
+            // Its pause can cross the promotion. The batch lets go of the move here, and would never lift it.
+            CompletableFuture<?> running = move.paused() ? liftPause(move.table(), move.id()) : Async.done();
             return running.thenCompose(resumed -> promotedOnceEverywhere(item, Optional.of(move)));
         }
         if (move.superseded()) {
@@ -82,10 +82,14 @@ final class BatchItemExecutor {
         if (told.getOrDefault(move.id(), DesiredState.FIRST).equals(desired)) {
             return CompletableFuture.completedFuture(new Seen(item, Optional.of(move)));
         }
-        return moves.toggleTo(move.table(), move.id(), desired.toggles()).thenApply(now -> {
+        return moves.toggleTo(move.table(), move.id(), desired::toggledFrom).thenApply(now -> {
             told.put(move.id(), desired);
             return new Seen(item, Optional.of(now));
         });
+    }
+
+    private CompletableFuture<MoveStatus> liftPause(String table, String move) {
+        return moves.toggleTo(table, move, DesiredState::lifted);
     }
 
     private CompletableFuture<Seen> refused(BatchItem item, RequestRefused refusal) {
@@ -139,7 +143,7 @@ final class BatchItemExecutor {
                     .filter(move -> move.order().terms().batch().equals(header.name()))
                     .filter(move -> DesiredState.isPauseOfABatch(move.toggles()))
                     .ifPresent(move -> Async.bestEffort(
-                            moves.resume(item.table(), move.order().moveId())));
+                            liftPause(item.table(), move.order().moveId())));
             return table;
         });
     }

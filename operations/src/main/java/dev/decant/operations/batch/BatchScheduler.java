@@ -110,7 +110,8 @@ public final class BatchScheduler implements BatchGate {
     @Override
     public CompletableFuture<Void> tidyUp(String table, OrderState move) {
         if (move.reached(Step.PROMOTED)) {
-            return moves.resume(table, move.order().moveId()).thenAccept(resumed -> {});
+            return moves.toggleTo(table, move.order().moveId(), DesiredState::lifted)
+                    .thenAccept(resumed -> {});
         }
         return admits(table, move.order()).thenAccept(admitted -> {
             // A rival plan of that name has come since the scan.

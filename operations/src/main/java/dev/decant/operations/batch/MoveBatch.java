@@ -55,9 +55,22 @@ public record MoveBatch(Header header, DesiredState desired, Progress progress) 
             return count % 2 == 1;
         }
 
-        /** As a move counts its own pauses and resumes. A later wish outranks an earlier, whichever is written last. */
-        int toggles() {
-            return Math.toIntExact(count * TOGGLES_APART + count % 2);
+        /**
+         * As a move counts its own pauses and resumes. A later wish outranks an earlier, whichever is written last. A move that
+         * an operator has paused by hand stays so.
+         */
+        int toggledFrom(int toggles) {
+            int wished = Math.toIntExact(count * TOGGLES_APART + count % 2);
+            boolean isPausedByHand = toggles % 2 == 1 && !isPauseOfABatch(toggles);
+            if (toggles >= wished) {
+                return toggles;
+            }
+            return isPausedByHand ? wished + (isPause() ? 2 : 1) : wished;
+        }
+
+        /** Without the pause of a batch. */
+        static int lifted(int toggles) {
+            return isPauseOfABatch(toggles) ? toggles + 1 : toggles;
         }
 
         static boolean isPauseOfABatch(int toggles) {

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 
 /** Orders, shows and steers moves. {@code by} names the operator, for the record. */
@@ -173,12 +174,14 @@ public final class MoveCommands {
         return steer(table, id, move -> toggle(move).filter(it -> move.isPaused()));
     }
 
-    /** Pauses or resumes, as the count is odd or even, unless the move has been toggled so often already. */
-    public CompletableFuture<MoveStatus> toggleTo(String table, String id, int count) {
+    /** Pauses or resumes, as the move's next count of toggles is odd or even, if that is greater than its count now. */
+    public CompletableFuture<MoveStatus> toggleTo(String table, String id, IntUnaryOperator next) {
         return steer(
                 table,
                 id,
-                move -> Optional.<Fact>of(new Fact.Toggled(move.rank(), count)).filter(it -> move.toggles() < count));
+                move -> Optional.of(next.applyAsInt(move.toggles()))
+                        .filter(count -> move.toggles() < count)
+                        .map(count -> new Fact.Toggled(move.rank(), count)));
     }
 
     /** The latest first: those in that state and batch, of tables with that prefix, from an earlier page's {@code next} or "". */

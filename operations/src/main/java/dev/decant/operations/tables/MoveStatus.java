@@ -22,6 +22,7 @@ public record MoveStatus(
         Step step,
         boolean superseded,
         boolean paused,
+        boolean released,
         boolean undoable,
         Optional<String> waitingFor,
         Progress progress,

@@ -91,6 +91,7 @@ final class StatusReporter {
                 move.step() == Step.PURGED && !purged ? Step.DROPPED : move.step(),
                 !driven && !purged,
                 driven && !purged && move.isPaused(),
+                move.order().terms().hold() && !move.isHeld(),
                 isUndoable(facts, move, from),
                 driven && !purged
                         ? waitingFor(facts.incarnationOf(move.rank()).orElseThrow(), move, obstacles)

@@ -490,9 +490,56 @@ class BatchTest {
         await(() -> table("t0").storages().size() == 2);
         String id = table("t0").move().orElseThrow().id();
         int firstPauseOfABatch = 4097;
-        ask(EAST, server -> server.moves().toggleTo("t0", id, firstPauseOfABatch));
+        ask(EAST, server -> server.moves().toggleTo("t0", id, any -> firstPauseOfABatch));
 
         awaitPurged(1);
+    }
+
+    @Test
+    void aPauseByHandKeepsAPromotedMovesRollbackOpen() {
+        start(1);
+        apply(EAST, "batch b\nt0 placement=cold hold=true retain=5s");
+        String id = awaitHeld("t0");
+        deployment.movers().stream()
+                .filter(mover -> mover.machine().site() == WEST)
+                .forEach(mover -> mover.machine().crash());
+        ask(EAST, server -> server.moves().promote("t0", id));
+        await(() -> table("t0").move().orElseThrow().step() == Step.PROMOTED);
+
+        ask(EAST, server -> server.moves().pause("t0", id));
+        deployment.movers().stream()
+                .filter(mover -> mover.machine().site() == WEST)
+                .forEach(SimulatedProcess::restart);
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(table("t0").move().orElseThrow()).matches(move -> move.paused() && move.undoable());
+        assertThat(table("t0").move().orElseThrow().released()).isTrue();
+    }
+
+    @Test
+    void aPauseByHandOutlastsItsBatchsPause() {
+        start(1);
+        apply(EAST, "batch b\nt0 placement=cold hold=true retain=0s");
+        String id = awaitHeld("t0");
+        ask(EAST, server -> server.moves().pause("t0", id));
+
+        ask(EAST, server -> server.batches().pause("b"));
+        world.runFor(Duration.ofSeconds(20));
+        ask(EAST, server -> server.batches().resume("b"));
+        world.runFor(Duration.ofSeconds(20));
+
+        assertThat(table("t0").move().orElseThrow()).matches(move -> move.paused() && !move.released());
+        ask(EAST, server -> server.moves().resume("t0", id));
+        ask(EAST, server -> server.moves().promote("t0", id));
+        awaitPurged(1);
+    }
+
+    private String awaitHeld(String name) {
+        await(() -> table(name)
+                .move()
+                .filter(move -> move.step() == Step.CONSISTENT)
+                .isPresent());
+        return table(name).move().orElseThrow().id();
     }
 
     @Test
@@ -737,7 +784,7 @@ class BatchTest {
         await(() -> status(EAST).progress().moves().promoted() == 1);
         deployment.movers().forEach(mover -> mover.machine().crash());
         String promoted = table("t0").move().orElseThrow().id();
-        ask(EAST, server -> server.moves().toggleTo("t0", promoted, /* a batch's first pause */ 4097));
+        ask(EAST, server -> server.moves().toggleTo("t0", promoted, any -> /* a batch's first pause */ 4097));
         eraseSharedItems(9);
         world.store().loseSitePartitions(EAST);
         world.runFor(Duration.ofSeconds(1));
