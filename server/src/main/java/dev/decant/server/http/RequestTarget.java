@@ -20,7 +20,9 @@ record RequestTarget(String path, List<String> segments, String query) {
     /** More than any route has. The last one keeps the rest, with its slashes. */
     private static final int MOST_SEGMENTS = 8;
 
-    private static final Pattern ORIGIN = Pattern.compile("https?://[^/?#]*");
+    /** Only a plain host and port. A proxy may find another path behind a backslash, a user's name or an empty host. */
+    private static final Pattern ORIGIN =
+            Pattern.compile("https?://(?:[\\w.~-]++|\\[[\\w:.%-]++])(?::\\d*+)?+(?=[/?]|$)");
 
     static RequestTarget of(String uri) {
         int start = uri.startsWith("/") ? 0 : endOfOrigin(uri);

@@ -97,6 +97,19 @@ class HttpListenerTest {
     }
 
     @Test
+    void anAbsoluteTargetIsRoutedOnlyBehindAPlainHostAndPort() throws IOException {
+        for (String plain : List.of("h", "api-1.east_2.example:8443", "10.0.0.1:", "[::1]:80", "[fe80::1%25eth0]")) {
+            assertThat(ask(get("https://" + plain + "/name/a")).status())
+                    .as(plain)
+                    .isEqualTo(200);
+        }
+        for (String odd :
+                List.of("h\\", "h\\x", "\\h", "", ":80", "u@h", "h;x", "h%2f", "h:80\\", "h:x", "[::1", "[\\]")) {
+            assertThat(ask(get("http://" + odd + "/name/a")).status()).as(odd).isEqualTo(404);
+        }
+    }
+
+    @Test
     void pathsAreDecodedButNeverNormalized() throws IOException {
         assertThat(ask(get("/name/a%2Fb+c%20d")).body()).isEqualTo("\"a/b+c d\"");
         assertThat(ask(get("/name/../x//")).body()).isEqualTo("\"../x//\"");
