@@ -80,6 +80,21 @@ class ExitCodesTest {
     }
 
     @Test
+    void norIfTheAnswerToAnotherBatchWasSpoiled() throws IOException {
+        Path input =
+                Files.write(folder.resolve("in"), List.of("{\"key\":\"d\",\"doc\":{}}", "{\"key\":\"e\",\"doc\":{}}"));
+        answers("GET /v1/tables/t", "200 " + READY);
+        answers("POST /v1/batch", REVOKED);
+
+        for (String spoiled : List.of("<html>", "{'results':[{'sta", "{}", "{'results':[]}")) {
+            answers("POST /v1/batch e", RESERVED, "200 " + spoiled);
+            decant("doc import t " + input).exits(FAILED);
+        }
+        answers("POST /v1/batch e", RESERVED, REVOKED);
+        decant("doc import t " + input).exits(REFUSED);
+    }
+
+    @Test
     void anImportSendsAFailedOpAgainAsTheSameWriteAndFailsIfThatIsRefused() throws IOException {
         Path input = Files.writeString(folder.resolve("in"), "{\"key\":\"k\",\"doc\":{}}");
         answers("GET /v1/tables/t", "200 " + READY);

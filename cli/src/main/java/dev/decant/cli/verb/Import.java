@@ -10,6 +10,7 @@ import dev.decant.cli.terminal.FailureMessages;
 import dev.decant.cli.terminal.Terminal;
 import dev.decant.cli.verb.JsonLines.Line;
 import dev.decant.client.DecantClient;
+import dev.decant.client.DecantException.Refused;
 import dev.decant.client.DecantException.Unanswered;
 import dev.decant.client.Document;
 import dev.decant.client.Op;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,10 +75,14 @@ final class Import {
         }
     }
 
+    /** Only the client's own word shows that a batch changed nothing. An answer that cannot be read shows nothing. */
     private static boolean mayTakeEffect(@Nullable Throwable failure) {
+        if (failure instanceof CompletionException) {
+            return mayTakeEffect(failure.getCause());
+        }
         return failure instanceof Unanswered unanswered
                 ? unanswered.mayTakeEffect()
-                : failure != null && mayTakeEffect(failure.getCause());
+                : failure != null && !(failure instanceof Refused);
     }
 
     private final class Lane {
