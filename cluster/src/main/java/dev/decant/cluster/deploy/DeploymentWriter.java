@@ -38,6 +38,7 @@ final class DeploymentWriter {
     private final Credentials credentials;
     private final boolean admitsFirstToken;
     private final Path out;
+    private final Path revocation;
     private final Path heapMeter = ClassPaths.heapMeter().getFileName();
     /** For each host's control script: the name, role and port of its processes. */
     private final Map<String, List<String>> processesByHost = new LinkedHashMap<>();
@@ -47,22 +48,17 @@ final class DeploymentWriter {
         this.paths = file.paths();
         this.topology = file.topology();
         this.out = out.toAbsolutePath().normalize();
+        requireSameRings();
         Path secrets = this.out.resolve("secrets");
-        Path revocation = secrets.resolve("token-revoked");
+        this.revocation = secrets.resolve("token-revoked");
         boolean wasRevoked = Files.exists(revocation) || isFirstTokenTakenOut(this.out);
         this.admitsFirstToken = requireNonNullElse(file.firstToken(), !wasRevoked);
-        if (!admitsFirstToken) {
+        boolean isRevoked = wasRevoked || !admitsFirstToken;
+        // A revoked token is replaced, so that no later mistake in the topology can bring that very one back.
+        this.credentials = Credentials.keptIn(secrets, !file.plaintext(), /* replacesToken= */ isRevoked);
+        if (isRevoked) {
             // The hosts' files show it too, but a render that stops may leave none.
-            ProcessFiles.createPrivate(secrets);
             WholeFile.write(revocation, "");
-        }
-        if (wasRevoked || !admitsFirstToken) {
-            // So that no later mistake in the topology can bring that very token back.
-            Credentials.discardToken(secrets);
-        }
-        this.credentials = Credentials.keptIn(secrets, !file.plaintext());
-        if (admitsFirstToken) {
-            Files.deleteIfExists(revocation);
         }
     }
 
@@ -92,8 +88,12 @@ final class DeploymentWriter {
 
     /** Returns how many hosts there are. */
     int write() throws IOException {
-        ClusterFile listing = ClusterFile.of(topology, credentials, node -> Path.of(paths.data(), node));
-        replace(listing);
+        Path listed = out.resolve("cluster.json");
+        if (Files.exists(listed)) {
+            ClusterFolder.delete(out.resolve("hosts"));
+        }
+        ClusterFile.of(topology, credentials, node -> Path.of(paths.data(), node))
+                .write(listed);
         for (Ring ring : topology.rings()) {
             for (Ring.Node node : ring.nodes()) {
                 if (!topology.retired().contains(node.site())) {
@@ -107,30 +107,39 @@ final class DeploymentWriter {
         for (String host : processesByHost.keySet()) {
             writeControl(host);
         }
+        if (admitsFirstToken) {
+            // Last, so that only a whole render ends a revocation.
+            Files.deleteIfExists(revocation);
+        }
         return processesByHost.size();
     }
 
-    /** Nothing streams to a new node or away from an old one, so a ring with other nodes would miss rows. */
-    private void replace(ClusterFile listing) throws IOException {
+    /**
+     * Before anything is written. Nothing streams to a new node or away from an old one, so a ring with other nodes would
+     * miss rows.
+     */
+    private void requireSameRings() {
         Path listed = out.resolve("cluster.json");
-        if (Files.exists(listed)) {
-            String catalogRing = ClusterFile.read(listed).catalogRing();
-            if (!catalogRing.equals(listing.catalogRing())) {
-                throw new ClusterException("the catalog was on ring " + catalogRing + " when " + out
-                        + " was rendered, and nothing carries it to another. Keep catalogRing; or, if it never ran,"
-                        + " render into a new folder");
-            }
-            Map<String, List<String>> after = nodesByRing(listing);
-            nodesByRing(ClusterFile.read(listed)).forEach((ring, before) -> {
-                if (!before.equals(after.getOrDefault(ring, before))) {
-                    throw new ClusterException(
-                            "ring " + ring + " had other nodes when " + out + " was rendered. Add a new"
-                                    + " ring and move its tables there; or, if it never ran, render into a new folder");
-                }
-            });
-            ClusterFolder.delete(out.resolve("hosts"));
+        if (!Files.exists(listed)) {
+            return;
         }
-        listing.write(listed);
+        ClusterFile earlier = ClusterFile.read(listed);
+        if (!earlier.catalogRing().equals(topology.catalogRing())) {
+            throw new ClusterException("the catalog was on ring " + earlier.catalogRing() + " when " + out
+                    + " was rendered, and nothing carries it to another. Keep catalogRing; or, if it never ran,"
+                    + " render into a new folder");
+        }
+        Map<String, List<String>> before = nodesByRing(earlier);
+        for (Ring ring : topology.rings()) {
+            List<String> nodes = ring.nodes().stream()
+                    .map(node -> node.name() + "@" + node.address())
+                    .toList();
+            if (!nodes.equals(before.getOrDefault(ring.name(), nodes))) {
+                throw new ClusterException(
+                        "ring " + ring.name() + " had other nodes when " + out + " was rendered. Add a new"
+                                + " ring and move its tables there; or, if it never ran, render into a new folder");
+            }
+        }
     }
 
     private static Map<String, List<String>> nodesByRing(ClusterFile listing) {

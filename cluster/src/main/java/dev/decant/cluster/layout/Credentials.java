@@ -23,6 +23,11 @@ public record Credentials(String token, List<String> storageSecrets, Optional<Ce
     private static final int SECRET_BYTES = 24;
 
     public static Credentials keptIn(Path folder, boolean secure) throws IOException {
+        return keptIn(folder, secure, /* replacesToken= */ false);
+    }
+
+    /** The token is replaced last, and so stays if another secret is damaged. */
+    public static Credentials keptIn(Path folder, boolean secure, boolean replacesToken) throws IOException {
         ProcessFiles.createPrivate(folder);
         List<Path> generations = new ArrayList<>();
         List<String> secrets = new ArrayList<>();
@@ -31,15 +36,12 @@ public record Credentials(String token, List<String> storageSecrets, Optional<Ce
             generations.add(generation);
             secrets.add(secretIn(generation.resolve("storage-secret")));
         }
-        return new Credentials(
-                secretIn(folder.resolve("token")),
-                secrets,
-                secure ? Optional.of(CertificateAuthority.keptIn(folder, generations)) : Optional.empty());
-    }
-
-    /** The next {@link #keptIn} makes another. */
-    public static void discardToken(Path folder) throws IOException {
-        Files.deleteIfExists(folder.resolve("token"));
+        Optional<CertificateAuthority> authority =
+                secure ? Optional.of(CertificateAuthority.keptIn(folder, generations)) : Optional.empty();
+        if (replacesToken) {
+            Files.deleteIfExists(folder.resolve("token"));
+        }
+        return new Credentials(secretIn(folder.resolve("token")), secrets, authority);
     }
 
     public String storageSecret() {

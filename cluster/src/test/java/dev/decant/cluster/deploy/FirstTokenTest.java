@@ -1,16 +1,22 @@
 package dev.decant.cluster.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.cluster.ClusterFolder;
+import dev.decant.cluster.layout.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FirstTokenTest {
     @TempDir
@@ -56,6 +62,36 @@ class FirstTokenTest {
 
         assertThat(render("")).isEmpty();
         assertThat(render("firstToken: true\n")).isNotEmpty().isEqualTo(render(""));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,true", "true,false", "false,false"})
+    void aRenderThatIsRefusedChangesNothing(boolean before, boolean asked) throws IOException {
+        render("firstToken: " + before + "\n");
+        // As if the topology had been another, or a secret been cut short.
+        for (List<String> harm : List.of(
+                List.of("cluster.json", "(catalogRing\" *: *\")", "$1other-", "the catalog was on ring"),
+                List.of("cluster.json", "(\"address\" *: *\")", "$1other-", "had other nodes"),
+                List.of("secrets/generation-0/storage-secret", "\\w", "", "cut short"))) {
+            Path file = dir.resolve("out").resolve(harm.get(0));
+            String whole = Files.readString(file);
+            Files.writeString(file, whole.replaceAll(harm.get(1), harm.get(2)));
+            Map<Path, String> files = everyFile();
+
+            assertThatThrownBy(() -> render("firstToken: " + asked + "\n")).hasMessageContaining(harm.get(3));
+            assertThat(everyFile()).isEqualTo(files);
+            Files.writeString(file, whole);
+        }
+    }
+
+    private Map<Path, String> everyFile() throws IOException {
+        Map<Path, String> contents = new HashMap<>();
+        try (Stream<Path> files = Files.walk(dir.resolve("out"))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                contents.put(file, Credentials.sha256(Files.readString(file)));
+            }
+        }
+        return contents;
     }
 
     /** Gives the lines that admit a first token. */
