@@ -2,13 +2,11 @@ package dev.decant.os;
 
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
-import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.SelectableChannel;
 import java.util.Optional;
 import java.util.function.Consumer;
-import sun.misc.Unsafe;
 
 /** Asks the kernel whether a socket's peer has closed or reset it. Java learns that only after all that was sent before. */
 public final class HangUp {
@@ -17,20 +15,11 @@ public final class HangUp {
 
     private static final int POLLFD_BYTES = 8;
 
-    private final Unsafe unsafe;
-    private final Class<?> socketClass;
-    private final long descriptorAt;
+    private final Descriptors descriptors;
 
     private HangUp() throws ReflectiveOperationException {
-        if (!Platform.isLinux()) {
-            throw new UnsupportedOperationException("this is not Linux");
-        }
+        descriptors = new Descriptors("sun.nio.ch.SocketChannelImpl");
         Native.register(HangUp.class, Platform.C_LIBRARY_NAME);
-        Field theUnsafe = Unsafe.class.getDeclaredField("theUnsafe");
-        theUnsafe.setAccessible(true);
-        unsafe = (Unsafe) theUnsafe.get(null);
-        socketClass = Class.forName("sun.nio.ch.SocketChannelImpl");
-        descriptorAt = unsafe.objectFieldOffset(socketClass.getDeclaredField("fdVal"));
     }
 
     /** There is none if JNA has no folder to unpack and run its library in, or this JDK hides its descriptors. */
@@ -50,7 +39,7 @@ public final class HangUp {
         }
         ByteBuffer request = ByteBuffer.allocate(POLLFD_BYTES)
                 .order(ByteOrder.nativeOrder())
-                .putInt(unsafe.getInt(socketClass.cast(socket), descriptorAt))
+                .putInt(descriptors.of(socket))
                 .putShort(PEER_HAS_CLOSED);
         return poll(request.array(), 1, 0) > 0;
     }

@@ -9,10 +9,12 @@ import dev.decant.lab.load.Move;
 import dev.decant.lab.load.Operators;
 import dev.decant.lab.load.RequestMix;
 import dev.decant.lab.load.RetryingCalls;
+import dev.decant.lab.load.SiteConnections;
 import dev.decant.lab.load.Stats;
 import dev.decant.lab.load.TargetServers;
 import dev.decant.lab.load.Traffic;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -48,6 +51,7 @@ public final class ScenarioRun {
     private final RandomGenerator random;
     private final List<String> story = new ArrayList<>();
     private final List<String> failures = new ArrayList<>();
+    private final List<Load> loads = new CopyOnWriteArrayList<>();
     private final ProcessLogs logs;
     private final Load load;
     private final List<ScenarioTable> subjects;
@@ -216,7 +220,14 @@ public final class ScenarioRun {
     public Load besides(String record, List<Table> tables, List<String> sites) {
         TargetServers servers = TargetServers.read(cluster().dir().resolve("cluster.json"));
         servers.servers().keySet().retainAll(sites);
-        return new Load(servers, tables, folder.resolve(record + ".bin"));
+        Load made = new Load(servers, tables, folder.resolve(record + ".bin"));
+        loads.add(made);
+        return made;
+    }
+
+    /** See {@link SiteConnections#setTakenOut}. */
+    public void setTakenOut(URI server, boolean isTakenOut) {
+        loads.forEach(each -> each.clients().forEach(client -> client.site().setTakenOut(server, isTakenOut)));
     }
 
     /** Holds such a record to every promise, and gives the verdict's first line. */

@@ -54,6 +54,7 @@ public final class SiteConnections implements AutoCloseable {
         final HttpClient http;
         final AtomicInteger unanswered = new AtomicInteger();
         volatile long shunnedUntil = System.nanoTime();
+        volatile boolean isTakenOut;
 
         Server(URI url, HttpClient http) {
             this.url = url;
@@ -61,7 +62,7 @@ public final class SiteConnections implements AutoCloseable {
         }
 
         int burden() {
-            return shunnedUntil - System.nanoTime() > 0 ? Integer.MAX_VALUE : unanswered.get();
+            return isTakenOut || shunnedUntil - System.nanoTime() > 0 ? Integer.MAX_VALUE : unanswered.get();
         }
     }
 
@@ -116,6 +117,11 @@ public final class SiteConnections implements AutoCloseable {
 
     public List<URI> servers() {
         return servers.stream().map(server -> server.url).toList();
+    }
+
+    /** As an operator takes a server out of the balancer, or puts it back. What it has been sent goes on. */
+    public void setTakenOut(URI url, boolean isTakenOut) {
+        servers.stream().filter(server -> server.url.equals(url)).forEach(server -> server.isTakenOut = isTakenOut);
     }
 
     /** Asks any server. The future never fails, and completes on this site's loop. */

@@ -303,7 +303,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Cal
     }
 
     boolean isIdle() {
-        return exchange == null && !closing;
+        return exchange == null && !closing && !guard.awaitsItsTurn();
     }
 
     /** Closing it loses no work. */

@@ -2,6 +2,7 @@ package dev.decant.server.http;
 
 import dev.decant.bulk.wire.StrangerRoom;
 import dev.decant.os.HangUp;
+import dev.decant.os.SynFilter;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.monitoring.RequestMetrics;
 import io.netty.bootstrap.ServerBootstrap;
@@ -10,6 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.ssl.SslContext;
@@ -45,6 +47,7 @@ public final class HttpListener {
     private static final Duration QUIET_BEFORE_CLOSING = Duration.ofSeconds(1);
     private static final Duration LOG_STRANGERS_EVERY = Duration.ofSeconds(10);
     private static final Duration LOOK_EVERY = Duration.ofMillis(200);
+    private static final Duration TCP_HANDSHAKE_TAKES = Duration.ofMillis(200);
 
     private final ProtocolLoop loop;
     private final Routes routes;
@@ -63,7 +66,7 @@ public final class HttpListener {
     private int mostConnections;
     private long headHeap;
     private long requests;
-    private long lastRequestAt;
+    private long accepted;
     private long strangerLoggedAt;
 
     @SuppressWarnings("NullAway.Init") // set when it begins to listen
@@ -73,7 +76,6 @@ public final class HttpListener {
 
     public HttpListener(Routes routes, Authorizer authorizer, RequestMetrics traffic, long heapBytes) {
         this.loop = authorizer.loop();
-        this.lastRequestAt = loop.nanos();
         this.strangerLoggedAt = loop.nanos() - LOG_STRANGERS_EVERY.toNanos();
         this.turns = new StrangerTurns(loop, strangers::isKnown);
         this.routes = routes;
@@ -118,6 +120,7 @@ public final class HttpListener {
     }
 
     private void accept(Channel channel, Optional<SslContext> tls) {
+        accepted++;
         if (spareForClients() <= 0) {
             closeLongestIdle();
         }
@@ -198,19 +201,50 @@ public final class HttpListener {
     public CompletableFuture<Void> drain(Duration notice) {
         CompletableFuture<Void> drained = new CompletableFuture<>();
         loop.after(notice, () -> {
-            port.close();
-            draining = true;
-            closeWhenQuiet(now() + LAST_REQUESTS_TAKE.toNanos(), drained);
+            long deadline = now() + LAST_REQUESTS_TAKE.toNanos();
+            closePort(() -> {
+                draining = true;
+                closeWhenQuiet(deadline, 0, drained);
+            });
         });
         return drained;
     }
 
-    private void closeWhenQuiet(long deadline, CompletableFuture<Void> drained) {
+    /**
+     * The kernel resets each connection that it has made and that is not accepted yet, though its request may have been
+     * sent. So it first stops making any, and finishes those it has begun. A client that calls meanwhile is refused when
+     * it sends its SYN again.
+     */
+    private void closePort(Runnable then) {
+        AbstractNioChannel.NioUnsafe socket = (AbstractNioChannel.NioUnsafe) port.unsafe();
+        SynFilter.attach(
+                socket.ch(),
+                why -> LoggerFactory.getLogger("http")
+                        .atWarn()
+                        .addKeyValue("reason", why.toString())
+                        .log("no-syn-filter"));
+        loop.after(TCP_HANDSHAKE_TAKES, () -> {
+            long first = accepted;
+            long before;
+            do {
+                before = accepted;
+                socket.read();
+            } while (accepted > before && accepted - first < MOST_CONNECTIONS);
+            port.close();
+            // Java closes the socket only as the loop polls again.
+            loop.after(Duration.ZERO, then);
+        });
+    }
+
+    /** Quiet is counted in looks. By the clock, a loop that stood still would close on requests that it has yet to read. */
+    private void closeWhenQuiet(long deadline, int quietLooks, CompletableFuture<Void> drained) {
+        long requestsBefore = requests;
         loop.after(LOOK_EVERY, () -> {
             boolean late = now() - deadline > 0;
             // While any client still sends, it may take any connection from its pool, however long that has been idle.
+            int looks = requests == requestsBefore ? quietLooks + 1 : 0;
+            boolean quiet = looks >= QUIET_BEFORE_CLOSING.dividedBy(LOOK_EVERY);
             long quietSince = now() - QUIET_BEFORE_CLOSING.toNanos();
-            boolean quiet = lastRequestAt - quietSince < 0;
             for (ClientConnection connection : List.copyOf(connections)) {
                 if (late || (quiet && connection.isIdle() && connection.idleSince() - quietSince < 0)) {
                     connection.close();
@@ -219,7 +253,7 @@ public final class HttpListener {
             if (late || connections.isEmpty()) {
                 drained.complete(null);
             } else {
-                closeWhenQuiet(deadline, drained);
+                closeWhenQuiet(deadline, looks, drained);
             }
         });
     }
@@ -236,7 +270,6 @@ public final class HttpListener {
     }
 
     String nextRequestId() {
-        lastRequestAt = now();
         return run + Long.toString(++requests, Character.MAX_RADIX);
     }
 

@@ -4,7 +4,9 @@ import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.load.Stats;
+import java.net.URI;
 import java.util.List;
+import java.util.Optional;
 
 /** Every process goes from an earlier release to this one, under traffic and moves, in the runbook's order. */
 public final class Upgrade {
@@ -16,12 +18,23 @@ public final class Upgrade {
             List<ClusterProcess> members = run.cluster().processes(role);
             run.expect(members.stream().noneMatch(run.cluster()::isUpgraded), "it began on this release");
             int promoted = run.operators().promoted();
-            run.faultCluster().restartInTurn(role, () -> run.pass(3, 15));
+            run.faultCluster().restartInTurn(role, member -> stop(run, member), () -> run.pass(3, 15));
             run.expect(members.stream().allMatch(run.cluster()::isUpgraded), "it is still on the earlier release");
             Stats stats = run.sample();
             run.note("while the %s processes changed: %d moves; %s"
                     .formatted(role, run.operators().promoted() - promoted, stats));
             run.expect(stats.requests() > 0 && stats.failed() == 0, "requests failed: " + stats);
         }
+    }
+
+    /**
+     * A server of an earlier release resets the connections that it has not accepted when its port closes. So it is taken
+     * out of the balancer as it gets its signal, and must still answer all that it was sent.
+     */
+    private static void stop(ScenarioRun run, ClusterProcess member) {
+        Optional<URI> server = Optional.ofNullable(member.url()).map(URI::create);
+        server.ifPresent(url -> run.setTakenOut(url, true));
+        run.cluster().terminate(member.name());
+        server.ifPresent(url -> run.setTakenOut(url, false));
     }
 }

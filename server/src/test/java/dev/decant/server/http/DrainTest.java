@@ -1,0 +1,187 @@
+package dev.decant.server.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.decant.os.SynFilter;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.server.access.Tokens;
+import dev.decant.server.monitoring.RequestMetrics;
+import dev.decant.server.port.NettyLoop;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.channels.ServerSocketChannel;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A stop on real sockets, with a clock that the test moves, so that clients can act while the loop stands still. */
+@Timeout(120)
+class DrainTest {
+    private static final String REQUEST = "GET /page HTTP/1.1\r\n\r\n";
+
+    /** More than Netty accepts after one poll. */
+    private static final int CROWD = 40;
+
+    private final NettyLoop thread = new NettyLoop(Clock.systemUTC());
+    private final SteppedLoop loop = new SteppedLoop();
+    private final List<RawClient> clients = new ArrayList<>();
+    private final HttpListener listener = new HttpListener(
+            new Routes(List.of(
+                    routes -> routes.getWithoutToken("/page", call -> completedFuture(Reply.json(200, "page"))))),
+            new Authorizer(loop, "here", "one", new Tokens(loop, null, loop.random(), Tokens.digestOf("secret")), null),
+            new RequestMetrics(new SimpleMeterRegistry()),
+            32 << 20);
+    private final InetSocketAddress address = listener.listen(
+                    thread.netty(), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty())
+            .join();
+
+    @AfterEach
+    void stop() throws IOException {
+        thread.close();
+        for (RawClient client : clients) {
+            client.close();
+        }
+    }
+
+    @Test
+    void everyConnectionThatWasMadeBeforeThePortClosedIsAnswered() throws Exception {
+        CompletableFuture<Void> drained = betweenPolls(() -> listener.drain(Duration.ZERO));
+        betweenPolls(() -> {
+            callInACrowd(Duration.ofMinutes(1));
+            return loop.runNextTimer();
+        });
+        runUntil(drained);
+
+        assertThat(clients).hasSize(CROWD);
+        assertAllAreAnswered();
+    }
+
+    @Test
+    void noConnectionIsMadeThatWillNotBeAnswered() throws Exception {
+        try (ServerSocketChannel any = ServerSocketChannel.open()) {
+            SynFilter.attach(any, why -> assumeTrue(false, why.toString()));
+        }
+        CompletableFuture<Void> drained = betweenPolls(() -> listener.drain(Duration.ZERO));
+        while (!betweenPolls(listener::isDraining)) {
+            betweenPolls(() -> {
+                loop.runNextTimer();
+                return callInACrowd(Duration.ofMillis(300));
+            });
+        }
+        runUntil(drained);
+
+        assertAllAreAnswered();
+    }
+
+    @Test
+    void aLoopThatStoodStillTakesThatForNoQuiet() throws Exception {
+        RawClient pooled = new RawClient(address);
+        clients.add(pooled);
+        assertThat(pooled.send(REQUEST).receive().status()).isEqualTo(200);
+        CompletableFuture<Void> drained = betweenPolls(() -> listener.drain(Duration.ZERO));
+        while (!betweenPolls(listener::isDraining)) {
+            betweenPolls(loop::runNextTimer);
+        }
+        betweenPolls(() -> {
+            pooled.send(REQUEST);
+            loop.now += Duration.ofSeconds(2).toNanos();
+            return loop.runNextTimer();
+        });
+
+        assertAllAreAnswered();
+        runUntil(drained);
+    }
+
+    /** Until one is not let in, which knows that it has sent nothing. */
+    private boolean callInACrowd(Duration patience) throws IOException {
+        for (int i = 0; i < CROWD; i++) {
+            Socket socket = new Socket();
+            try {
+                socket.connect(address, (int) patience.toMillis());
+            } catch (ConnectException | SocketTimeoutException notLetIn) {
+                socket.close();
+                return false;
+            }
+            clients.add(new RawClient(socket).send(REQUEST));
+        }
+        return true;
+    }
+
+    private void assertAllAreAnswered() throws IOException {
+        for (RawClient client : clients) {
+            assertThat(client.receive().status()).isEqualTo(200);
+        }
+    }
+
+    private void runUntil(CompletableFuture<Void> drained) throws Exception {
+        while (!drained.isDone()) {
+            betweenPolls(loop::runNextTimer);
+        }
+    }
+
+    /** As a timer, which runs only after the loop has polled again. */
+    private <T> T betweenPolls(Callable<T> step) throws Exception {
+        return thread.netty()
+                .submit(() -> thread.netty().schedule(step, 1, TimeUnit.MILLISECONDS))
+                .get()
+                .get();
+    }
+
+    private final class SteppedLoop implements ProtocolLoop {
+        private record Timer(long due, Runnable task) {}
+
+        private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::due));
+        private long now;
+
+        boolean runNextTimer() {
+            Timer next = timers.remove();
+            now = Math.max(now, next.due());
+            next.task().run();
+            return true;
+        }
+
+        @Override
+        public long nanos() {
+            return now;
+        }
+
+        @Override
+        public long wallMicros() {
+            return thread.wallMicros();
+        }
+
+        @Override
+        public void after(Duration delay, Runnable task) {
+            timers.add(new Timer(now + delay.toNanos(), task));
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            thread.execute(task);
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return thread.random();
+        }
+    }
+}
