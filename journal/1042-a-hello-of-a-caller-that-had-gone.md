@@ -6,6 +6,6 @@
 
 **Fix.** As each turn begins, `StrangerInput` looks past all that has arrived, for a millisecond. If the stream ends there, it closes the connection.
 
-**Test.** `WireTest.theHelloOfACallerThatHasGivenUpIsNotComputed` was expected to fail. It now allows only the 8 handshakes of 32 that had begun. The crowd of 0950 was not measured again.
+**Test.** `WireTest.theHelloOfACallerThatHasGivenUpIsNotComputed` was expected to fail. It now allows only the 8 handshakes of 32 that had begun. With the look taken out by hand, it fails. The crowd of 0950 was not measured again.
 
 **Cost.** A millisecond for each turn of a TLS handshake, and a buffer of 8 to 16 KiB until the caller has authenticated.

@@ -9,6 +9,6 @@ So the next nodes of that site passed for replicas, and their answers for a quor
 **Fix.** Tokens and host ids follow from the list of members, which every node's configuration has, also one that 555dafc rendered. Before Cassandra loads its ring, `SavedRing` saves each peer that the disk lacks.
 An emptied node thus starts with the ring that an intact one has. So does a node that was killed before it had heard all its peers. To refuse calls to a site until all its tokens are known would be as safe, but one dead node would then cut this one off from that site.
 
-**Test.** `SavedRingTest`, and the case `by-hand/forgotten-ring`, which is the tester's. It needs eight nodes, so CI does not play it.
+**Test.** `SavedRingTest`, and the case `by-hand/forgotten-ring`, which is the tester's. It needs eight nodes, so CI does not play it. With the saving taken out by hand, `SavedRingTest` fails: the ring has 1 peer of 5. It does not cover the call at the start, which only the case does.
 
 **Cost.** One local write for each peer, at a start on a disk without a ring. The order of `members` in `node.properties` now matters to a node, as it always did to `render`.

@@ -6,6 +6,6 @@
 
 **Fix.** That handler of Cassandra's has marked the SSTable as suspect by then. Each second the node looks for such marks, and reads each newly marked SSTable through at full speed. That needs no patch, and covers any other place that loses the error.
 
-**Test.** `ChunkChecksumsTest.damageInAReadsFirstChunk…`. It calls the new method, so it cannot run on the old code, and it does not cover the timer. The case did fail there.
+**Test.** `ChunkChecksumsTest.damageInAReadsFirstChunk…`. It calls the new method, so it cannot run on the old code, and it does not cover the timer. The case did fail there. With that method emptied by hand, the test fails: no damage is reported.
 
 **Cost.** A look at the list of SSTables each second, and one more thread. Neither was measured.

@@ -8,7 +8,7 @@
 
 **Cost.** The recipe can take a minute longer.
 
-The same tester saw three small things, which are open, and have no test yet:
+The same tester saw three small things, since fixed in [1232](1232-a-refused-render-changed-the-secrets.md), [1233](1233-a-spoiled-answer-passed-for-no-change.md) and [1234](1234-an-odd-host-in-a-target.md):
 
 - A render that is refused has already changed `secrets/`. With `firstToken: true` it has taken the mark of a revocation away.
 - An import can still exit with 3 after it has stored a batch, if a proxy spoils that batch's answer and another is refused.

@@ -18,7 +18,9 @@ The last change to the product's code is edf600ee, and 6530b60e has it. All runs
 
 The other 17 long forms were not run. `two-bad-disks-wide` was stopped by hand in its second minute, for the CPU.
 
-## Open, with no cause found
+## Left open, with no cause found
+
+Both were taken up in [1230](1230-a-stopping-server-reset-connections.md) and [1231](1231-a-restart-forgot-a-stop.md).
 
 - **`upgrade`:** one request of 43,965 met a `SocketException` while the servers of e7a84db were stopped in turn. No answer was wrong. The load was near 280. A connection that the kernel had accepted when an old server closed its port would explain it, and was not shown. It was not run again, and the test is unchanged.
 - **`sstable-deleted-while-running`:** the node did not stop within 120 s of a SIGTERM, and its logs were not kept. A second run, for the logs, said ok, which excuses nothing. A node that starts again by itself just then may forget the signal.

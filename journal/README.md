@@ -525,3 +525,8 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1243](1243-a-jvm-warning-went-into-an-export.md) A JVM's warning went into an export.
 - [1244](1244-the-hold-command-never-worked.md) The hold command never worked.
 - [1245](1245-a-wait-ended-before-a-released-move.md) A wait ended before a released move did.
+- [1230](1230-a-stopping-server-reset-connections.md) A stopping server reset connections.
+- [1231](1231-a-restart-forgot-a-stop.md) A node that started again forgot its SIGTERM.
+- [1232](1232-a-refused-render-changed-the-secrets.md) A refused render changed the secrets.
+- [1233](1233-a-spoiled-answer-passed-for-no-change.md) An import took a spoiled answer for no change.
+- [1234](1234-an-odd-host-in-a-target.md) A target with an odd host was served.

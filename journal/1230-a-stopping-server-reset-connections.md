@@ -1,0 +1,20 @@
+# A stopping server reset connections
+
+**How it showed.** In a run of CI, one request of 43,965 met a `SocketException` in the scenario `upgrade`, while the servers of e7a84db were stopped ([1151](1151-the-runs-after-the-testers-fixes.md)).
+
+**Cause.** The drain, which was the same in e7a84db, 555dafc and this release, could fail a request in two ways. The first gives that exception. That run left nothing that proves it was the one.
+
+- When a port closes, the kernel resets each connection that it has made and that the server has not accepted, though its request has been sent. A pool opens connections just when its server is slow. And Java closes the socket only at its next poll, so a client that was told to close could come back before then.
+- The second of quiet after which idle connections are closed went by the clock. A loop that had stood still for a second closed on requests that it had not read yet.
+
+**Fix.** After its notice a server has the kernel drop new SYNs (`SynFilter`), gives handshakes under way 200 ms, accepts all that waits, and only then closes the port. Answers close their connections from the next poll on. Quiet is five looks in a row without a request, with a poll between any two.
+
+Servers of earlier releases cannot be mended, so the runbook now has them taken out of the balancer for their stop.
+
+**Test.** `DrainTest`. Without the fix, two of its three cases met `SocketException: Connection reset`, and the third an early end.
+
+**The scenarios `upgrade` and `upgrade-from-last` were changed.** They asked of the old servers what those cannot do, with a load that heeds no `/readyz`. Now the load chooses an old server no more from its SIGTERM until it has gone. It must still answer all that it was sent, and no request may fail.
+`rolling-restart` and `new-credentials` are unchanged, and stop this release's servers with no such help.
+
+**Cost.** A stop takes 200 ms longer, and up to a second if connections are idle. A client that connects in those 200 ms is refused only when it sends its SYN again, a second later.
+Without native code, or if the kernel allows no filter, the server logs `no-syn-filter`, and a connection made in the instant between the last accept and the close is still reset. So is one whose TCP handshake takes over 200 ms.
