@@ -530,3 +530,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1232](1232-a-refused-render-changed-the-secrets.md) A refused render changed the secrets.
 - [1233](1233-a-spoiled-answer-passed-for-no-change.md) An import took a spoiled answer for no change.
 - [1234](1234-an-odd-host-in-a-target.md) A target with an odd host was served.
+- [1240](1240-a-retirement-left-its-last-writes-where-they-were.md) A retirement left its site's last writes where they were.

@@ -168,6 +168,30 @@ class DeadSiteTest {
         assertThat(agreedMicros()).isEqualTo(agreed);
     }
 
+    /** North's last writes reach east alone. */
+    @Test
+    void theAgreementPassesARetiredSitesLastWritesOnlyOnceTheyAreSpread() {
+        deploy(true);
+        world.store().replication().setCut(NORTH, WEST, true);
+        world.store().replication().setCut(NORTH, SOUTH, true);
+        KEYS.forEach(key -> put(NORTH, key));
+        world.runFor(Duration.ofSeconds(5));
+        long written = deployment.movers().get(0).machine().wallMicros();
+        world.store().replication().cutOff(NORTH, true, true);
+        world.runFor(Duration.ofMinutes(1));
+        assertHasKeys(EAST);
+        assertThat(KEYS).noneMatch(key -> isIn(WEST, key));
+
+        ask(EAST, server -> server.sites().retire(List.of("north")));
+
+        for (int second = 0; second < 180 && agreedMicros() < written; second++) {
+            world.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(agreedMicros()).isGreaterThan(written);
+        assertHasKeys(WEST);
+        assertHasKeys(SOUTH);
+    }
+
     /** The list of tokens is settled with this one. */
     @Test
     void theCatalogsListsAreSettledWhenACutHeals() {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Repairs as an operator meets them. A mover of the site where one was asked for carries it out. */
 public final class RepairRequests {
@@ -134,7 +135,10 @@ public final class RepairRequests {
 
     /** @param askedAt what the asker's clock showed before it asked. The times then hold by that clock too */
     public CompletableFuture<Map<String, RepairWatermark>> agreement(Optional<Instant> askedAt) {
-        return watermarks(settings.sites(), askedAt);
+        List<String> remaining = settings.sites();
+        return RepairWatermark.unspread(ports, settings.retiredSites())
+                .thenCompose(unspread -> watermarks(
+                        Stream.concat(remaining.stream(), unspread.stream()).toList(), askedAt));
     }
 
     /** For one site's writes, in all placements. */

@@ -86,6 +86,7 @@ public final class RepairScheduler {
                 listening,
                 tellingTime,
                 requested.routine(),
+                new RetirementRepair(context, urgent).routine(),
                 new RepairAdoption(context).routine());
     }
 

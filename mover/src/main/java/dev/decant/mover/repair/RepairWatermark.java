@@ -5,6 +5,7 @@ import dev.decant.protocol.changes.PassedTime;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.protocol.support.RecordCodec;
@@ -50,6 +51,14 @@ public record RepairWatermark(long micros, Optional<String> waitingFor) {
         return new RepairWatermark(Math.max(0, micros - lessMicros), waitingFor);
     }
 
+    /** What a retired site last waited for is of no use to anybody. */
+    private RepairWatermark asPartOf(String site, Settings settings) {
+        return settings.retiredSites().contains(site)
+                ? new RepairWatermark(
+                        micros, Optional.of("a repair at every replica, to spread the last writes of " + site))
+                : this;
+    }
+
     /** The earliest time, and the reason of the earliest part that gives one. */
     public static RepairWatermark ofAll(Stream<RepairWatermark> parts) {
         List<RepairWatermark> sorted =
@@ -76,11 +85,35 @@ public record RepairWatermark(long micros, Optional<String> waitingFor) {
                 all.put(
                         placement,
                         sites.stream()
-                                .map(site -> partAt.apply(keyOf(placement, site)))
+                                .map(site ->
+                                        partAt.apply(keyOf(placement, site)).asPartOf(site, settings))
                                 .toList());
             }
             return all;
         });
+    }
+
+    /** The retired sites whose last writes no {@link RetirementRepair} has spread yet. */
+    static CompletableFuture<List<String>> unspread(Ports ports, List<String> retired) {
+        return Async.map(
+                        retired,
+                        site -> MetadataReads.line(ports, PARTITION, spreadKeyOf(site))
+                                .thenApply(line -> line.isEmpty() ? List.of(site) : List.<String>of()))
+                .thenApply(sites -> sites.stream().flatMap(List::stream).toList());
+    }
+
+    /** Lines with no time, so they show no placement. */
+    static CompletableFuture<Void> noteSpread(Ports ports, List<String> retired) {
+        return ports.metadata()
+                .write(
+                        PARTITION,
+                        retired.stream()
+                                .map(site -> new MetadataRow(spreadKeyOf(site), 1, UNKNOWN.toBytes()))
+                                .toList());
+    }
+
+    private static String spreadKeyOf(String site) {
+        return site + " is retired and spread";
     }
 
     /** Keeps a process aware of every placement that some site has repaired, whatever its own configuration names. */
