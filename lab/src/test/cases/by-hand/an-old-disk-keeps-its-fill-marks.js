@@ -2,7 +2,6 @@
 // The promise: no purge takes an acknowledged write that some disk still holds (B1, B14, M8, [carry-from-unused]).
 // A fill has stored its marks when west's source is stopped and copied. West then acknowledges 50 documents while east is down, and loads them into its mirror.
 // The source is put back to the copy, with a reboot, and the move is cancelled. The control's fill stores its marks only after the copy.
-// expected to fail
 'use strict';
 const {fs, crypto, execFileSync, dir, of, east, west, sleep, decant, must, range, alive, say, call, until, table, write, kill, start, promise, probe} = require('../lib');
 const {log, signal, missing} = require('../lib-returning-node');

@@ -1,8 +1,7 @@
 // cluster: --sites 2 --nodes 1 --servers 1 --movers 1 --catalog-ring --node-heap 384 --frugal
 // The promise: a move serves no stale read. A target that may have lost rows is not promoted while its intact source is away.
 // West's target is stopped and copied during a held move, takes 50 documents with the source, and is put back with a reboot. The source is down at the promotion.
-// CONTROL=1 takes the copy after a kill, so that its change log is not continued.
-// expected to fail
+// CONTROL=1 takes the copy after a kill.
 'use strict';
 const {fs, execFileSync, dir, of, east, west, sleep, must, range, alive, say, call, until, table, write, kill, start, promise, probe} = require('../lib');
 const {log, signal, missing, within} = require('../lib-returning-node');

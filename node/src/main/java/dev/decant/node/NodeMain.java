@@ -150,8 +150,7 @@ public final class NodeMain {
         History history =
                 switch (disk) {
                     case INTACT -> isFounding ? History.FOUNDING : History.UNTOUCHED;
-                    case UNPROVEN -> History.REBOOTED;
-                    case DAMAGED -> History.ALTERED;
+                    case UNPROVEN, DAMAGED -> History.ALTERED;
                 };
         return new ChangeLogFolder(config.dataDir().resolve("changes"), config.changeLogBytes(), history);
     }

@@ -77,22 +77,22 @@ abstract class ChangeLogCases extends ChangeLogContract {
         assertThat(changesOf(a, marks)).noneMatch(change -> change.source() == Source.FILE);
     }
 
+    /** A disk from a clean stop, put back over a reboot, is the one that looks most like a good one. */
     @Test
-    void aCleanStopKeepsTheLogAcrossARebootAndTheCatchUpIsInIt() throws IOException {
+    void aCleanStopKeepsTheLogButNotForACopyThatIsPutBack() throws IOException {
         Map<String, Mark> marks = marks(0);
-        Storage origin = Samples.storage("hot", 1);
         stop(a);
-        store.callUntilAnswered(0, ports -> ports.rows().write(origin, rows));
-        // A load leaves no hints, and its writer forgets it when killed: only a stream can bring these rows.
-        load(origin, storage);
-        cluster.kill(b.name());
-        cluster.kill(c.name());
+        Path old = new DataFolderFaults(a).snapshot();
+        start(a);
+        write(0, storage, rows);
+        assertThat(read(0, name(a), marks.get(name(a)))).isPresent();
 
+        cluster.kill(a.name());
+        new DataFolderFaults(a).putBack(old);
         store.reboot(a);
-        start(a, b, c);
+        start(a);
 
-        List<Change> changes = changesOf(a, marks);
-        assertThat(rows).allMatch(row -> covers(changes, row));
+        assertThat(read(0, name(a), marks.get(name(a)))).isEmpty();
     }
 
     /** The commit log numbers its segments by the clock, or after the last one in its folder if that is later. */
@@ -105,12 +105,12 @@ abstract class ChangeLogCases extends ChangeLogContract {
         start(a);
         assertThat(commitLog).isDirectoryContaining("glob:**/" + FAR_FUTURE + "000000000000[1-9].log");
         write(0, storage, Samples.rows(rows.size(), 1));
-        Map<String, Mark> marks = marks(0);
 
         stop(a);
         DataFolderFaults.list(commitLog).forEach(DataFolderFaults::delete);
         store.reboot(a);
         start(a);
+        Map<String, Mark> marks = marks(0);
         // Now a quorum must include it.
         cluster.kill(b.name());
         store.callUntilAnswered(0, ports -> ports.rows().write(storage, rows));
@@ -129,7 +129,6 @@ abstract class ChangeLogCases extends ChangeLogContract {
 
         cluster.kill(a.name());
         cluster.kill(b.name());
-        // A disk from a clean stop, put back over a reboot, is the one that looks most like a good one.
         new DataFolderFaults(a).putBack(old);
         store.reboot(a);
         store.reboot(b);
@@ -301,7 +300,7 @@ abstract class ChangeLogCases extends ChangeLogContract {
                 .orElseThrow();
     }
 
-    /** Whoever stops a node may not wait that out, and a kill before a reboot costs the log. */
+    /** Whoever stops a node may not wait that out. */
     private void stop(ClusterProcess node) throws IOException {
         cluster.terminate(node.name());
         assertThat(Files.readAllLines(cluster.log(node.name())))

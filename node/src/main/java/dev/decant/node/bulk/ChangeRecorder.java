@@ -16,7 +16,6 @@ import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.Keyspace;
 import org.apache.cassandra.db.partitions.PartitionUpdate;
 import org.apache.cassandra.schema.Schema;
-import org.apache.cassandra.service.StorageService;
 
 /**
  * Keeps the contract of {@link dev.decant.protocol.port.ChangeLog} on this node, by two rules.
@@ -51,7 +50,6 @@ public final class ChangeRecorder {
         DigestCache digests = new DigestCache();
         ChangeRecorder recorder = new ChangeRecorder(folder, new SSTableChanges(folder, digests, stores), digests);
         WriteHook.reportTo(recorder);
-        StorageService.instance.addPostShutdownHook(folder::syncAtStop);
         return recorder;
     }
 

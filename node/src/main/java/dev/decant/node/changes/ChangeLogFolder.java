@@ -31,10 +31,11 @@ import org.slf4j.LoggerFactory;
  * again, or in an SSTable. So the file {@code covered} names the SSTables whose rows had all been logged, each group
  * after the position that the log had then reached. A start logs each row of every SSTable that it does not name.
  *
- * <p>The file {@code synced} says that the node stopped in good order, so that a reboot has lost nothing.
+ * <p>Only an untouched disk continues its log, since moves and the repair take an unbroken log to mean that no row was
+ * lost. Behind a reboot the disk may be an older one, however well the node had stopped.
  *
  * <p>The file {@code disk-id} has a random number, which only an untouched disk keeps. The log's own id cannot serve: it
- * outlasts a reboot, behind which the disk may be an older one.
+ * also changes when the log cannot be written.
  */
 public final class ChangeLogFolder {
     private static final Logger LOG = LoggerFactory.getLogger(ChangeLogFolder.class);
@@ -44,14 +45,12 @@ public final class ChangeLogFolder {
     public enum History {
         FOUNDING,
         UNTOUCHED,
-        /** Whatever was not synced may be gone. */
-        REBOOTED,
+        /** Or it may have been, as behind a reboot. */
         ALTERED
     }
 
     private final Path folder;
     private final Path covered;
-    private final Path synced;
     private final long diskId;
     private NodeChangeLog log;
     private Optional<Set<String>> coveredAtStart = Optional.empty();
@@ -59,12 +58,12 @@ public final class ChangeLogFolder {
     public ChangeLogFolder(Path folder, long maxBytes, History history) throws IOException {
         this.folder = Files.createDirectories(folder);
         this.covered = folder.resolve("covered");
-        this.synced = folder.resolve("synced");
-        boolean wasSynced = Files.deleteIfExists(synced);
         this.diskId = diskId(folder.resolve("disk-id"), history);
-        // Before anything is logged, or the note could outlive a loss of power in this run.
-        sync(folder);
-        if (history == History.UNTOUCHED || (history == History.REBOOTED && wasSynced)) {
+        // An earlier version's note of a clean stop. By that it would continue this run's log after a loss of power.
+        if (Files.deleteIfExists(folder.resolve("synced"))) {
+            sync(folder);
+        }
+        if (history == History.UNTOUCHED) {
             resume(maxBytes);
         }
         if (log == null) {
@@ -138,21 +137,6 @@ public final class ChangeLogFolder {
     private List<String> lines(Collection<String> sstables) {
         return Stream.concat(Stream.of(Long.toString(log.mark().position())), sstables.stream())
                 .toList();
-    }
-
-    /** Call it once the node takes no more rows. */
-    public synchronized void syncAtStop() {
-        try (Stream<Path> files = Files.list(folder)) {
-            log.mark();
-            for (Path file : files.toList()) {
-                sync(file);
-            }
-            sync(folder);
-            Files.createFile(synced);
-            sync(folder);
-        } catch (IOException | Unavailable e) {
-            LOG.warn("The change log will not outlive a reboot: {}", e.toString());
-        }
     }
 
     private static void sync(Path path) throws IOException {

@@ -19,10 +19,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A bounded list of changes in a folder of {@link ChangeSegment}s. Appends gather in memory, and nothing is synced while
- * the node runs. Whatever lies before a mark has been handed to the kernel, and so outlives a kill.
+ * A bounded list of changes in a folder of {@link ChangeSegment}s. Appends gather in memory, and nothing is synced.
+ * Whatever lies before a mark has been handed to the kernel, and so outlives a kill.
  *
- * <p>At each start the positions leap ahead by a random amount. So a log that has lost its end, as on an old disk, does
+ * <p>At each start the positions leap ahead by a random amount. So a log that has lost its end does
  * not use the lost positions again, and marks there stay unknown.
  *
  * <p>At any failure the log is discarded, which frees its room and makes every mark unknown. It never fails a write.

@@ -90,28 +90,16 @@ class NodeChangeLogTest {
     }
 
     @Test
-    void onlyACleanStopCarriesTheLogOverAReboot() throws IOException {
+    void aDiskThatMayBeAnOldOneStartsANewLogThoughAnEarlierVersionNotedACleanStop() throws IOException {
         Mark mark = log.mark();
-        append(0, 10);
-        folder.syncAtStop();
-
-        start(History.REBOOTED);
-        assertThat(read(mark)).contains(changes(0, 10));
-
-        start(History.REBOOTED);
-        assertThat(read(mark)).isEmpty();
-        assertThat(read(Mark.BEGINNING)).isEmpty();
-    }
-
-    @Test
-    void anAlteredDiskStartsANewLog() throws IOException {
-        Mark mark = log.mark();
-        folder.syncAtStop();
+        Path note = Files.createFile(dir.resolve("synced"));
 
         start(History.ALTERED);
 
         assertThat(read(mark)).isEmpty();
+        assertThat(read(Mark.BEGINNING)).isEmpty();
         assertThat(folder.coveredAtStart()).isEmpty();
+        assertThat(note).doesNotExist();
     }
 
     @Test
@@ -216,8 +204,7 @@ class NodeChangeLogTest {
         start(History.UNTOUCHED);
         assertThat(folder.diskId()).isEqualTo(first);
 
-        folder.syncAtStop();
-        start(History.REBOOTED);
+        start(History.ALTERED);
         long second = folder.diskId();
         start(History.UNTOUCHED);
         assertThat(folder.diskId()).isEqualTo(second).isNotEqualTo(first);

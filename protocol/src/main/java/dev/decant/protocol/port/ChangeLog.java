@@ -17,6 +17,9 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>So a row that is on a quorum now, and was not when marks were taken, is in the log of <em>some</em> replica. It may
  * be in only one. Whoever needs all such rows must read the logs of <em>all</em> replicas.
+ *
+ * <p>Safety rests on this too: a node that knows a mark has lost no row that it had at any time since. One that must catch
+ * up knows no earlier mark.
  */
 public interface ChangeLog {
 

@@ -39,6 +39,8 @@ record Faults(StoryWorld stage, CallTraps traps) {
                         stage.site(words.after("in")),
                         name -> name.startsWith(words.option("only").orElse("")));
             case "lose-disks" -> store.loseDisks(stage.site(words.after("in")), storageOf(words.word(1)), false);
+            case "copy-disks" -> store.copyDisks(stage.site(words.after("in")), storageOf(words.word(1)));
+            case "put-back" -> store.putBackDisks();
             case "lose-replica" -> store.loseReplica(stage.site(words.after("in")), storageOf(words.word(1)));
             case "empty-last-replica" ->
                 store.emptyLastReplica(stage.site(words.after("in")), storageOf(words.word(1)));
