@@ -15,6 +15,7 @@ Servers of earlier releases cannot be mended, so the runbook now has them taken 
 
 **The scenarios `upgrade` and `upgrade-from-last` were changed.** They asked of the old servers what those cannot do, with a load that heeds no `/readyz`. Now the load chooses an old server no more from its SIGTERM until it has gone. It must still answer all that it was sent, and no request may fail.
 `rolling-restart` and `new-credentials` are unchanged, and stop this release's servers with no such help.
+The short `rolling-restart` passed, with none of 13,683 requests failed. The short `upgrade` was begun twice, at a load of 170 to 660, and both times stopped by hand after some nine minutes, while still among the storage nodes. In the first, many requests of mixed sizes had failed by its end, most with 429 or 503.
 
 **Cost.** A stop takes 200 ms longer, and up to a second if connections are idle. A client that connects in those 200 ms is refused only when it sends its SYN again, a second later.
 Without native code, or if the kernel allows no filter, the server logs `no-syn-filter`, and a connection made in the instant between the last accept and the close is still reset. So is one whose TCP handshake takes over 200 ms.
