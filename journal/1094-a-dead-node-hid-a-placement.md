@@ -10,4 +10,9 @@
 
 **Cost.** One more small write in each round, in that state only.
 
-**What stays.** A ring without change logs has no time before its first repair ends, which a cut puts off. A placement that is named only for so long is still missed. To put each placement on record before its first storage would close that, and was not tried. The README lists it.
+**A placement that was named only in a cut** was still missed: a ring without change logs has no time before its first repair ends, which a cut puts off.
+So a mover now writes the same line before it confirms MIRRORING, unless it has already seen the placement there. No write rests on a storage alone before every site has confirmed that step.
+The first fix stays for storages of earlier versions. `UnnamedPlacementTest.soIsOneThatWasNamedOnlyInACut` was expected to fail, and now also looks for a write in the other site.
+
+That costs at most one small write for each placement and run of a mover, or a few where tables start together. If a table is created on a placement whose keyspace was never made, that placement now stays on record too,
+and may hold the agreement back until `decant init` has made the keyspace.

@@ -88,6 +88,10 @@ public final class PlacementRegistry {
         }
     }
 
+    public boolean isNoticed(String name) {
+        return noticed.contains(name);
+    }
+
     /** By a read that begins after this call, so that it knows of every closing that has returned. Callers share reads. */
     public CompletableFuture<Void> lookAgain() {
         if (!isLookWaiting) {

@@ -134,6 +134,13 @@ public record RepairWatermark(long micros, Optional<String> waitingFor) {
         return rows.stream().filter(row -> of(row).micros > 0).map(row -> placementOf(row.key()));
     }
 
+    /** For before a storage there takes writes: no repair of it need have ended when the files cease to name it. */
+    public static CompletableFuture<Void> putOnRecord(Ports ports, Settings settings, String placement) {
+        return settings.placements().isNoticed(placement)
+                ? Async.done()
+                : noteMade(ports, placement).thenRun(() -> settings.placements().notice(placement));
+    }
+
     /** A line that is no site's part, and only has a time so that the placement is noticed. */
     static CompletableFuture<Void> noteMade(Ports ports, String placement) {
         byte[] anyTime = new RepairWatermark(1, Optional.empty()).toBytes();

@@ -5,6 +5,7 @@ import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.pacing.BackgroundControl;
+import dev.decant.mover.repair.RepairWatermark;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.OrderState;
@@ -35,6 +36,7 @@ public final class MoveReconciler {
 
     static final Optional<Duration> AT_ONCE = Optional.of(Duration.ZERO);
 
+    private final Ports ports;
     private final ProtocolLoop loop;
     private final Settings settings;
     private final Limits limits;
@@ -58,6 +60,7 @@ public final class MoveReconciler {
             StepWatchdog watchdog,
             BackgroundControl background,
             BatchGate batches) {
+        this.ports = ports;
         this.loop = ports.loop();
         this.lostDeletions = new LostDeletions(ports, settings, catalogAccess);
         this.batchingDelay = batchingDelay;
@@ -159,13 +162,22 @@ public final class MoveReconciler {
         if (task.action() instanceof NextAction.EndRetention ended) {
             return steps.endRetention(task, ended.ranks());
         }
-        if (task.order().kind() == Order.Kind.CREATION && task.step() == Step.MIRRORING) {
+        if (task.action() instanceof NextAction.Confirm && task.step() == Step.MIRRORING) {
             // A creation has no queue.
-            return placements.pass(task, () -> steps.confirm(task, task.step()));
+            return task.order().kind() == Order.Kind.CREATION
+                    ? placements.pass(task, () -> mirror(task))
+                    : mirror(task);
         }
         return task.action() instanceof NextAction.ExpireSpared
                 ? steps.expireSpared(task)
                 : steps.confirm(task, task.step());
+    }
+
+    /** No write rests on the target alone before every site has confirmed this step, so each has its placement on record. */
+    private CompletableFuture<Void> mirror(MoveTask task) {
+        String placement = task.order().target().orElseThrow().placement();
+        return RepairWatermark.putOnRecord(ports, settings, placement)
+                .thenCompose(recorded -> steps.confirm(task, Step.MIRRORING));
     }
 
     /** A batch that has just lost its site has no driver for a moment, and its moves must not slip through meanwhile. */

@@ -2,7 +2,6 @@ package dev.decant.sim.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Placement;
@@ -78,10 +77,16 @@ class UnnamedPlacementTest {
         world.store().heal();
         world.runFor(Duration.ofMinutes(3));
 
-        boolean isNoticed = ask(WEST, server -> server.repairs().agreement()).keySet().stream()
-                .anyMatch(it -> it.startsWith("extra"));
-        assumeTrue(isNoticed || hasLogs, "expected to fail: no repair of it has ended");
-        assertThat(isNoticed).isTrue();
+        assertThat(ask(WEST, server -> server.repairs().agreement()).keySet()).anyMatch(it -> it.startsWith("extra"));
+        TableRef unnamed = TableRef.named("u");
+        world.store().replication().cutOff(EAST, true, true);
+        ask(EAST, server -> server.documents().put(unnamed, KEY, new byte[] {'{', '}'}));
+        world.runFor(Duration.ofMinutes(1));
+        world.store().replication().loseHints();
+        world.store().heal();
+        world.runFor(Duration.ofMinutes(3));
+        assertThat(ask(WEST, server -> server.documents().get(unnamed, KEY)).isPresent())
+                .isTrue();
     }
 
     @Test
