@@ -9,5 +9,4 @@ Before that step no site can have served the table, and the answer is 404 as eve
 
 **Cost.** A client that does not wait for `primary` can get a 503 where it got a 404.
 
-**What stays open.** For that time the table shows no primary, and a backup that began just then left it out, until [1001](1001-a-backup-left-out-a-served-table.md).
-`StoriesTest.aTableWhoseCreationsPromotionIsForgottenStillShowsItsPrimary` is expected to fail.
+**What stayed open.** For that time the table showed no primary, until [1221](1221-a-served-table-showed-no-primary.md). A backup that began just then left it out, until [1001](1001-a-backup-left-out-a-served-table.md).

@@ -29,5 +29,4 @@ With just the carry taken out by hand, it lost the write in 20 of 20 seeds.
 - There is a new bulk call, a file on each node, and a row for each storage in each site.
 
 **What stays.** A copy that arrives after the gathering has passed its place is not kept: some look is the last.
-And a site that serves a new table, and loses its catalog and its rows before any other site has its confirmation, notes its disks a second time. `StoriesTest.aWriteOutlivesASiteThatNoOtherKnew…` is expected to fail.
-Only a further exchange with every site before each creation's promotion could tell it. That would stop all creations while the catalog lags, and was not built.
+A site that served a new table, and lost its disks before any other had its confirmation, noted its disks a second time, until [1220](1220-a-site-served-a-table-that-it-could-forget.md).

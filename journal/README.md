@@ -531,3 +531,5 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1233](1233-a-spoiled-answer-passed-for-no-change.md) An import took a spoiled answer for no change.
 - [1234](1234-an-odd-host-in-a-target.md) A target with an odd host was served.
 - [1240](1240-a-retirement-left-its-last-writes-where-they-were.md) A retirement left its site's last writes where they were.
+- [1220](1220-a-site-served-a-table-that-it-could-forget.md) A site served a table that it could forget.
+- [1221](1221-a-served-table-showed-no-primary.md) A served table showed no primary.

@@ -55,6 +55,10 @@ public enum Safeguard {
     ANNOUNCE_ANY_CHANGE,
     /** A creation sweeps too, since a rival creation may hold writes. {@code TableCommands} */
     CREATION_CONFIRMS_MIRRORING,
+    /** A new table is served only once the other sites know that this one has noted its disks. {@code MoveStateMachine} */
+    CREATION_CONFIRMS_COPIED,
+    /** Whoever finds no primary where a creation may have been promoted, promotes it. {@code FirstPromotion} */
+    PROMOTE_AGAIN,
     /** A deletion outranks every order of its table. {@code TableCommands} */
     DELETION_OUTRANKS,
     /** The repair's cursor passes a key only once every site has it. {@code LogRepair} */

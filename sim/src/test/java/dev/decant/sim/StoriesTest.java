@@ -99,7 +99,7 @@ class StoriesTest {
         String story = Files.readString(STORIES.resolve("a-creations-promotion-is-forgotten.txt"))
                 .replace("get k at east-s2", "table at east-s2");
         String told = SafeguardRemover.all().tell(story, 1, null);
-        assumeFalse(told.contains("primary none"), "expected to fail: the site had the only record that it is ready");
+        assertThat(told).contains("table at east-s2\n  primary hot/1\n").doesNotContain(Story.BROKEN);
     }
 
     /** Servers of earlier versions switch at the promotion, as all do without this rule. The put shows that west's have. */
@@ -143,34 +143,6 @@ class StoriesTest {
                 """;
         assertThat(SafeguardRemover.without("settle-before-switch").tell(story, 1, null))
                 .isEqualTo(story);
-    }
-
-    /** West confirms the creation a second time, and takes its new disks for the first. */
-    @Test
-    void aWriteOutlivesASiteThatNoOtherKnewToHaveConfirmedTheCreation() {
-        String told = SafeguardRemover.all().tell("""
-                deploy east,west bulk
-                trap west-* write facts skimped always
-                trap * settle facts refused always
-                create hot/1
-                wait 1m
-                get k at west-s1
-                doomed k in hot/1 from west
-                stray k in hot/1 from west to east
-                crash west-*
-                lose-disks hot/1 in west
-                forget-facts in west
-                untrap
-                recover west-*
-                await table
-                trap *-m1 load cold/4 skimped always
-                move cold/4 as first retain 0s
-                await first purged
-                end
-                """, 1, null);
-        assumeFalse(
-                told.contains("which was purged"), "expected to fail: no disk is left that knows west to have served");
-        assertThat(told).doesNotContain(Story.BROKEN);
     }
 
     /** The fill gave the write to one replica of the mirror, and the primary's replica that had it is silent. */

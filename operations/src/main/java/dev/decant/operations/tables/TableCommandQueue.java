@@ -13,6 +13,7 @@ import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.move.FirstPromotion;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
@@ -52,7 +53,18 @@ public final class TableCommandQueue {
     }
 
     CompletableFuture<TableFacts> look(String table) {
-        return catalogAccess.catalog().load(table).thenApply(this::noticed);
+        return catalogAccess
+                .catalog()
+                .load(table)
+                .thenCompose(this::withPrimary)
+                .thenApply(this::noticed);
+    }
+
+    /** A table that this site has served must never show without a primary. In a retired site no creation ends. */
+    private CompletableFuture<TableFacts> withPrimary(TableFacts facts) {
+        return settings.siteRegistry().isRetiredHere()
+                ? CompletableFuture.completedFuture(facts)
+                : new FirstPromotion(loop, settings, catalogAccess.factWriter()).makeUp(facts);
     }
 
     /** Only spares this server's own clients a race. Orders from other servers are settled by rank. */

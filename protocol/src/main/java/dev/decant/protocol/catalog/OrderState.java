@@ -62,6 +62,22 @@ public record OrderState(Order order, Step step, List<Fact> facts) {
         return sites.stream().filter(site -> confirmation(step, site).isEmpty()).toList();
     }
 
+    /** Whether it is a creation that met no rival in any site, and so has nothing to copy or compare. */
+    public boolean isFirstStorage(List<String> sites) {
+        return order.kind() == Order.Kind.CREATION
+                && sites.stream()
+                        .allMatch(site -> confirmation(Step.MIRRORING, site).isPresent())
+                && confirmations().stream()
+                        .allMatch(it ->
+                                it.step() != Step.MIRRORING || it.primary().isEmpty());
+    }
+
+    /** Whether the site's own confirmation is the only one that may be missing. */
+    public boolean isConfirmedOutside(String site, Step of, List<String> sites) {
+        return sites.stream()
+                .allMatch(other -> other.equals(site) || confirmation(of, other).isPresent());
+    }
+
     public boolean isPurgedIn(List<String> sites) {
         return step == Step.PURGED && awaited(sites).isEmpty();
     }

@@ -1,5 +1,8 @@
 package dev.decant.sim.story;
 
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
@@ -10,6 +13,7 @@ import dev.decant.sim.store.Replicas;
 import dev.decant.sim.store.Ring;
 import dev.decant.sim.store.Store;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -66,9 +70,19 @@ record Faults(StoryWorld stage, CallTraps traps) {
         }
     }
 
+    /** Nothing, if no server of the site could acknowledge a write. */
     private void putDoomed(Key key, String shapes, int site) {
-        Row row = stage.invariantChecker().history(StoryWorld.TABLE).doomed(site, 1, key);
-        Stream.of(shapes.split(",")).forEach(shape -> stage.world().store().plantIn(site, storageOf(shape), row));
+        if (!factsIn(site).view().live().isEmpty()) {
+            Row row = stage.invariantChecker().history(StoryWorld.TABLE).doomed(site, 1, key);
+            Stream.of(shapes.split(",")).forEach(shape -> stage.world().store().plantIn(site, storageOf(shape), row));
+        }
+    }
+
+    private TableFacts factsIn(int site) {
+        List<Fact> facts = stage.world().store().visible(site, Catalog.partitionOf(StoryWorld.TABLE)).stream()
+                .map(Fact::of)
+                .toList();
+        return TableFacts.of(StoryWorld.TABLE, facts);
     }
 
     /** Damages the row's last byte, on every replica. */
@@ -82,7 +96,8 @@ record Faults(StoryWorld stage, CallTraps traps) {
     }
 
     private Storage storageOf(String shape) {
-        return stage.world().store().storages().stream()
+        Stream<Storage> ordered = factsIn(0).orders().flatMap(it -> it.order().target().stream());
+        return Stream.concat(stage.world().store().storages().stream(), ordered)
                 .filter(it -> StoryWorld.nameOf(it).equals(shape))
                 .findFirst()
                 .orElseThrow();

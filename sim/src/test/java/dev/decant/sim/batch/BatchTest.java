@@ -696,7 +696,7 @@ class BatchTest {
     void isNotDoneWhileASiteUsesTheOldCopy(boolean movedAgain) {
         start(1);
         apply(EAST, "batch b\nt0 placement=cold hold=true");
-        await(() -> steps.contains("consistent"));
+        awaitConsistentInEast();
         world.store().replication().cutOff(WEST, true, true);
         promoteByHand("t0");
         await(() -> isOn("t0", "cold"));
@@ -715,7 +715,7 @@ class BatchTest {
     void endsThoughALaterMoveOfItsTableIsPaused() {
         start(1);
         apply(EAST, "batch b\nt0 placement=cold hold=true");
-        await(() -> steps.contains("consistent"));
+        awaitConsistentInEast();
         world.store().replication().cutOff(WEST, true, true);
         promoteByHand("t0");
         await(() -> isOn("t0", "cold"));
@@ -737,7 +737,7 @@ class BatchTest {
     void aSiteLooksAtItsTargetBeforeItConfirmsAnOvertakenPromotion() {
         start(1);
         apply(EAST, "batch b\nt0 placement=cold hold=true");
-        await(() -> steps.contains("consistent"));
+        awaitConsistentInEast();
         world.store().replication().cutOff(WEST, true, true);
         promoteByHand("t0");
         await(() -> isOn("t0", "cold"));
@@ -916,6 +916,12 @@ class BatchTest {
             promoteByHand(name);
         }
         await(() -> status(EAST).progress().moves().purged() == promoted);
+    }
+
+    /** West may be the first to say so, and a cut just then would leave east unable to promote. */
+    private void awaitConsistentInEast() {
+        await(() ->
+                table("t0").move().filter(it -> it.step() == Step.CONSISTENT).isPresent());
     }
 
     private void promoteByHand(String name) {
