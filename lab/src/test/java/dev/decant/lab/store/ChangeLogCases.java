@@ -90,6 +90,8 @@ abstract class ChangeLogCases extends ChangeLogContract {
         cluster.kill(a.name());
         new DataFolderFaults(a).putBack(old);
         store.reboot(a);
+        // Or this would show the old disk by itself.
+        Files.deleteIfExists(store.runDir(a).resolve("commitlog"));
         start(a);
 
         assertThat(read(0, name(a), marks.get(name(a)))).isEmpty();
