@@ -4,6 +4,6 @@
 
 **Fix.** A dialog draws one key, and all its tries of a start or a cancel carry it.
 
-**Test.** `ConsoleIT.aStartWhoseAnswerWasLostIsRepeatedAsTheSameOneAndACancelHasAKey`.
+**Test.** `ConsoleIT.aStartWhoseAnswerWasLostIsRepeatedAsTheSameOneAndACancelHasAKey`. With the header taken out by hand, it fails.
 
 **Cost.** If a start took effect unseen, the same dialog with other values gets `409 idempotency-key-reused`.
