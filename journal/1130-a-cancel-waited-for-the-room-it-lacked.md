@@ -4,11 +4,15 @@
 
 **Cause.** A gathering gives every replica what any has. So a mirror that was given up early was gathered only with room for the whole table, whatever it held.
 
-**Fix.** Without that room, the mover gathers the mirror's first two pages. If it ends within them, it needs no room, like a small table. Every try starts at the beginning, so waiting spreads no more.
+**First fix.** Without that room, the mover gathered the mirror's first two pages, and needed none if it ended within them. A larger mirror still waited, and so could never free its space.
 
-**Tests.** The story `a-cancel-for-room-needs-none` fails without it. The tester's case now passes on three real sites.
+**Fix.** A mirror that was never live is no longer gathered. The first site to purge *salvages* it: one carry whose source is read at every replica of every site, with no read repair. Only rows that the primary lacks are written, and only to the primary.
+The statement is the gathering's, with a custom payload by which Decant's nodes leave the repair out. So it has the same bounds on memory. The check for room and the first fix are gone.
 
-**What stays.** A larger mirror that must be gathered still waits for room for the table: if a site is retired, or its source may have lost rows ([1131](1131-a-cancel-asked-about-the-primarys-past.md)).
-One replica of it may then have the only copy of a write. The only read of every replica that Decant has also writes to them, and a node takes such writes until its disk is full.
-To skip the gathering would risk that write. A carry from each single replica would need no room, and was not built.
-`StoriesTest.aCancelPurgesALargeMirror…` is expected to fail.
+A carry from its own replicas by each site was rejected: at DROPPED a site does not know whether the others will vouch, and a retirement may come later.
+
+**Tests.** The stories `a-cancel-for-room-needs-none` and `a-cancel-of-a-half-filled-mirror-needs-no-room`, which was the test that was expected to fail. `a-full-mirrors-one-replica-has-the-last-copy` shows that such a write is kept.
+`BulkContract` shows that the read writes nothing. In the case `by-hand/a-cancel-frees-a-full-ring`, on two real sites, a mirror of 30 MB was purged beside a full destination, which grew by less than 1 MiB.
+
+**Cost.** The primary is read through CQL wherever the mirror has rows, and no longer compared by digests. If the push that follows fails, the salvage is done again. Neither was timed on a large table.
+Stock nodes repair as before, and so does a node of an earlier release, now without the check for room: nodes are upgraded before movers. There is a new kind of pass, which is not offered to other movers.

@@ -14,8 +14,23 @@ A site whose unused mirror needs no carry now vouches in the second way, and in 
 
 **Cost.** DROPPED of a cancel asks the primary's logs too, and its confirmation has a second flag.
 
-**What stays.** The purge of a real old copy without a note still waits for every replica.
+## A silent replica was taken to have its disk
 
-A replica of the primary that is away is taken to have its disk. If it has not, a write that its own site had lost before the move, and that a load took from that replica to only one of the mirror's, is purged.
-This was found by reading, and the simulator then lost the write in 20 of 20 seeds. It kept it in all 20 if that replica answers, if it keeps its disk, or if the load reaches the mirror's quorum.
-`StoriesTest.aCancelKeepsAWriteThatOneReplicaLoaded…` is expected to fail. No fix was tried: to count a silent replica as lost would bring back the wait that this entry ended.
+**How it showed.** By reading, and then in 20 of 20 seeds. A write that its own site had lost is on one replica of the primary. A load takes it to only one of the mirror's, the first dies with its disk, and the cancel purges the write.
+
+**Fix.** Where a silent node holds the primary, the site carries from each single replica of the mirror before it vouches in the second way **[carry-from-each-replica]**. Those must answer, and have their first disks.
+The silent node's own part of the mirror is left out, as it has both copies on one disk. To count a silent replica as lost would have brought back the wait that this entry ended.
+
+**Tests.** The story `one-replica-of-a-mirror-has-what-a-dead-one-had`, which was the test that was expected to fail, breaks a promise without the rule. `a-cancel-does-without-one-node-of-a-shared-ring` and `a-cancel-waits-for-one-of-two-nodes` show who waits.
+In the case `by-hand/one-replica-loads-from-one-that-dies`, on two real sites, one replica of a mirror had the last copy of 30 documents. The cancels ended with the node still dead, and all 30 were read.
+
+**Cost.** With a node of the primary away, DROPPED of a cancel reads those shards of the mirror once for each replica, and the primary beside them. That was not timed on a large table. There is a new bulk call.
+Unless every site vouches in the first way, the purge now also waits for every replica of the mirror if, in one site, a node of the primary is away and *another* that holds the same keys in the mirror is away too, or has had to catch up since the move began.
+
+## What stays
+
+The purge of a real old copy without a note still waits for every replica.
+
+A replica of the primary that has answered is taken to keep its disk until the purge. If it loses it after its site has confirmed DROPPED, such a write goes with the mirror, as it would have gone with that disk had the purge come sooner.
+`StoriesTest.aCancelKeepsAWriteWhoseOnlyReplicaDiesAfter…` is expected to fail. To carry from each replica in every cancel would close that, but no cancel would then free its space before it had read all that was loaded three times. It was not built.
+By reading, the same holds if the silent node had both copies, and a catch-up took the mirror's to another site before it died.

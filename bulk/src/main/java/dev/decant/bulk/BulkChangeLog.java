@@ -2,10 +2,12 @@ package dev.decant.bulk;
 
 import dev.decant.bulk.BulkNode.ChangePage;
 import dev.decant.bulk.BulkNode.ShardKeys;
+import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.bulk.wire.RpcAddress;
 import dev.decant.protocol.port.ChangeLog;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.ShardId;
 import dev.decant.protocol.row.Storage;
 import java.util.ArrayList;
@@ -118,6 +120,16 @@ final class BulkChangeLog implements ChangeLog {
                 rest = rest.startingAt(replicas.layout().end());
             }
             return false;
+        });
+    }
+
+    @Override
+    public CompletableFuture<RowPage> rowsOn(String node, Storage storage, HashRange range, int limit) {
+        return client.callApart(WorkPriority.MOVE, () -> {
+            RingTopology ring = client.ring(storage.placement());
+            return ring.ask(
+                    RpcAddress.parse(node),
+                    reached -> reached.page(new StorageRef(ring.keyspace(), storage), range, limit));
         });
     }
 

@@ -10,6 +10,7 @@ import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import java.nio.ByteBuffer;
@@ -173,6 +174,9 @@ public interface BulkNode {
         }
     }
 
+    /** A prepared read of rows whose CQL custom payload has this key repairs no replica. Stock nodes pass over it. */
+    String WITHOUT_READ_REPAIR = "decant-without-read-repair";
+
     /** In the place of a storage's id. */
     String EVERY_STORAGE = "";
 
@@ -189,6 +193,9 @@ public interface BulkNode {
     List<LocalRow> get(List<RowRef> keys);
 
     Sample sample(StorageRef ref, HashRange range);
+
+    /** The rows at the start of the range, whatever their checksums: at most about so many, and fewer if they are large. */
+    RowPage page(StorageRef ref, HashRange range, int limit);
 
     /** One digest for each of the ascending buckets, of rows that are on disk and whose checksums are good. */
     List<Digest> digest(StorageRef ref, List<HashRange> buckets);

@@ -8,6 +8,7 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Storage;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -60,8 +61,9 @@ final class CqlPageReader {
         }
     };
 
-    CqlPageReader(KeyspaceClient keyspace, ProtocolLoop loop) {
-        this((storage, range, perShard, level) -> select(keyspace, storage, range, perShard, level), loop);
+    /** @param payload the custom payload of each statement */
+    CqlPageReader(KeyspaceClient keyspace, Map<String, ByteBuffer> payload, ProtocolLoop loop) {
+        this((storage, range, perShard, level) -> select(keyspace, payload, storage, range, perShard, level), loop);
     }
 
     CqlPageReader(Select select, ProtocolLoop loop) {
@@ -74,7 +76,12 @@ final class CqlPageReader {
     }
 
     private static CompletableFuture<List<Row>> select(
-            KeyspaceClient keyspace, Storage storage, HashRange range, int perShard, ConsistencyLevel level) {
+            KeyspaceClient keyspace,
+            Map<String, ByteBuffer> payload,
+            Storage storage,
+            HashRange range,
+            int perShard,
+            ConsistencyLevel level) {
         List<Integer> shards = IntStream.rangeClosed(storage.shardOf(range.from()), storage.shardOf(range.to() - 1))
                 .boxed()
                 .toList();
@@ -86,6 +93,7 @@ final class CqlPageReader {
                                 PartitionKey.idBytes(storage.id()), shards, range.from(), range.to(), perShard)
                         .setConsistencyLevel(level)
                         .setPageSize(pageSize)
+                        .setCustomPayload(payload)
                         .setRoutingKey(PartitionKey.routingKey(storage.id(), shards.get(0))))
                 .thenCompose(bound ->
                         keyspace.execute(bound, level.isDcLocal() ? StatementProfile.HEAVY : StatementProfile.FAR))

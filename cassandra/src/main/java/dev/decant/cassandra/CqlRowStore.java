@@ -4,6 +4,7 @@ import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.protocol.internal.util.Bytes;
+import dev.decant.bulk.BulkNode;
 import dev.decant.bulk.BulkNode.StorageRef;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.RowStore;
@@ -47,7 +48,8 @@ final class CqlRowStore implements RowStore {
             KeyspaceClient keyspace,
             ReadMemoryBudget room,
             WriteCoalescer writes,
-            CqlPageReader scans) {}
+            CqlPageReader scans,
+            CqlPageReader peeks) {}
 
     private final ProtocolLoop loop;
     private final Map<String, RingSession> rings;
@@ -119,6 +121,11 @@ final class CqlRowStore implements RowStore {
     @Override
     public CompletableFuture<RowPage> gather(Storage storage, HashRange range, int limit) {
         return in(storage, table -> table.scans().page(storage, range, limit, ConsistencyLevel.ALL));
+    }
+
+    @Override
+    public CompletableFuture<RowPage> peek(Storage storage, HashRange range, int limit) {
+        return in(storage, table -> table.peeks().page(storage, range, limit, ConsistencyLevel.ALL));
     }
 
     @Override
@@ -203,7 +210,8 @@ final class CqlRowStore implements RowStore {
                 keyspace,
                 new ReadMemoryBudget(loop),
                 new WriteCoalescer(keyspace, loop),
-                new CqlPageReader(keyspace, loop));
+                new CqlPageReader(keyspace, Map.of(), loop),
+                new CqlPageReader(keyspace, Map.of(BulkNode.WITHOUT_READ_REPAIR, ByteBuffer.allocate(0)), loop));
     }
 
     /** Of a statement that selects {@link #COLUMNS}. A row that has lost its cell shows as a corrupt one. */

@@ -109,6 +109,8 @@ public enum Safeguard {
     PUSH_BEFORE_VOUCHING,
     /** A mirror that was never live is carried from too, if its source may have lost rows. {@code StepCarries} */
     CARRY_FROM_UNUSED,
+    /** Where a replica of a cancel's primary is silent, each single one of the mirror is carried from. {@code CancelledMirror} */
+    CARRY_FROM_EACH_REPLICA,
     /** A fill that may have lost its first marks with the source's disks stores none for those. {@code ProofStore} */
     REFILL_PROVES_NOTHING,
     /** The sites exchange all facts before a purge, so that none overlooks a storage. {@code StepExecutor} */

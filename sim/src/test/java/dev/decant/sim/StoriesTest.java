@@ -145,13 +145,14 @@ class StoriesTest {
                 .isEqualTo(story);
     }
 
-    /** The fill gave the write to one replica of the mirror, and the primary's replica that had it is silent. */
+    /** Every replica of the primary had its disk when east vouched. */
     @Test
-    void aCancelKeepsAWriteThatOneReplicaLoadedFromOneThatHasDied() throws IOException {
+    void aCancelKeepsAWriteWhoseOnlyReplicaDiesAfterItsSiteHasVouched() throws IOException {
         expectToPurgeTheLastCopy(
-                Files.readString(STORIES.resolve("a-mirror-has-what-a-dead-replica-had.txt"))
-                        .replace("load cold/4 ghost", "load cold/4 lopsided"),
-                "a silent replica of the primary is taken to have its disk");
+                Files.readString(STORIES.resolve("one-replica-of-a-mirror-has-what-a-dead-one-had.txt"))
+                        .replace("lose-replica hot/1 in east\n", "")
+                        .replace("await trap\n", "await trap\nlose-replica hot/1 in east\n"),
+                "a replica of the primary that has answered is taken to keep its disk until the purge");
     }
 
     /** The first replica alone has the write. So many are silent, from the first on, when the fill begins again. */
@@ -188,18 +189,6 @@ class StoriesTest {
         assumeFalse(
                 told.contains("servers: not found\nend\n" + Story.BROKEN + "P1") && told.contains("which was purged"),
                 "expected to fail: " + why);
-        assertThat(told).isEqualTo(story);
-    }
-
-    @Test
-    void aCancelPurgesALargeMirrorThatMustBeGatheredOnAFullRing() throws IOException {
-        String story = Files.readString(STORIES.resolve("a-cancel-for-room-needs-none.txt"))
-                .replace("small-table 1", "small-table 1 page-bytes 1")
-                .replace("put k 1\n", "put j 2\n  ok\nput k 1\n")
-                .replace("trap *-m1 load", "trap west-m1 load");
-        String told = SafeguardRemover.all().tell(story, 1, null);
-        assertThat(told).doesNotContain(Story.BROKEN);
-        assumeFalse(told.contains("status back\n  dropped"), "expected to fail: a gathering writes what it reads");
         assertThat(told).isEqualTo(story);
     }
 

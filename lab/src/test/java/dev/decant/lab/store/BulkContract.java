@@ -41,6 +41,22 @@ abstract class BulkContract {
     }
 
     @Test
+    void aPeekShowsWhatAnotherSiteHasLoadedAndLeavesItThere() {
+        write(from, rows);
+        load();
+        List<Row> loaded = Samples.scan(subject, 0, to);
+
+        assertThat(Samples.all(
+                        HashRange.ALL,
+                        range -> subject.callUntilAnswered(
+                                1, ports -> ports.rows().peek(to, range, 30))))
+                .isNotEmpty()
+                .containsAll(loaded)
+                .isSubsetOf(rows);
+        assertThat(Samples.scan(subject, 1, to)).isEmpty();
+    }
+
+    @Test
     void aLoadKeepsNewerRowsAndDoesNotUndoAPurge() {
         Row newer = row("key-1", 11, 1);
         write(from, rows);

@@ -15,6 +15,7 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.ShardId;
 import dev.decant.protocol.row.Storage;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,6 +56,21 @@ abstract class ChangeLogContract {
         write(0, storage, rows.subList(0, 1));
 
         assertThat(nodesWithRows()).isBetween(2L, 3L);
+    }
+
+    @Test
+    void eachReplicaShowsItsOwnRows() {
+        write(0, storage, rows);
+
+        List<Row> shown = new ArrayList<>();
+        subject.<Map<String, List<Integer>>>call(0, ports -> ports.changeLog().replicas(storage))
+                .forEach((node, shards) -> shards.forEach(shard -> shown.addAll(Samples.all(
+                        storage.rangeOf(shard),
+                        range -> subject.call(0, ports -> ports.changeLog().rowsOn(node, storage, range, 4))))));
+
+        assertThat(shown).hasSameElementsAs(rows);
+        assertThat(rows)
+                .allSatisfy(row -> assertThat(Collections.frequency(shown, row)).isBetween(2, 3));
     }
 
     @Test

@@ -20,6 +20,7 @@ import dev.decant.protocol.port.ChangeLog.Mark;
 import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.RowPage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -95,6 +96,11 @@ public final class BulkService implements BulkNode {
     @Override
     public Sample sample(StorageRef ref, HashRange range) {
         return LocalScanner.ask(site, ref, List.of(range), scans -> scans.sample(range));
+    }
+
+    @Override
+    public RowPage page(StorageRef ref, HashRange range, int limit) {
+        return LocalScanner.ask(site, ref, List.of(range), scans -> scans.page(range, limit));
     }
 
     @Override

@@ -15,6 +15,7 @@ import dev.decant.node.admission.BackgroundBudget;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import org.apache.cassandra.config.Config.CommitLogSync;
 import org.apache.cassandra.config.DatabaseDescriptor;
 import org.apache.cassandra.db.commitlog.CommitLog;
 import org.apache.cassandra.io.sstable.CorruptSSTableException;
+import org.apache.cassandra.utils.ByteBufferUtil;
 import org.apache.cassandra.utils.JVMStabilityInspector;
 
 /** What this node can tell about its own rows of one storage. */
@@ -57,6 +59,23 @@ record LocalScanner(RowTable table, Storage storage) {
                 .inFiles(storage.shardOf(range.from()))
                 .bytes();
         return new Sample(counter.tally(), end, shardBytes);
+    }
+
+    RowPage page(HashRange range, int limit) {
+        List<Row> found = new ArrayList<>();
+        long end = table.scan(storage, range, new Counter() {
+            @Override
+            public void row(long hash, ByteBuffer key, long micros, ByteBuffer cell) {
+                super.row(hash, key, micros, cell);
+                found.add(new Row(key(hash, key), micros, ByteBufferUtil.getArray(cell)));
+            }
+
+            @Override
+            public boolean hasEnough() {
+                return rows >= limit || bytes >= RowTable.SCAN_BYTES;
+            }
+        });
+        return new RowPage(found, end);
     }
 
     List<Digest> digest(List<HashRange> buckets) {

@@ -4,15 +4,17 @@ import org.apache.cassandra.db.MessageParams;
 import org.apache.cassandra.db.SinglePartitionReadCommand;
 import org.apache.cassandra.db.filter.LocalReadSizeTooLargeException;
 import org.apache.cassandra.net.ParamType;
+import org.apache.cassandra.schema.TableMetadata;
+import org.apache.cassandra.service.reads.repair.ReadRepairStrategy;
 
 /** A copy of a read that replicas hold to {@code local_read_size_fail_threshold}, and whose local part can be overridden. */
 public abstract class SizeTrackedRead extends SinglePartitionReadCommand {
-    protected SizeTrackedRead(SinglePartitionReadCommand read) {
+    protected SizeTrackedRead(SinglePartitionReadCommand read, boolean repairs) {
         super(
                 read.isDigestQuery(),
                 read.digestVersion(),
                 read.acceptsTransient(),
-                read.metadata(),
+                repairs ? read.metadata() : withoutReadRepair(read.metadata()),
                 read.nowInSec(),
                 read.columnFilter(),
                 read.rowFilter(),
@@ -22,6 +24,12 @@ public abstract class SizeTrackedRead extends SinglePartitionReadCommand {
                 read.indexQueryPlan(),
                 /* trackWarnings= */ true,
                 read.dataRange());
+    }
+
+    /** A coordinator goes by the read's own copy of the table's options. */
+    private static TableMetadata withoutReadRepair(TableMetadata table) {
+        return table.withSwapped(
+                table.params.unbuild().readRepair(ReadRepairStrategy.NONE).build());
     }
 
     /** To be thrown on the thread that reads. The coordinator then treats the read as one over the threshold. */

@@ -1,5 +1,6 @@
 package dev.decant.node.reads;
 
+import dev.decant.bulk.BulkNode;
 import dev.decant.node.integrity.DiskWatchdog;
 import dev.decant.node.replication.QuorumDeadline;
 import java.nio.ByteBuffer;
@@ -47,8 +48,9 @@ public final class BoundedQueryHandler implements QueryHandler {
             Map<String, ByteBuffer> payload,
             RequestTime time) {
         refuseIfStalled();
+        boolean repairs = payload == null || !payload.containsKey(BulkNode.WITHOUT_READ_REPAIR);
         ResultMessage result = statement instanceof SelectStatement select && BoundedReads.covers(select, options)
-                ? reads.execute(select, state, options, time)
+                ? reads.execute(select, state, options, repairs, time)
                 : QueryProcessor.instance.processPrepared(statement, state, options, payload, time);
         return ifInTime(result, statement, options.getConsistency(), time);
     }

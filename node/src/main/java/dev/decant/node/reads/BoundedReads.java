@@ -61,7 +61,8 @@ final class BoundedReads {
                 && options.getPagingState() == null;
     }
 
-    ResultMessage execute(SelectStatement select, QueryState state, QueryOptions options, RequestTime time) {
+    ResultMessage execute(
+            SelectStatement select, QueryState state, QueryOptions options, boolean repairs, RequestTime time) {
         select.authorize(state.getClientState());
         long now = options.getNowInSeconds(state);
         if (!(select.getQuery(options, now) instanceof Group reads)) {
@@ -75,7 +76,8 @@ final class BoundedReads {
         ReadBudget budget = level.isDatacenterLocal() ? withinSite : acrossSites;
         try (ReadBudget.Share share = budget.new Share(answers * mostBytes);
                 RemoteReads remote = new RemoteReads(share);
-                PartitionIterator partitions = metered(reads, share).execute(level, state.getClientState(), time)) {
+                PartitionIterator partitions =
+                        metered(reads, repairs, share).execute(level, state.getClientState(), time)) {
             ResultSetBuilder result = new ResultSetBuilder(
                     select.getResultMetadata(), select.getSelection().newSelectors(options), /* unmask= */ false);
             while (partitions.hasNext()) {
@@ -87,10 +89,10 @@ final class BoundedReads {
         }
     }
 
-    private static Group metered(Group reads, ReadBudget.Share share) {
+    private static Group metered(Group reads, boolean repairs, ReadBudget.Share share) {
         return Group.create(
                 reads.queries.stream()
-                        .<SinglePartitionReadCommand>map(read -> new MeteredReadCommand(read, share))
+                        .<SinglePartitionReadCommand>map(read -> new MeteredReadCommand(read, repairs, share))
                         .toList(),
                 reads.limits());
     }

@@ -15,8 +15,8 @@ import org.apache.cassandra.db.transform.Transformation;
 final class MeteredReadCommand extends SizeTrackedRead {
     private final ReadBudget.Share share;
 
-    MeteredReadCommand(SinglePartitionReadCommand read, ReadBudget.Share share) {
-        super(read);
+    MeteredReadCommand(SinglePartitionReadCommand read, boolean repairs, ReadBudget.Share share) {
+        super(read, repairs);
         this.share = share;
     }
 

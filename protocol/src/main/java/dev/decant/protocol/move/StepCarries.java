@@ -9,12 +9,10 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
-import dev.decant.protocol.support.AdaptivePageSize;
 import dev.decant.protocol.support.Async;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
 /**
@@ -149,8 +147,10 @@ record StepCarries(Ports ports, ProcessIdentity settings, Copier copier, MoveTas
         if (primary.isEmpty() || !retired(Step.PROMOTED).isEmpty()) {
             return CompletableFuture.completedFuture(false);
         }
-        ProofStore proofs = new ProofStore(ports, settings.limits());
-        return Async.map(retired(Step.CREATED), mirror -> proofs.noLossShows(task.table(), primary.get(), mirror))
+        return Async.map(
+                        retired(Step.CREATED),
+                        mirror -> new CancelledMirror(ports, settings.limits(), copier, task, primary.get(), mirror)
+                                .leavesNoLoadedRow())
                 .thenCompose(stands -> stands.contains(false)
                         ? CompletableFuture.completedFuture(false)
                         : keptItsDisks(sources(everLive())));
@@ -181,57 +181,29 @@ record StepCarries(Ports ports, ProcessIdentity settings, Copier copier, MoveTas
                     ? fromRetired(Step.PURGED)
                     : Async.done();
         }
-        return Async.forEach(retired, 1, storage -> requireRoomToGather(storage).thenCompose(room -> gather(storage)))
-                .thenCompose(gathered -> carry(retired, "gathered"))
-                .thenCompose(carried -> push.get());
+        return Async.forEach(retired, 1, this::fromEveryReplica).thenCompose(carried -> push.get());
     }
 
-    /** Each site fills its own mirror, so gathering one that was given up early may give a site most of the table. */
-    private CompletableFuture<Void> requireRoomToGather(Storage storage) {
-        Storage table = task.order().target().orElseThrow();
-        if (retired(Step.MIRRORING).contains(storage)
-                || !ports.bulk().serves(storage.placement())
-                || !ports.bulk().serves(table.placement())) {
-            return Async.done();
+    /**
+     * Each site fills its own mirror, so gathering one that was given up early could give a site most of the table, for which
+     * it may have no room. The checkpoints are named after the retired sites, as one that was not yet fenced may have written
+     * behind them.
+     */
+    private CompletableFuture<Void> fromEveryReplica(Storage storage) {
+        String retiredSites = String.join("+", settings.retiredSites());
+        if (!retired(Step.MIRRORING).contains(storage)) {
+            return carrier(storage, RangePass.Kind.SALVAGE, "salvage-" + retiredSites)
+                    .run(Async::done);
         }
-        return ports.bulk()
-                .footprint(table)
-                .thenCompose(size -> size.bytes() < settings.limits().smallTableBytes()
-                        ? Async.done()
-                        : ports.bulk()
-                                .requireRoom(storage, HashRange.ALL, size.bytes())
-                                .exceptionallyCompose(full -> isSmallEverywhere(storage)
-                                        .thenCompose(isSmall ->
-                                                isSmall ? Async.done() : CompletableFuture.failedFuture(full))));
-    }
-
-    /** Only a gathering sees what the other sites hold. This one always starts anew, so no retry spreads more. */
-    private CompletableFuture<Boolean> isSmallEverywhere(Storage storage) {
-        AdaptivePageSize size = new AdaptivePageSize(settings.limits(), ports.events());
-        HashRange[] rest = {HashRange.ALL};
-        long[] bytes = {0};
-        return Async.repeatWhile(
-                        () -> !rest[0].isEmpty() && bytes[0] < settings.limits().smallTableBytes(),
-                        () -> size.read(rows -> ports.rows().gather(storage, rest[0], rows))
-                                .thenAccept(page -> {
-                                    bytes[0] += page.bytes();
-                                    rest[0] = rest[0].startingAt(page.end());
-                                }))
-                .thenApply(ended -> rest[0].isEmpty());
-    }
-
-    /** Its checkpoints are named after the retired sites, as one that was not yet fenced may have written behind them. */
-    private CompletableFuture<?> gather(Storage storage) {
-        String label = "gather-" + String.join("+", settings.retiredSites());
         RangePass pass = new RangePass(
-                task.table(), task.order().moveId(), label, RangePass.Kind.GATHER, storage, storage, HashRange.ALL);
-        return copier.run(pass, task::isWanted).exceptionally(failure -> {
-            Throwable cause = Async.cause(failure);
-            throw cause instanceof Unavailable
-                    ? new Unavailable("every replica of " + storage + " to answer, as one may have the only copy of a"
-                            + " write whose site was retired or may have lost disks (" + cause.getMessage() + ")")
-                    : new CompletionException(cause);
-        });
+                task.table(),
+                task.order().moveId(),
+                "gather-" + retiredSites,
+                RangePass.Kind.GATHER,
+                storage,
+                storage,
+                HashRange.ALL);
+        return copier.run(pass, task::isWanted).thenCompose(gathered -> carry(List.of(storage), "gathered"));
     }
 
     private CompletableFuture<Void> fromRetired(Step step) {

@@ -1,6 +1,7 @@
 package dev.decant.protocol.port;
 
 import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.ShardId;
 import dev.decant.protocol.row.Storage;
 import java.util.List;
@@ -73,6 +74,9 @@ public interface ChangeLog {
 
     /** Whether the node by itself shows any row of the storage, in the shards that it holds now. */
     CompletableFuture<Boolean> hasRows(String node, Storage storage);
+
+    /** Like {@link RowStore#scan}, but of what the node shows by itself. It must hold every shard of the range. */
+    CompletableFuture<RowPage> rowsOn(String node, Storage storage, HashRange range, int limit);
 
     /**
      * Gives every other site's quorum the rows with these hashes that this site's quorum had at the call, unless it has

@@ -43,6 +43,9 @@ public interface RowStore {
     /** Like {@link #scan}, at every replica of every site that is not fenced: what any had, all have when it returns. */
     CompletableFuture<RowPage> gather(Storage storage, HashRange range, int limit);
 
+    /** Gives the page that {@link #gather} would. On a ring with the bulk port it writes nothing, and so needs no room. */
+    CompletableFuture<RowPage> peek(Storage storage, HashRange range, int limit);
+
     /** The rows of a shard that have one of these hashes, in key order. If they are too large, the call fails. */
     CompletableFuture<List<Row>> lookUp(ShardId shard, List<Long> hashes);
 

@@ -18,6 +18,8 @@ public record Call(Machine caller, Verb verb, Object target, List<?> payload) {
         /** A read at a majority of all replicas. */
         MEND,
         GATHER,
+        /** A read at every replica that repairs none. */
+        PEEK,
         WRITE,
         ERASE,
         PURGE,

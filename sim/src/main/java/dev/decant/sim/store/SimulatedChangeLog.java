@@ -2,6 +2,9 @@ package dev.decant.sim.store;
 
 import dev.decant.protocol.port.ChangeLog;
 import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.ShardId;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
@@ -78,6 +81,24 @@ record SimulatedChangeLog(StoreConnection session) implements ChangeLog {
                 (logs, number) -> session.store.heldBy(session.site, NodeLogs.replicaOf(number), storage).stream()
                         .anyMatch(row ->
                                 NodeLogs.holds(number, storage.shardOf(row.key().hash()))));
+    }
+
+    @Override
+    public CompletableFuture<RowPage> rowsOn(String node, Storage storage, HashRange range, int limit) {
+        if (range.isEmpty()
+                || !IntStream.rangeClosed(storage.shardOf(range.from()), storage.shardOf(range.to() - 1))
+                        .allMatch(shard -> NodeLogs.holds(Integer.parseInt(node), shard))) {
+            throw new IllegalArgumentException("node " + node + " does not hold " + range + " of " + storage);
+        }
+        return ask(Verb.CHANGES, storage.placement(), node, (logs, number) -> {
+            List<Row> rows = session.store.heldBy(session.site, NodeLogs.replicaOf(number), storage).stream()
+                    .filter(row -> range.contains(row.key().hash()))
+                    .toList();
+            RowPage all = new RowPage(rows, range.to());
+            return rows.size() <= limit
+                    ? all
+                    : all.before(rows.get(limit - 1).key().hash() + 1);
+        });
     }
 
     /** Each storage's keys fare by themselves, as those of each set of replicas do. */

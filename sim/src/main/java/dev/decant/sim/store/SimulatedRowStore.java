@@ -61,6 +61,11 @@ record SimulatedRowStore(StoreConnection session) implements RowStore {
     }
 
     @Override
+    public CompletableFuture<RowPage> peek(Storage storage, HashRange range, int limit) {
+        return scan(Verb.PEEK, storage, range, limit);
+    }
+
+    @Override
     public CompletableFuture<List<Row>> lookUp(ShardId shard, List<Long> hashes) {
         return lookUp(Verb.SCAN, shard, hashes);
     }

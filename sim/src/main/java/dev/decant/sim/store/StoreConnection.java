@@ -154,12 +154,13 @@ public final class StoreConnection {
                 exchange.fail("timed out");
                 return;
             }
+            int repaired = call.verb() == Call.Verb.PEEK ? 0 : replicas;
             int early = exchange.outcome() == CallOutcome.RAGGED
                     ? Math.min(range.limit, 1 + store.random.nextInt(4))
                     : range.limit;
             Partition.Found<K, V> head = partition.read(replicas, range.from, true, range.to, early, site);
             if (early == range.limit || head.cells().size() < early) {
-                finishRead(exchange, replicas, head, shape);
+                finishRead(exchange, repaired, head, shape);
                 return;
             }
             exchange.next(() -> {
@@ -167,7 +168,7 @@ public final class StoreConnection {
                 Partition.Found<K, V> tail = partition.read(replicas, last, false, range.to, range.limit - early, site);
                 finishRead(
                         exchange,
-                        replicas,
+                        repaired,
                         new Partition.Found<>(join(head.cells(), tail.cells()), join(head.repairs(), tail.repairs())),
                         shape);
             });
@@ -255,7 +256,7 @@ public final class StoreConnection {
         }
         double wander = store.faultRates().wander();
         int replicas = ring.quorum(site, store.random, wander);
-        boolean asksAll = call.verb() == Call.Verb.GATHER;
+        boolean asksAll = call.verb() == Call.Verb.GATHER || call.verb() == Call.Verb.PEEK;
         for (int other = 0; (asksAll || call.verb() == Call.Verb.SETTLE) && other < store.sites; other++) {
             if (other != site && (home & Replicas.ofSite(other)) != 0 && !ring.fences(site, other)) {
                 if (!reaches(ring, other)) {

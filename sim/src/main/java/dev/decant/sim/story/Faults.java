@@ -109,7 +109,8 @@ record Faults(StoryWorld stage, CallTraps traps) {
 
     private void eachLog(StoryCommand words, LogFault fault) {
         NodeLogs logs = stage.world().store().ring(words.word(1)).logs();
-        for (int node = 0; node < 2 * words.number("replicas", Replicas.PER_SITE); node++) {
+        int nodes = words.number("nodes", 2 * words.number("replicas", Replicas.PER_SITE));
+        for (int node = 0; node < nodes; node++) {
             fault.strike(logs, stage.site(words.after("in")), node);
         }
     }
