@@ -533,3 +533,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1240](1240-a-retirement-left-its-last-writes-where-they-were.md) A retirement left its site's last writes where they were.
 - [1220](1220-a-site-served-a-table-that-it-could-forget.md) A site served a table that it could forget.
 - [1221](1221-a-served-table-showed-no-primary.md) A served table showed no primary.
+- [1246](1246-the-retirements-repair-skipped-old-copies.md) The repair after a retirement skipped old copies.
