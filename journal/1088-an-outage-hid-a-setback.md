@@ -6,6 +6,7 @@
 
 **Fix.** Every mover remembers when it saw the row change, by both of its clocks. Once its own wall clock has gone back, it counts the row as having run on since. It does not do so otherwise, as the servers' heartbeats are stale after an outage too, and each would pass for a setback.
 A mover that starts during the outage has seen nothing, which is the README's known issue of a site where nothing runs.
+That was too narrow, and [1250](1250-every-process-checks-that-its-sites-time-keeps-up.md) replaces this fix.
 
 **Test.** `AgreementTest.clocksThatAreSetRightWhileTheCatalogIsDown…`. All four runs failed before.
 

@@ -534,3 +534,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1220](1220-a-site-served-a-table-that-it-could-forget.md) A site served a table that it could forget.
 - [1221](1221-a-served-table-showed-no-primary.md) A served table showed no primary.
 - [1246](1246-the-retirements-repair-skipped-old-copies.md) The repair after a retirement skipped old copies.
+- [1250](1250-every-process-checks-that-its-sites-time-keeps-up.md) Every process checks that its site's time keeps up.

@@ -2,6 +2,7 @@ package dev.decant.server;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.repair.RepairRequests;
+import dev.decant.mover.repair.SiteClock;
 import dev.decant.operations.role.MoverRole;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.port.Ports;
@@ -38,7 +39,8 @@ final class MoverProcess implements ProcessRole {
         role.afterSettling(components.authorizer().audit()::settle);
         sites = components.settings().siteRegistry();
         reports = components.reports();
-        repairs = new RepairRequests(ports, components.settings(), new Catalog(ports, limits));
+        repairs = new RepairRequests(
+                ports, components.settings(), new Catalog(ports, limits), new SiteClock(ports, components.settings()));
         gauges = new SiteGauges(ports.loop(), components.settings().site(), components.meters());
         reporting =
                 new PeriodicTask(ports, () -> reachesCatalog ? SiteReports.EVERY : limits.heartbeat(), this::report);

@@ -322,6 +322,88 @@ class AgreementTest {
         assertThat(agreedByWatch()).isLessThanOrEqualTo(written);
     }
 
+    /** Whichever process ran through the outage knows how long it was, whether or not its own clock has gone back. */
+    @ParameterizedTest(name = "in an outage of {0} s the server is {1}, and the mover {2}")
+    @CsvSource({
+        "100,set,left",
+        "900,set,left",
+        "100,left,set",
+        "100,set,rebooted",
+        "900,set,rebooted",
+        "100,rebooted,set",
+        "100,rebooted,left",
+        "900,rebooted,left",
+        "100,left,rebooted"
+    })
+    void anOutageHidesNoSetbackFromASiteWhereAnyProcessRuns(int seconds, String server, String mover) {
+        deploy(true, 1);
+        long written = strandAWriteWhileAllAreAhead();
+        world.runFor(Duration.ofSeconds(20));
+        world.store().ring(Store.CATALOG).setHealth(WEST, Ring.Health.DEAD);
+        setAhead(site -> site != WEST, AHEAD.negated());
+        List<SimulatedProcess<?>> processes = List.of(
+                deployment.serversOf(WEST).get(0),
+                deployment.movers().stream()
+                        .filter(it -> it.machine().site() == WEST)
+                        .findFirst()
+                        .orElseThrow());
+        List<String> fates = List.of(server, mover);
+        for (int i = 0; i < 2; i++) {
+            if (!fates.get(i).equals("left")) {
+                processes.get(i).machine().clocks().stepWall(-AHEAD.toNanos());
+            }
+            if (fates.get(i).equals("rebooted")) {
+                processes.get(i).machine().crash();
+                processes.get(i).restart();
+            }
+        }
+        world.runFor(Duration.ofSeconds(seconds));
+        world.store().ring(Store.CATALOG).setHealth(WEST, Ring.Health.UP);
+        // Any step takes a heartbeat and a round to reach the site's row.
+        world.runFor(Duration.ofSeconds(5));
+        for (int looks = 0; looks < 60; looks++) {
+            world.runFor(Duration.ofMillis(500));
+            if (!server.equals("rebooted")) {
+                assertThat(agreedMicros()).as("at look %d", looks).isLessThanOrEqualTo(written);
+            }
+        }
+
+        // Nothing may rest on what a process only remembers.
+        for (int i = 0; i < 2; i++) {
+            processes.get(i).machine().crash();
+            if (fates.get(i).equals("left")) {
+                processes.get(i).machine().clocks().stepWall(-AHEAD.toNanos());
+            }
+            processes.get(i).restart();
+        }
+        world.runFor(AHEAD);
+        assertThatWestClaimsNoWriteOfEastSince(written);
+    }
+
+    /** After an outage the heartbeats are stale for a moment, and so is the time that a new mover makes of them. */
+    @ParameterizedTest(name = "the movers restart: {0}")
+    @ValueSource(booleans = {false, true})
+    void anOutageIsNoSetback(boolean moversRestart) {
+        deploy(true, 1);
+        world.store().replication().cutOff(EAST, true, true);
+        world.runFor(Duration.ofSeconds(20));
+        long before = ask(WEST, server -> server.repairs().agreementOf("east")).micros();
+
+        for (int outages = 0; outages < 10; outages++) {
+            world.store().ring(Store.CATALOG).setHealth(WEST, Ring.Health.DEAD);
+            deployment.movers().stream().filter(it -> moversRestart).forEach(mover -> {
+                mover.machine().crash();
+                mover.restart();
+            });
+            world.runFor(Duration.ofMillis(100_300));
+            world.store().ring(Store.CATALOG).setHealth(WEST, Ring.Health.UP);
+            world.runFor(Duration.ofSeconds(30));
+        }
+
+        assertThat(ask(WEST, server -> server.repairs().agreementOf("east")).micros())
+                .isEqualTo(before);
+    }
+
     /** No fix is possible: that looks like a shorter stop. */
     @Test
     void clocksThatAreSetRightWhileNothingRunsLeaveNoClaimOfAWriteThatWasStillToCome() {

@@ -82,8 +82,10 @@ public final class RepairRequests {
     private final Ports ports;
     private final Settings settings;
     private final Catalog catalog;
+    private final SiteClock clock;
 
-    public RepairRequests(Ports ports, Settings settings, Catalog catalog) {
+    public RepairRequests(Ports ports, Settings settings, Catalog catalog, SiteClock clock) {
+        this.clock = clock;
         this.ports = ports;
         this.settings = settings;
         this.catalog = catalog;
@@ -153,7 +155,7 @@ public final class RepairRequests {
     private CompletableFuture<Map<String, RepairWatermark>> watermarks(List<String> sites, Optional<Instant> askedAt) {
         long began = ports.loop().nanos();
         // One row has both the site's time and its setbacks, so neither shows before the other.
-        return SiteClock.latest(ports, settings)
+        return clock.latest()
                 .thenCompose(latest -> RepairWatermark.load(ports, settings, sites, latest.setbackOf(settings.site()))
                         .thenApply(all -> {
                             long latestByNow = latest.micros() + (ports.loop().nanos() - began) / 1000;

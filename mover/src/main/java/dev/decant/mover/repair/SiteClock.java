@@ -18,8 +18,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The time for which a repair may speak. A mover whose clock is ahead would claim writes that are still to come, so it takes
@@ -65,22 +65,20 @@ public final class SiteClock {
         }
     }
 
-    /** The site's row as a mover first saw it, with that mover's two clocks. */
-    private record Sighting(long stamp, Reading row, long wallMicros, long nanos) {}
-
     private final Ports ports;
     private final Settings settings;
     private final ServerRegistry registry;
     private final HeartbeatTable sites;
+    private final SetbackDetector setbacks;
     private PassedTime lastPassed = PassedTime.UNKNOWN;
     private long ownStamp;
-    private @Nullable Sighting sighted;
 
     public SiteClock(Ports ports, Settings settings) {
         this.ports = ports;
         this.settings = settings;
         this.registry = new ServerRegistry(ports, settings.limits());
         this.sites = new HeartbeatTable(ports, settings.limits(), PARTITION);
+        this.setbacks = new SetbackDetector(ports.loop(), ageMicros(settings.limits()));
     }
 
     /** Never fails: a time that had passed before still has. */
@@ -95,16 +93,18 @@ public final class SiteClock {
 
     /**
      * The latest time that a repair could give now. None gives a later one than this site publishes, and the server's own clock
-     * speaks for that should the site's movers be down.
+     * speaks for that should the site's movers be down. Its setbacks include any that the row may yet lack.
      */
-    static CompletableFuture<PassedTime> latest(Ports ports, Settings settings) {
+    CompletableFuture<PassedTime> latest() {
+        long began = ports.loop().nanos();
         return MetadataReads.line(ports, PARTITION, settings.site()).thenApply(row -> {
             Reading last = row.map(Reading::of).orElse(Reading.NONE);
+            long lacking = setbacks.lacking(last.micros() + last.setbackMicros(), began);
             return new PassedTime(
                     Math.max(
                             last.micros() + ageMicros(settings.limits()),
                             ports.loop().wallMicros()),
-                    Collections.singletonMap(settings.site(), last.setbackMicros()));
+                    Collections.singletonMap(settings.site(), last.setbackMicros() + lacking));
         });
     }
 
@@ -113,53 +113,49 @@ public final class SiteClock {
         return 2 * limits.lately().toNanos() / 1000;
     }
 
-    /** A mover's part. The owner tells the other sites, and the rest keep up with it in case they become that. */
+    /** A mover's part. The owner tells the other sites. */
     CompletableFuture<Void> watch(boolean isOwner) {
+        long began = ports.loop().nanos();
         return MetadataReads.line(ports, PARTITION, settings.site()).thenCompose(row -> {
             long stamp = row.map(MetadataRow::stamp).orElse(0L);
-            Reading last = withOutage(stamp, row.map(Reading::of).orElse(Reading.NONE));
-            return isOwner
-                    ? passedHere().thenCompose(passed -> {
-                        Sighting own = sight(stamp + 1, last.next(passed, ageMicros(settings.limits())));
-                        return publish(own.stamp(), last, passed).thenRun(() -> sighted = own);
-                    })
-                    : Async.done();
+            Reading last = row.map(Reading::of).orElse(Reading.NONE);
+            Supplier<CompletableFuture<Void>> tell =
+                    () -> isOwner ? passedHere().thenCompose(passed -> publish(stamp + 1, last, passed)) : Async.done();
+            return row.flatMap(it -> noteSetback(it, began)).orElseGet(tell);
         });
     }
 
-    /**
-     * A row that nobody could write for a time would hide as much of a setback. So once this mover's own clock has gone
-     * back, the row counts as having run on since it was last seen to change.
-     */
-    private Reading withOutage(long stamp, Reading row) {
-        Sighting now = sight(stamp, row);
-        Sighting before = sighted == null ? now : sighted;
-        long elapsed = (now.nanos() - before.nanos()) / 1000;
-        if (before.wallMicros() + elapsed - now.wallMicros() <= ageMicros(settings.limits())) {
-            sighted = before.stamp() == stamp ? before : now;
-            return row;
-        }
-        long notedSince = row.setbackMicros() - before.row().setbackMicros();
-        return new Reading(Math.max(row.micros(), before.row().micros() + elapsed - notedSince), row.setbackMicros());
-    }
-
-    private Sighting sight(long stamp, Reading row) {
-        return new Sighting(stamp, row, ports.loop().wallMicros(), ports.loop().nanos());
-    }
-
-    /** A server's part. Once the site's row stands still it writes that, until somebody else does again. */
-    public CompletableFuture<Void> publishIfNoMoverDoes() {
+    /** A server's part. */
+    public CompletableFuture<Void> watchAsServer() {
+        long began = ports.loop().nanos();
         return sites.read()
                 .thenCompose(all -> all.stream()
                         .filter(it -> it.row().key().equals(settings.site()))
-                        .filter(it -> it.row().stamp() == ownStamp
-                                || it.still().toNanos() / 1000 > ageMicros(settings.limits()))
                         .findFirst()
-                        .map(last -> passedByServers().thenCompose(passed -> {
-                            ownStamp = last.row().stamp() + 1;
-                            return publish(ownStamp, Reading.of(last), passed);
-                        }))
+                        .map(last -> noteSetback(last.row(), began).orElseGet(() -> publishIfNoMoverDoes(last)))
                         .orElse(Async.done()));
+    }
+
+    /** Empty if the row lacks none. The write skips a stamp, or it could lose every tie with the row's usual writer. */
+    private Optional<CompletableFuture<Void>> noteSetback(MetadataRow row, long readNanos) {
+        Reading last = Reading.of(row);
+        long more = setbacks.toNote(row.stamp(), last.micros(), last.setbackMicros(), readNanos);
+        if (more == 0) {
+            return Optional.empty();
+        }
+        Reading noted = new Reading(last.micros(), last.setbackMicros() + more);
+        return Optional.of(sites.write(settings.site(), row.stamp() + 2, noted.toBytes()));
+    }
+
+    /** Once the site's row stands still a server writes it, until somebody else does again. */
+    private CompletableFuture<Void> publishIfNoMoverDoes(HeartbeatTable.Seen last) {
+        if (last.row().stamp() != ownStamp && last.still().toNanos() / 1000 <= ageMicros(settings.limits())) {
+            return Async.done();
+        }
+        return passedByServers().thenCompose(passed -> {
+            ownStamp = last.row().stamp() + 1;
+            return publish(ownStamp, Reading.of(last.row()), passed);
+        });
     }
 
     private CompletableFuture<Void> publish(long stamp, Reading last, long micros) {

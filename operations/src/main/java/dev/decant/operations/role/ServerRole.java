@@ -66,10 +66,9 @@ public final class ServerRole {
                 new TableCommandQueue(ports.loop(), settings, catalogAccess, batchingDelay, cache::noticed);
         tables = new TableCommands(ports, settings, commandQueue);
         moves = new MoveCommands(ports, settings, catalogAccess, commandQueue);
-        repairs = new RepairRequests(ports, settings, catalogAccess.catalog());
         SiteClock clock = new SiteClock(ports, settings);
-        tellingTime =
-                new PeriodicTask(ports, limits::lately, () -> isReady() ? clock.publishIfNoMoverDoes() : Async.done());
+        repairs = new RepairRequests(ports, settings, catalogAccess.catalog(), clock);
+        tellingTime = new PeriodicTask(ports, limits::lately, () -> isReady() ? clock.watchAsServer() : Async.done());
 
         placements = settings.placements();
         noticingPlacements = RepairWatermark.noticingPlacements(ports, settings);
