@@ -192,8 +192,8 @@ record StepCarries(Ports ports, ProcessIdentity settings, Copier copier, MoveTas
     private CompletableFuture<Void> fromEveryReplica(Storage storage) {
         String retiredSites = String.join("+", settings.retiredSites());
         if (!retired(Step.MIRRORING).contains(storage)) {
-            return carrier(storage, RangePass.Kind.SALVAGE, "salvage-" + retiredSites)
-                    .run(Async::done);
+            String purpose = "salvage-" + retiredSites;
+            return carrier(storage, RangePass.Kind.SALVAGE, purpose).run(Async::done);
         }
         RangePass pass = new RangePass(
                 task.table(),
