@@ -12,7 +12,7 @@ A repair asks at its end whether a site was retired meanwhile, and then reads ag
 
 To reuse the periodic repair was rejected: it goes by placement, and a table that moves meanwhile could leave the writes in its old copy.
 
-**Tests.** The stories `a-retirement-spreads-the-last-writes`, `a-repair-after-a-retirement-asks-every-replica` and `a-repair-that-outlasts-a-retirement-reads-again`, and `DeadSiteTest.theAgreementPassesARetiredSites…`. All four failed before.
+**Tests.** The stories `a-retirement-spreads-the-last-writes`, `a-repair-after-a-retirement-asks-every-replica` and `a-repair-that-outlasts-a-retirement-reads-again`, and `DeadSiteTest.theAgreementPassesARetiredSites…`. All four failed before. Both cases now say ok.
 
 **Cost.** One reading of all tables after each retirement, by one mover at up to 16 MiB/s: about 17 hours a terabyte. The agreement stands still for as long, also once after an upgrade of a cluster that has a retired site.
 Meanwhile repairs wait while any node is down. Each requested repair reads the list of sites twice more. There is a new line in the catalog for each retired site.

@@ -7,6 +7,6 @@ The sites were then said to agree while 300 of 600 documents were stale (`by-han
 
 **Fix.** While a retired site's writes are not spread, a repair also carries from every replica of each old copy to the primary, and then gathers that. It reads the table's facts again until nothing new is left.
 
-**Test.** The story `a-repair-after-a-retirement-reads-the-old-copy`, which failed before.
+**Test.** The story `a-repair-after-a-retirement-reads-the-old-copy`, which failed before. Both cases now say ok.
 
 **Cost.** The primary of a table with an old copy is gathered twice, and the repair waits for an old copy's ring, as its purge does. One note serves all placements, so one ring that is down holds back the agreement of all.

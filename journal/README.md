@@ -535,3 +535,5 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1221](1221-a-served-table-showed-no-primary.md) A served table showed no primary.
 - [1246](1246-the-retirements-repair-skipped-old-copies.md) The repair after a retirement skipped old copies.
 - [1250](1250-every-process-checks-that-its-sites-time-keeps-up.md) Every process checks that its site's time keeps up.
+- [1247](1247-a-page-grew-back-to-the-size-that-failed.md) A page grew back to the size that had failed.
+- [1248](1248-more-changed-keys-than-a-mover-remembers.md) More changed keys than a mover remembers.

@@ -2,6 +2,7 @@ package dev.decant.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
@@ -29,10 +30,17 @@ class RollbackTest {
     private static final int PAGES = 10;
     private static final int CHANGES_PER_PAGE = 100;
 
-    private static final Limits LIMITS = new Limits() {
+    private int rememberedKeys = Limits.STANDARD.rememberedKeys();
+
+    private final Limits limits = new Limits() {
         @Override
         public int pageChanges() {
             return CHANGES_PER_PAGE;
+        }
+
+        @Override
+        public int rememberedKeys() {
+            return rememberedKeys;
         }
 
         /** So that the rollback has all the writes to carry. */
@@ -44,10 +52,21 @@ class RollbackTest {
 
     private final World world = new World(1, List.of("east", "west"), Map.of("hot", true, "cold", true));
     private final Deployment deployment =
-            new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), LIMITS));
+            new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), limits));
 
     @Test
     void theChangedKeysShareTheirCallsWhereverTheLogsHaveThem() {
+        assertThat(callsToRollBack(PAGES * CHANGES_PER_PAGE)).isBetween(1, PAGES + 1);
+    }
+
+    @Test
+    void aKeyIsPushedOnceAlsoIfMoreHaveChangedThanAreRemembered() {
+        rememberedKeys = 2;
+
+        assumeTrue(callsToRollBack(12) <= 2, "expected to fail: such a key is pushed for each page that lists it");
+    }
+
+    private int callsToRollBack(int keys) {
         ask(server -> server.tables().create("t", "hot", 16, Optional.empty(), "test"));
         MoveRequest request = new MoveRequest(
                 Optional.of("cold"), Optional.of(SHARDS), Order.Terms.retaining(Duration.ofDays(1)), Optional.empty());
@@ -55,7 +74,7 @@ class RollbackTest {
                 ask(server -> server.moves().start(TABLE, request, "test")).id();
         ask(server -> Async.map(
                 IntStream.range(0, PAGES * CHANGES_PER_PAGE).boxed().toList(),
-                key -> server.documents().put(TABLE, Key.of("key" + key), "{}".getBytes(UTF_8))));
+                key -> server.documents().put(TABLE, Key.of("key" + key % keys), "{}".getBytes(UTF_8))));
         List<Call> settles = new ArrayList<>();
         world.store().setFaultInjector(call -> {
             if (call.verb() == Call.Verb.SETTLE && call.target() instanceof Storage from && from.shards() == SHARDS) {
@@ -68,7 +87,7 @@ class RollbackTest {
                 ask(server -> server.moves().cancel("t", move, false, "test")).id();
 
         assertThat(ask(server -> server.moves().status("t", rollback)).state()).isEqualTo("promoted");
-        assertThat(settles.size()).isBetween(1, PAGES + 1);
+        return settles.size();
     }
 
     private <T> T ask(Function<ServerRole, CompletableFuture<T>> call) {

@@ -16,10 +16,14 @@ public final class AdaptivePageSize {
     private static final int GROWTH = 8;
     private static final int ATTEMPTS = 4;
 
+    /** Or every page would first be asked for at the size that has just failed. */
+    private static final int PAGES_WITHOUT_GROWTH = 16;
+
     private final ProtocolLimits limits;
     private final EventListener events;
     private final int mostRows;
     private int rows;
+    private int pagesUntilGrowth;
 
     public AdaptivePageSize(ProtocolLimits limits, EventListener events) {
         this(limits, events, limits.pageRows());
@@ -43,6 +47,7 @@ public final class AdaptivePageSize {
                 return CompletableFuture.failedFuture(failure);
             }
             rows = Math.max(1, asked >> attempt);
+            pagesUntilGrowth = PAGES_WITHOUT_GROWTH;
             events.record(Event.PAGE_HALVED, "", asked + " rows");
             return attempt == ATTEMPTS ? CompletableFuture.failedFuture(failure) : read(scan, attempt + 1);
         });
@@ -52,7 +57,8 @@ public final class AdaptivePageSize {
         int seen = page.rows().size();
         if (seen > 0) {
             long fit = limits.pageBytes() * seen / Math.max(1, page.bytes());
-            long trusted = Math.max(rows, (long) seen * GROWTH);
+            long trusted = pagesUntilGrowth > 0 ? rows : Math.max(rows, (long) seen * GROWTH);
+            pagesUntilGrowth = Math.max(0, pagesUntilGrowth - 1);
             rows = (int) Math.max(1, Math.min(Math.min(fit, trusted), mostRows));
         }
         return page;
