@@ -11,9 +11,11 @@ import dev.decant.client.Request.Effect;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -55,11 +57,12 @@ record Writes(Transport transport) {
         }
         return () -> {
             Op.Result[] results = new Op.Result[ops.size()];
-            CompletableFuture<Void> done = run(stages.get(0), ops, results);
+            Set<List<String>> unsettled = new HashSet<>();
+            CompletableFuture<Void> done = run(stages.get(0), ops, results, unsettled);
             for (List<Integer> stage : stages.subList(1, stages.size())) {
                 done = Chain.then(
                         done,
-                        earlier -> Chain.recover(run(stage, ops, results), failure -> {
+                        earlier -> Chain.recover(run(stage, ops, results, unsettled), failure -> {
                             Throwable cause = requireNonNullElse(failure.getCause(), failure);
                             throw new Unanswered(
                                     "a part of the batch was done, and then: " + cause.getMessage(), true, cause);
@@ -80,7 +83,7 @@ record Writes(Transport transport) {
         List<List<Integer>> stages = new ArrayList<>();
         for (int i = 0; i < ops.size(); i++) {
             Op op = ops.get(i);
-            List<String> name = Arrays.asList(op.table(), op.key());
+            List<String> name = nameOf(op);
             Latest latest = byKey.getOrDefault(name, new Latest(0, op));
             boolean waits = (op.lacksReservation() && !latest.op().lacksReservation())
                     || (!op.isGet() && latest.op().isGet());
@@ -94,10 +97,37 @@ record Writes(Transport transport) {
         return stages;
     }
 
-    private CompletableFuture<Void> run(List<Integer> stage, List<Op> ops, Op.Result[] results) {
-        return Chain.then(together(stage.stream().map(ops::get).toList()).async(), answers -> {
-            for (int i = 0; i < stage.size(); i++) {
-                results[stage.get(i)] = answers.get(i);
+    private static List<String> nameOf(Op op) {
+        return Arrays.asList(op.table(), op.key());
+    }
+
+    /**
+     * @param unsettled the keys of earlier stages' writes that may yet land, or be sent again. A new reservation might go
+     *     below theirs, so a write that needs one is not sent
+     */
+    private CompletableFuture<Void> run(
+            List<Integer> stage, List<Op> ops, Op.Result[] results, Set<List<String>> unsettled) {
+        List<Integer> sent = new ArrayList<>();
+        for (int position : stage) {
+            Op op = ops.get(position);
+            if (op.lacksReservation() && unsettled.contains(nameOf(op))) {
+                results[position] =
+                        Op.Result.failed(503, "unavailable", "not sent, as an earlier write of its key failed", op);
+            } else {
+                sent.add(position);
+            }
+        }
+        if (sent.isEmpty()) {
+            return completedFuture(null);
+        }
+        return Chain.then(together(sent.stream().map(ops::get).toList()).async(), answers -> {
+            for (int i = 0; i < sent.size(); i++) {
+                Op op = ops.get(sent.get(i));
+                Op.Result answer = answers.get(i);
+                results[sent.get(i)] = answer;
+                if (!op.isGet() && (answer.status() == 429 || answer.status() >= 500)) {
+                    unsettled.add(nameOf(op));
+                }
             }
             return completedFuture(null);
         });

@@ -225,6 +225,28 @@ class DecantClientTest {
         }
     }
 
+    /** No reservation is sure to go above that of a write that has yet to land. */
+    @ParameterizedTest
+    @CsvSource({"503", "429"})
+    void aWriteIsNotSentAfterAnEarlierStagesWriteOfItsKeyThatMayYetLand(int status) {
+        server.answers(200, results("{\"status\": " + status + "}", found("1"), "{\"status\": 400}", found("2")))
+                .answers(200, results(found("3"), found("4")));
+        Op last = Op.put("t", "k", "{\"last\": 1}");
+        List<Op> ops = List.of(
+                Op.put("t", "k", "{}"),
+                Op.get("t", "k"),
+                Op.put("t", "j", "3"),
+                Op.get("t", "j"),
+                last,
+                Op.delete("t", "j"));
+
+        List<Op.Result> results = to(server.url()).build().batch(ops).execute();
+
+        assertThat(results).extracting(Op.Result::status).containsExactly(status, 200, 400, 200, 503, 200);
+        assertThat(results.get(4).retry()).isEqualTo(last);
+        assertThat(server.heard).hasSize(2).noneMatch(it -> it.body().contains("last"));
+    }
+
     @Test
     void aBatchIsNotRefusedOnceAPartOfItIsStored() {
         server.answers(200, results(found("1"), found("2"))).answers(401, problem("invalid-token"));
