@@ -2,6 +2,8 @@ package dev.decant.cluster.deploy;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.decant.cluster.ClassPaths;
 import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.ClusterFile;
@@ -25,12 +27,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Writes {@code hosts/HOST/} for every host, {@code secrets/} and {@code cluster.json}. */
+/** Writes {@code hosts/HOST/} for every host, {@code secrets/}, {@code rings.json} and {@code cluster.json}. */
 final class DeploymentWriter {
     private static final String MAIN = "dev.decant.cli.Decant";
+    private static final String RINGS = "rings.json";
+    private static final ObjectMapper JSON = new ObjectMapper();
 
     private final TopologyFile file;
     private final TopologyFile.Paths paths;
@@ -39,6 +44,9 @@ final class DeploymentWriter {
     private final boolean admitsFirstToken;
     private final Path out;
     private final Path revocation;
+    /** The nodes of each ring that was ever rendered here: one that the topology has dropped may still hold tables. */
+    private final Map<String, List<String>> everyRing;
+
     private final Path heapMeter = ClassPaths.heapMeter().getFileName();
     /** For each host's control script: the name, role and port of its processes. */
     private final Map<String, List<String>> processesByHost = new LinkedHashMap<>();
@@ -48,7 +56,7 @@ final class DeploymentWriter {
         this.paths = file.paths();
         this.topology = file.topology();
         this.out = out.toAbsolutePath().normalize();
-        requireSameRings();
+        this.everyRing = requireSameRings();
         Path secrets = this.out.resolve("secrets");
         this.revocation = secrets.resolve("token-revoked");
         boolean wasRevoked = Files.exists(revocation) || isFirstTokenTakenOut(this.out);
@@ -92,6 +100,9 @@ final class DeploymentWriter {
         if (Files.exists(listed)) {
             ClusterFolder.delete(out.resolve("hosts"));
         }
+        // Before the listing is replaced, which in an earlier release's folder is the only record of a ring.
+        WholeFile.write(
+                out.resolve(RINGS), JSON.writerWithDefaultPrettyPrinter().writeValueAsString(everyRing) + "\n");
         ClusterFile.of(topology, credentials, node -> Path.of(paths.data(), node))
                 .write(listed);
         for (Ring ring : topology.rings()) {
@@ -116,29 +127,37 @@ final class DeploymentWriter {
 
     /**
      * Before anything is written. Nothing streams to a new node or away from an old one, so a ring with other nodes would
-     * miss rows.
+     * miss rows. Gives the earlier rings and the new ones.
      */
-    private void requireSameRings() {
-        Path listed = out.resolve("cluster.json");
-        if (!Files.exists(listed)) {
-            return;
+    private Map<String, List<String>> requireSameRings() throws IOException {
+        Map<String, List<String>> known = new TreeMap<>();
+        if (Files.exists(out.resolve(RINGS))) {
+            known.putAll(
+                    JSON.readValue(out.resolve(RINGS).toFile(), new TypeReference<Map<String, List<String>>>() {}));
         }
-        ClusterFile earlier = ClusterFile.read(listed);
-        if (!earlier.catalogRing().equals(topology.catalogRing())) {
-            throw new ClusterException("the catalog was on ring " + earlier.catalogRing() + " when " + out
-                    + " was rendered, and nothing carries it to another. Keep catalogRing; or, if it never ran,"
-                    + " render into a new folder");
+        if (Files.exists(out.resolve("cluster.json"))) {
+            ClusterFile earlier = ClusterFile.read(out.resolve("cluster.json"));
+            requireSameCatalogRing(earlier);
+            known.putAll(nodesByRing(earlier));
         }
-        Map<String, List<String>> before = nodesByRing(earlier);
         for (Ring ring : topology.rings()) {
             List<String> nodes = ring.nodes().stream()
                     .map(node -> node.name() + "@" + node.address())
                     .toList();
-            if (!nodes.equals(before.getOrDefault(ring.name(), nodes))) {
+            if (!nodes.equals(known.computeIfAbsent(ring.name(), name -> nodes))) {
                 throw new ClusterException(
                         "ring " + ring.name() + " had other nodes when " + out + " was rendered. Add a new"
                                 + " ring and move its tables there; or, if it never ran, render into a new folder");
             }
+        }
+        return known;
+    }
+
+    private void requireSameCatalogRing(ClusterFile earlier) {
+        if (!earlier.catalogRing().equals(topology.catalogRing())) {
+            throw new ClusterException("the catalog was on ring " + earlier.catalogRing() + " when " + out
+                    + " was rendered, and nothing carries it to another. Keep catalogRing; or, if it never ran,"
+                    + " render into a new folder");
         }
     }
 
