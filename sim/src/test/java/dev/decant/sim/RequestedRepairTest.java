@@ -1,6 +1,7 @@
 package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Limits;
@@ -79,6 +80,22 @@ class RequestedRepairTest {
 
         assertThat(outcomeOf(start())).isEqualTo(State.DONE);
         assertThat(world.store().visible(EAST, storage)).hasSize(1);
+    }
+
+    @Test
+    void itMayNameATableThatIsDeletedForAsLongAsThatIsRetained() {
+        plant(1);
+        ask(server -> server.tables().delete(TableRef.named("t"), Duration.ofMinutes(20), Optional.empty(), "test"));
+        world.runFor(Duration.ofSeconds(10));
+        world.store().ring("hot").wipe(EAST);
+        Function<ServerRole, CompletableFuture<String>> named =
+                server -> server.repairs().start(Optional.of(List.of("t")));
+
+        assertThat(outcomeOf(ask(named))).isEqualTo(State.DONE);
+        assertThat(world.store().visible(EAST, storage)).hasSize(1);
+
+        world.runFor(Duration.ofMinutes(30));
+        assertThatThrownBy(() -> ask(named)).hasMessageContaining("no table");
     }
 
     @Test

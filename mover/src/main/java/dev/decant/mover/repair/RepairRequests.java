@@ -91,7 +91,7 @@ public final class RepairRequests {
         this.catalog = catalog;
     }
 
-    /** Of all tables if none are named. Gives the repair's id. */
+    /** Of all tables if none are named. A name covers its deleted tables that are retained. Gives the repair's id. */
     public CompletableFuture<String> start(Optional<List<String>> tables) {
         Open open = new Open(
                 OrderRank.newId(ports.loop()),
@@ -100,7 +100,9 @@ public final class RepairRequests {
                         open.tables().orElse(List.of()),
                         settings.limits().catalogCalls(),
                         table -> catalog.load(table)
-                                .thenApply(facts -> facts.current().orElseThrow(() -> RequestRefused.noTable(table))))
+                                .thenApply(facts -> facts.current()
+                                        .or(() -> facts.retained().findAny())
+                                        .orElseThrow(() -> RequestRefused.noTable(table))))
                 .thenCompose(known -> RepairAdoption.share(ports, settings.site(), open))
                 .thenCompose(shared -> ports.metadata().write(STATES, List.of(lineOf(open, State.RUNNING))))
                 .thenCompose(written -> ports.metadata().write(OPEN, List.of(open.toRow())))
