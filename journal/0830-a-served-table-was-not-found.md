@@ -3,7 +3,7 @@
 **How it showed, and the cause.** See [0826](0826-a-forgotten-creation.md): the site lost the only record that the creation was promoted. The simulator's fault had been narrowed to avoid that, and is whole again.
 
 **Fix.** No creation is promoted before every site has confirmed MIRRORING, so a site that has caught up from any other still knows of that step. From then until the promotion, requests for documents get 503 and not 404.
-Before that step no site can have served the table, and the answer is 404 as ever. So it is in a retired site, where no creation ends.
+Before that step no site can have served the table, and the answer is 404 as ever. So it was in a retired site, until [1260](1260-a-retired-sites-backup-left-out-a-table.md).
 
 **Tests.** The story `a-creations-promotion-is-forgotten` broke a promise before. In runs without faults the simulator allows this 503 exactly where it allows a 404.
 

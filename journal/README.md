@@ -537,3 +537,11 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1250](1250-every-process-checks-that-its-sites-time-keeps-up.md) Every process checks that its site's time keeps up.
 - [1247](1247-a-page-grew-back-to-the-size-that-failed.md) A page grew back to the size that had failed.
 - [1248](1248-more-changed-keys-than-a-mover-remembers.md) More changed keys than a mover remembers.
+- [1260](1260-a-retired-sites-backup-left-out-a-table.md) A retired site's backup left out a table that it had served.
+- [1261](1261-a-later-stage-wrote-below-a-failed-write.md) A batch's later stage could write below its failed write.
+- [1262](1262-a-dry-run-could-create-a-table.md) A restore's dry run could create a table.
+- [1263](1263-an-import-and-its-bad-lines.md) An import mishandled bad lines.
+- [1264](1264-an-empty-prefix-gave-a-token-for-all-tables.md) An empty prefix gave a token for all tables.
+- [1265](1265-an-undone-move-was-shown-as-undoable.md) An undone move was shown as undoable.
+- [1266](1266-a-render-forgot-a-dropped-ring.md) A render forgot the nodes of a dropped ring.
+- [1267](1267-a-repair-refused-a-retained-table.md) A repair refused the name of a retained table.

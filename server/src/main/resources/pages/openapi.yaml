@@ -223,6 +223,7 @@ paths:
       description: It is usable on a server once that server shows its `primary`. `200` if it is there with that shape already, and `409` if with another.
       x-role: operator
       parameters:
+        - {name: id, in: query, description: "With it, nothing is created: the call gets `404` unless that table is there. A restore asks so whether its key created the table.", schema: {$ref: "#/components/schemas/TableId"}}
         - {name: Idempotency-Key, in: header, description: "Once the table that this key created has been deleted, a repeat gets `409`, and does not create it again.", schema: {type: string}}
       requestBody:
         required: true
@@ -668,7 +669,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, properties: {tables: {type: array, items: {type: string}, description: "All, if left out."}}}
+            schema: {type: object, properties: {tables: {type: array, items: {type: string}, description: "All, if left out. A name covers its deleted tables that are retained."}}}
       responses:
         "202":
           description: The repair has begun.
@@ -979,7 +980,7 @@ components:
           properties: {rows: {type: integer}, bytes: {type: integer}, fraction: {type: number, minimum: 0, maximum: 1}}
         kind: {enum: [move, cancel, rollback, creation, replacement]}
         step: {$ref: "#/components/schemas/State", description: "How far it came, also if it was superseded."}
-        undoable: {type: boolean, description: Whether a cancel or rollback would still be taken.}
+        undoable: {type: boolean, description: "Whether a cancel or rollback would still be taken, even with an `Idempotency-Key`."}
         hold: {type: boolean}
         released: {type: boolean, description: Whether an operator has told this held move to be promoted.}
         retain: {$ref: "#/components/schemas/Duration"}

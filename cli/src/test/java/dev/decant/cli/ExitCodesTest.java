@@ -4,6 +4,8 @@ import static dev.decant.cli.terminal.ExitCode.FAILED;
 import static dev.decant.cli.terminal.ExitCode.OK;
 import static dev.decant.cli.terminal.ExitCode.REFUSED;
 import static dev.decant.cli.terminal.ExitCode.UNREACHABLE;
+import static dev.decant.cli.terminal.ExitCode.USAGE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How commands end when a server fails them at a chosen moment. Once one has changed something, it is not "refused". */
 @Timeout(120)
@@ -39,6 +43,7 @@ class ExitCodesTest {
 
     private final Map<String, Queue<String>> script = new ConcurrentHashMap<>();
     private final List<String> batches = new CopyOnWriteArrayList<>();
+    private final List<String> calls = new CopyOnWriteArrayList<>();
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
     @TempDir
@@ -109,6 +114,35 @@ class ExitCodesTest {
         assertThat(batches.get(2)).contains("r1").isEqualTo(batches.get(1));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{",
+                "{'key':'\u00ff','doc':{}}",
+                "{'key':true,'doc':{}}",
+                "{'key':1.5,'doc':{}}",
+                "{'key':'a','key':'b','doc':{}}",
+                "{'doc':{'a':1},'doc':{},'key':'a'}"
+            })
+    void anImportStoresAllThatComesBeforeABadLineAndNamesIt(String bad) throws IOException {
+        String lines = "{'key':'good','doc':{}}\n" + bad + "\n{'key':'later','doc':{}}\n";
+        Path input = Files.writeString(folder.resolve("in"), lines.replace('\'', '"'), ISO_8859_1);
+        answers("GET /v1/tables/t", "200 " + READY);
+        answers("POST /v1/batch", RESERVED);
+
+        assertThat(decant("doc import t " + input).exits(FAILED).err()).contains("line 2 ", "after 1 document");
+        assertThat(batches).hasSize(2).allMatch(it -> it.contains("good") && !it.contains("later"));
+    }
+
+    @Test
+    void anEmptyPrefixGivesNoTokenForAllTables() {
+        answers("POST /v1/tokens", "201 {'id':'i','token':'secret'}");
+
+        decant("token create shop --role reader --prefix=").exits(USAGE);
+        assertThat(calls).isEmpty();
+        decant("token create shop --role reader").exits(OK);
+    }
+
     @Test
     void aWaitForAMoveFailsIfAnotherTakesOverOrItsTableGoes() {
         answers("GET /v1/tables/t", "200 " + READY);
@@ -167,6 +201,23 @@ class ExitCodesTest {
     }
 
     @Test
+    void aDryRunOfARestoreAsksOnlyAboutTheTableThatItFound() {
+        answers("GET /v1/status", "200 {'site':'east'}");
+        answers("GET /v1/tables", "200 {'tables':[" + READY + "]}");
+        answers("GET /v1/tables/t/docs", "200 {'docs':[]}");
+        decant("backup " + folder).exits(OK);
+        answers("GET /v1/tables/t", NO_TABLE);
+        answers("PUT /v1/tables/t", REVOKED);
+        decant("restore " + folder).exits(REFUSED);
+        calls.clear();
+
+        answers("GET /v1/tables/t", "200 " + READY);
+        answers("PUT /v1/tables/t", NO_TABLE);
+        decant("restore --dry-run " + folder).exits(REFUSED);
+        assertThat(calls).filteredOn(it -> !it.startsWith("GET")).containsExactly("PUT /v1/tables/t?id=1");
+    }
+
+    @Test
     void aBackupLeavesOutATableWithoutAPrimaryOnlyIfItWasNeverServed() {
         String forgotten = "{'name':'u','id':'1','storages':[" + STORAGE + "]}";
         String stuck = "{'name':'v','id':'1','neverServed':true}";
@@ -189,6 +240,7 @@ class ExitCodesTest {
     private void answer(HttpExchange exchange) throws IOException {
         String path = exchange.getRequestURI().getPath();
         String request = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+        calls.add(exchange.getRequestMethod() + " " + exchange.getRequestURI());
         if (path.equals("/v1/batch")) {
             batches.add(request);
         }

@@ -20,12 +20,19 @@ public record Document(
         @JsonProperty("doc") @JsonRawValue @JsonDeserialize(using = Json.Verbatim.class)
         String json) {
 
-    /** Reads {@code {"key", "version", "doc"}}, the form in a scan and in an export. What is left out is null. */
+    /**
+     * Reads {@code {"key", "version", "doc"}}, the form in a scan and in an export. What is left out is null. So is the
+     * key unless it is a string or whole number, or if it or the document comes twice.
+     */
     public static Document parse(String entry) {
-        return Json.read(Json.requireOneValue(entry).getBytes(UTF_8), Document.class);
+        Document read = Json.read(Json.requireOneValue(entry).getBytes(UTF_8), Document.class);
+        if (read == null) {
+            throw new IllegalArgumentException("an entry must be a JSON object");
+        }
+        return new Document(Json.keyIn(entry, "key", "doc"), read.version(), read.json());
     }
 
-    /** A document that has its key in one of its own fields. The key is null unless that is a string or whole number. */
+    /** A document that has its key in one of its own fields. The key is null unless that is one string or whole number. */
     public static Document keyedBy(String field, String json) {
         return new Document(Json.keyIn(Json.requireOneValue(json), field), null, json);
     }

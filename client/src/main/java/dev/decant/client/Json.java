@@ -17,6 +17,9 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -95,17 +98,23 @@ final class Json {
         }
     }
 
-    /** The text of an object's own field, if that is a string or a whole number. Otherwise null. */
-    static @Nullable String keyIn(String json, String field) {
+    /**
+     * The text of an object's own field, if that is a string or a whole number, and neither it nor one of the others comes
+     * twice. Otherwise null.
+     */
+    static @Nullable String keyIn(String json, String field, String... others) {
         try (JsonParser parser = parser(json)) {
             String key = null;
+            Set<String> seen = new HashSet<>();
             boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
             while (isObject && parser.nextToken() == JsonToken.FIELD_NAME) {
+                String name = parser.currentName();
                 JsonToken value = parser.nextToken();
-                if (parser.currentName().equals(field)) {
-                    key = value == JsonToken.VALUE_STRING || value == JsonToken.VALUE_NUMBER_INT
-                            ? parser.getText()
-                            : null;
+                if ((name.equals(field) || Arrays.asList(others).contains(name)) && !seen.add(name)) {
+                    return null;
+                }
+                if (name.equals(field) && (value == JsonToken.VALUE_STRING || value == JsonToken.VALUE_NUMBER_INT)) {
+                    key = parser.getText();
                 }
                 parser.skipChildren();
             }

@@ -38,12 +38,20 @@ public final class Tables {
      * primary, and only then restore: it is refused if a racing creation came first.
      */
     public Call<Table> createForRestore(String name, Shape shape, String greatestVersion, String idempotencyKey) {
-        record Creation(String placement, int shards, String versionFloor) {}
+        return transport.call(forRestore(name, shape, greatestVersion, idempotencyKey), Table.class);
+    }
+
+    /** A repeat of {@link #createForRestore} that can create nothing. It is refused unless the key created this table. */
+    public Call<Table> repeatForRestore(Table table, Shape shape, String greatestVersion, String idempotencyKey) {
         return transport.call(
-                Request.put("tables", name)
-                        .body(new Creation(shape.placement(), shape.shards(), greatestVersion))
-                        .idempotencyKey(idempotencyKey),
-                Table.class);
+                forRestore(table.name(), shape, greatestVersion, idempotencyKey).query("id", table.id()), Table.class);
+    }
+
+    private static Request forRestore(String name, Shape shape, String greatestVersion, String idempotencyKey) {
+        record Creation(String placement, int shards, String versionFloor) {}
+        return Request.put("tables", name)
+                .body(new Creation(shape.placement(), shape.shards(), greatestVersion))
+                .idempotencyKey(idempotencyKey);
     }
 
     public Call<Table> get(String name) {

@@ -1,14 +1,11 @@
 package dev.decant.cli.verb;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.client.Document;
 import dev.decant.client.Shape;
-import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStreamReader;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -111,7 +108,7 @@ final class BackupFolder {
     /** Shows every document of these parts, as an exact scan gave it. */
     void forEach(List<Part> wanted, Consumer<Document> visitor) throws IOException {
         for (Part part : wanted) {
-            try (BufferedReader text = open(part)) {
+            try (InputStream text = open(part)) {
                 JsonLines lines = JsonLines.exact(text);
                 for (JsonLines.Line line = lines.next(); line != null; line = lines.next()) {
                     visitor.accept(line.document());
@@ -120,9 +117,8 @@ final class BackupFolder {
         }
     }
 
-    BufferedReader open(Part part) throws IOException {
-        return new BufferedReader(
-                new InputStreamReader(new GZIPInputStream(new ByteArrayInputStream(bytesOf(part))), UTF_8));
+    InputStream open(Part part) throws IOException {
+        return new GZIPInputStream(new ByteArrayInputStream(bytesOf(part)));
     }
 
     private byte[] bytesOf(Part part) throws IOException {

@@ -7,8 +7,8 @@ import dev.decant.client.Documents;
 import dev.decant.client.Op;
 import dev.decant.client.Table;
 import dev.decant.client.Tables;
-import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -105,7 +105,7 @@ public final class DocVerbs {
             @Mixin ChangeSession change)
             throws IOException {
         Table target = change.client().tables().get(table).execute();
-        try (BufferedReader lines = InputFile.open(file)) {
+        try (InputStream lines = InputFile.open(file)) {
             var source = new JsonLines(lines, keyField);
             if (change.isDryRun()) {
                 change.proceedsTo("import " + Units.count(source.check(), "document") + " into " + table);

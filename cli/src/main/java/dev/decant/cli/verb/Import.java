@@ -53,12 +53,11 @@ final class Import {
     void run(JsonLines source) throws IOException {
         List<Lane> lanes = Stream.generate(Lane::new).limit(LANES).toList();
         try {
-            for (Line line = source.next(); line != null; line = source.next()) {
+            for (Line line = next(source, lanes); line != null; line = next(source, lanes)) {
                 lanes.get(Math.floorMod(requireNonNull(line.document().key()).hashCode(), LANES))
                         .add(line);
             }
-            lanes.forEach(Lane::flush);
-            lanes.forEach(lane -> lane.underWay.join());
+            finish(lanes);
         } catch (IOException | RuntimeException failure) {
             for (Lane lane : lanes) {
                 if (lane.underWay
@@ -73,6 +72,21 @@ final class Import {
             }
             throw failure;
         }
+    }
+
+    /** Whoever goes on from a bad line counts on those before it being stored. */
+    private static @Nullable Line next(JsonLines source, List<Lane> lanes) throws IOException {
+        try {
+            return source.next();
+        } catch (ExitCode.Stop badLine) {
+            finish(lanes);
+            throw badLine;
+        }
+    }
+
+    private static void finish(List<Lane> lanes) {
+        lanes.forEach(Lane::flush);
+        lanes.forEach(lane -> lane.underWay.join());
     }
 
     /** Only the client's own word shows that a batch changed nothing. An answer that cannot be read shows nothing. */

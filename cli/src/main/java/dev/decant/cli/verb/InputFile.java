@@ -2,8 +2,8 @@ package dev.decant.cli.verb;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -13,14 +13,12 @@ import java.nio.file.Path;
 final class InputFile {
     private InputFile() {}
 
-    static BufferedReader open(Path file) throws IOException {
-        return file.toString().equals("-")
-                ? new BufferedReader(new InputStreamReader(System.in, UTF_8.newDecoder()))
-                : Files.newBufferedReader(file);
+    static InputStream open(Path file) throws IOException {
+        return file.toString().equals("-") ? System.in : Files.newInputStream(file);
     }
 
     static String read(Path file) throws IOException {
-        try (BufferedReader in = open(file)) {
+        try (var in = new InputStreamReader(open(file), UTF_8.newDecoder())) {
             var text = new StringWriter();
             in.transferTo(text);
             return text.toString();

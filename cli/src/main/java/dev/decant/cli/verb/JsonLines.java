@@ -1,5 +1,6 @@
 package dev.decant.cli.verb;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -7,7 +8,11 @@ import dev.decant.cli.terminal.ExitCode;
 import dev.decant.client.Document;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import org.jspecify.annotations.Nullable;
 
 /** Documents to import, one on a line: as an export writes them, or bare with their key in a field. */
@@ -23,26 +28,28 @@ final class JsonLines {
     record Line(long number, Document document) {}
 
     /** The key field is null for the form of an export. */
-    JsonLines(BufferedReader lines, @Nullable String keyField) {
+    JsonLines(InputStream lines, @Nullable String keyField) {
         this(lines, keyField, false);
     }
 
-    private JsonLines(BufferedReader lines, @Nullable String keyField, boolean exact) {
-        this.lines = lines;
+    private JsonLines(InputStream lines, @Nullable String keyField, boolean exact) {
+        // One character for each byte. Each line is decoded by itself, so that a bad byte spoils no line before it.
+        this.lines = new BufferedReader(new InputStreamReader(lines, ISO_8859_1));
         this.keyField = keyField;
         this.exact = exact;
     }
 
     /** The form of a backup, where each document is a string. */
-    static JsonLines exact(BufferedReader lines) {
+    static JsonLines exact(InputStream lines) {
         return new JsonLines(lines, null, true);
     }
 
     /** The next document, or null at the end. */
     @Nullable
     Line next() throws IOException {
-        for (String text = lines.readLine(); text != null; text = lines.readLine()) {
+        for (String bytes = lines.readLine(); bytes != null; bytes = lines.readLine()) {
             number++;
+            String text = decode(bytes);
             if (!text.isBlank()) {
                 return parse(text);
             }
@@ -57,6 +64,16 @@ final class JsonLines {
             count++;
         }
         return count;
+    }
+
+    private String decode(String bytes) {
+        try {
+            return UTF_8.newDecoder()
+                    .decode(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1)))
+                    .toString();
+        } catch (CharacterCodingException e) {
+            throw bad("is not UTF-8");
+        }
     }
 
     private Line parse(String text) {
@@ -83,12 +100,9 @@ final class JsonLines {
 
     private Line entry(String text) {
         Document entry = Document.parse(text);
-        if (entry == null
-                || entry.key() == null
-                || entry.json() == null
-                || !entry.json().startsWith(exact ? "\"" : "{")) {
+        if (entry.key() == null || entry.json() == null || !entry.json().startsWith(exact ? "\"" : "{")) {
             throw bad(
-                    "needs a \"key\" and an object \"doc\". If each line is a document, name its key with --key FIELD");
+                    "needs one \"key\" and one object \"doc\". If each line is a document, name its key with --key FIELD");
         }
         return new Line(number, entry);
     }
@@ -96,7 +110,7 @@ final class JsonLines {
     private Line bare(String text) {
         Document document = Document.keyedBy(requireNonNull(keyField), text);
         if (document.key() == null) {
-            throw bad("has no string or whole number in \"" + keyField + "\"");
+            throw bad("needs one string or whole number in \"" + keyField + "\"");
         }
         return new Line(number, document);
     }

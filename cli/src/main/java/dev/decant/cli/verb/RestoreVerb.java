@@ -18,8 +18,8 @@ import dev.decant.client.Document;
 import dev.decant.client.Op;
 import dev.decant.client.Shape;
 import dev.decant.client.Table;
-import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -183,7 +183,11 @@ public final class RestoreVerb implements Callable<Void> {
     /** The cluster knows: for a table that is there, only the key that created it is taken. */
     private boolean hasCreated(Progress attempt, SavedTable saved, Table table) {
         try {
-            return order(saved, attempt).execute().id().equals(table.id());
+            change.client()
+                    .tables()
+                    .repeatForRestore(table, shapeOf(saved), attempt.versionFloor(), attempt.creation())
+                    .execute();
+            return true;
         } catch (Refused refused) {
             if (refused.status() != HTTP_CONFLICT) {
                 throw refused;
@@ -280,7 +284,7 @@ public final class RestoreVerb implements Callable<Void> {
         List<Part> parts = backup.partsOf(saved);
         Progress from = target.progress();
         for (int done = partsKept(table, parts, from); done < parts.size(); done++) {
-            try (BufferedReader lines = backup.open(parts.get(done))) {
+            try (InputStream lines = backup.open(parts.get(done))) {
                 writer.run(JsonLines.exact(lines));
             }
             log.note(new Progress(from.subject(), from.creation(), from.versionFloor(), site, done + 1));

@@ -35,6 +35,10 @@ public final class TokenVerbs {
             @Option(names = "--expires-in", paramLabel = "DURATION", description = "At most 366d (default: never).")
                     Duration lifetime,
             @Mixin ChangeSession change) {
+        if ("".equals(prefix)) {
+            // As from a shell variable that is not set.
+            throw ExitCode.USAGE.because("the prefix is empty. For all tables, leave --prefix out");
+        }
         var tokens = change.client().tokens();
         if (change.proceedsTo("create the " + role + " token " + name + " for " + reach(prefix))) {
             Token token = tokens.create(name, role, prefix, lifetime).execute();

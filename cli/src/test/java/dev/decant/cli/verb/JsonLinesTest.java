@@ -1,13 +1,13 @@
 package dev.decant.cli.verb;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.cli.verb.JsonLines.Line;
 import dev.decant.client.Document;
-import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.StringReader;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +35,7 @@ class JsonLinesTest {
                 "[]",
                 "null",
                 "{\"id\": 1.5}",
+                "{\"id\": 1, \"id\": 2}",
                 "{\"id\": 1, \"key\": \"k\", \"doc\": {\"a\": \"\\u00İİ\"}}",
                 "{\"key\": \"k\", \"doc\": 3}",
                 "{\"id\": 1, \"key\": \"k\", \"doc\": {}} {}"
@@ -61,6 +62,6 @@ class JsonLinesTest {
     }
 
     private static JsonLines lines(String text, String keyField) {
-        return new JsonLines(new BufferedReader(new StringReader(text)), keyField);
+        return new JsonLines(new ByteArrayInputStream(text.getBytes(UTF_8)), keyField);
     }
 }

@@ -54,9 +54,24 @@ public final class TableCommands {
      */
     public CompletableFuture<Created> create(
             String table, String placement, int shards, long versionFloor, Optional<String> idempotencyKey, String by) {
+        return create(TableRef.named(table), placement, shards, versionFloor, idempotencyKey, by);
+    }
+
+    /** For one incarnation it creates nothing: it is refused unless that table is there. */
+    public CompletableFuture<Created> create(
+            TableRef which,
+            String placement,
+            int shards,
+            long versionFloor,
+            Optional<String> idempotencyKey,
+            String by) {
+        String table = which.name();
         String key = TableCommandQueue.digest("creation", idempotencyKey);
         return commandQueue.change(table, facts -> {
             TableCommandQueue.checkShards(shards);
+            if (which.incarnation().isPresent() && which.in(facts).isEmpty()) {
+                throw which.notFound();
+            }
             return commandQueue
                     .findRepeated(
                             facts, key, order -> order.target().orElseThrow().fits(placement, shards))

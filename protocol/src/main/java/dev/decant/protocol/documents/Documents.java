@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** What clients do with a table. A {@link RequestRefused} changed nothing; after any other failure a write may yet land. */
 public final class Documents {
@@ -58,7 +59,7 @@ public final class Documents {
         this.limits = limits;
         this.catalog = catalog;
         this.sites = sites;
-        this.guard = new LeaseGuard(lease, cache, sites, listener, limits, ports.events());
+        this.guard = new LeaseGuard(lease, cache, listener, limits, ports.events());
     }
 
     /** Empty if there is no such document, or it has been deleted. */
@@ -117,18 +118,27 @@ public final class Documents {
 
     /** The first documents of a range. The scan goes on at the page's end, on any server and in any later storage. */
     public CompletableFuture<Scanned> scan(TableRef table, HashRange range, int limit) {
-        return guard.run(table, view -> scan(table.name(), view, range, limit));
+        return guard.run(table, view -> scan(table.name(), view, range, limit))
+                .exceptionallyCompose(failure -> sites.isRetiredHere()
+                        ? scanWithoutLease(this::unready, table, range, limit)
+                                .exceptionallyCompose(alsoFailed -> CompletableFuture.failedFuture(failure))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** Like {@link #scan}, in a deleted table that is still retained: without an id, the latest such. */
     public CompletableFuture<Scanned> scanDeleted(TableRef table, HashRange range, int limit) {
-        return retained(table)
+        return scanWithoutLease(this::retained, table, range, limit);
+    }
+
+    private CompletableFuture<Scanned> scanWithoutLease(
+            Function<TableRef, CompletableFuture<TableView>> look, TableRef table, HashRange range, int limit) {
+        return look.apply(table)
                 .thenCompose(view -> scan(table.name(), view, range, limit)
                         // Nothing is purged before this site knows of the expiry, so a second look shows that the page
                         // is whole.
-                        .thenCompose(scanned -> retained(scanned.table()).thenApply(after -> {
+                        .thenCompose(scanned -> look.apply(scanned.table()).thenApply(after -> {
                             if (!after.equals(view)) {
-                                throw new Unavailable("the facts of deleted table " + table + " changed");
+                                throw new Unavailable("the facts of table " + table + " changed");
                             }
                             return scanned;
                         })));
@@ -228,6 +238,16 @@ public final class Documents {
         }
         long first = page.rows().get(0).key().hash();
         return page.before(Math.max(first + 1, page.rows().get(limit).key().hash()));
+    }
+
+    /** A retired site may have served a table and lost the record that it is ready, which nothing there writes again. */
+    private CompletableFuture<TableView> unready(TableRef table) {
+        return catalog.load(table.name())
+                .thenApply(facts -> table.in(facts)
+                        .filter(it -> it.primary().isEmpty())
+                        .map(it -> new TableView(it.number(), it.everLive(sites.remaining()), it.versionFloor()))
+                        .filter(view -> !view.live().isEmpty())
+                        .orElseThrow(table::notFound));
     }
 
     private CompletableFuture<TableView> retained(TableRef table) {

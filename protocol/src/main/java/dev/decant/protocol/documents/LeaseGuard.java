@@ -9,7 +9,6 @@ import dev.decant.protocol.lease.ViewCache;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.Unavailable;
-import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -22,21 +21,14 @@ import java.util.function.Function;
 final class LeaseGuard {
     private final ServerLease lease;
     private final ViewCache cache;
-    private final SiteRegistry sites;
     private final RequestListener listener;
     private final ProtocolLimits limits;
     private final EventListener events;
 
     LeaseGuard(
-            ServerLease lease,
-            ViewCache cache,
-            SiteRegistry sites,
-            RequestListener listener,
-            ProtocolLimits limits,
-            EventListener events) {
+            ServerLease lease, ViewCache cache, RequestListener listener, ProtocolLimits limits, EventListener events) {
         this.lease = lease;
         this.cache = cache;
-        this.sites = sites;
         this.listener = listener;
         this.limits = limits;
         this.events = events;
@@ -84,8 +76,7 @@ final class LeaseGuard {
                 // The load that this request joined may have begun before the request did. The next one has not.
                 foundNoTable = true;
                 attempt();
-            } else if (!view.equals(TableView.NONE) && table.allows(view.incarnation()) && !sites.isRetiredHere()) {
-                // In a retired site no creation ever ends.
+            } else if (!view.equals(TableView.NONE) && table.allows(view.incarnation())) {
                 answer.completeExceptionally(table.notReady());
             } else {
                 answer.completeExceptionally(table.notFound());

@@ -71,7 +71,7 @@ public record TableRoutes(TableCommands tables) implements RouteGroup {
                 .in(Lane.LISTING)
                 .checkingPrefixItself();
         routes.get("/v1/tables/{table}", Role.READER, this::describe);
-        routes.put("/v1/tables/{table}", Role.OPERATOR, this::create);
+        routes.put("/v1/tables/{table}", Role.OPERATOR, this::create).withQuery("id");
         routes.delete("/v1/tables/{table}", Role.OPERATOR, this::delete).withQuery("retain", "id");
         routes.get("/v1/tables/{table}/deleted", Role.OPERATOR, this::listDeleted);
     }
@@ -93,7 +93,7 @@ public record TableRoutes(TableCommands tables) implements RouteGroup {
     private CompletableFuture<Reply> create(ApiCall call) {
         Shape shape = call.body(Shape.class);
         return tables.create(
-                        call.table(),
+                        InputValidation.table(call.table(), call.query("id")),
                         shape.placement(),
                         shape.shards(),
                         shape.versionFloor() == null

@@ -1,0 +1,86 @@
+package dev.decant.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.operations.tables.MoveRequest;
+import dev.decant.operations.tables.MoveStatus;
+import dev.decant.operations.tables.TableCommands;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.TableRef;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Commands that come when a later one has changed the table. */
+class LateCommandsTest {
+    private static final TableRef TABLE = TableRef.of("t", 1);
+
+    private final World world = new World(1, List.of("east", "west"), Map.of("hot", true));
+    private final Deployment deployment =
+            new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), new Limits() {}));
+
+    @BeforeEach
+    void createATable() {
+        world.runFor(Duration.ofSeconds(2));
+        ask(server -> server.tables().create("t", "hot", 1, 1, Optional.of("first"), "test"));
+        world.runFor(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void aMoveIsShownAsUndoableOnlyWhileItsCancelIsTaken() {
+        String first = move(2);
+        String back = cancel(first).id();
+        assertThat(isUndoable(first)).isTrue();
+        assertThat(cancel(first).id()).isEqualTo(back);
+
+        String second = move(4);
+        assertThatThrownBy(() -> cancel(first)).hasMessageContaining("has been undone");
+        assertThat(isUndoable(first)).isFalse();
+        assertThatThrownBy(() -> cancel(back)).hasMessageContaining("has been undone");
+        assertThat(isUndoable(back)).isFalse();
+        assertThat(isUndoable(second)).isTrue();
+    }
+
+    @Test
+    void aCreationThatNamesATableCreatesNoOther() {
+        assertThat(repeatCreation("first").isNew()).isFalse();
+        assertThatThrownBy(() -> repeatCreation("other")).hasMessageContaining("is there already");
+
+        ask(server -> server.tables().delete(TABLE, Duration.ZERO, Optional.empty(), "test"));
+
+        assertThatThrownBy(() -> repeatCreation("other")).hasMessageContaining("no table");
+        assertThatThrownBy(() -> ask(server -> server.tables().describe("t"))).hasMessageContaining("no table");
+    }
+
+    private TableCommands.Created repeatCreation(String key) {
+        return ask(server -> server.tables().create(TABLE, "hot", 1, 1, Optional.of(key), "test"));
+    }
+
+    private String move(int shards) {
+        Order.Terms held = new Order.Terms(Duration.ofDays(1), true, 0, "");
+        MoveRequest request = new MoveRequest(Optional.empty(), Optional.of(shards), held, Optional.empty());
+        return ask(server -> server.moves().start(TABLE, request, "test")).id();
+    }
+
+    private MoveStatus cancel(String id) {
+        MoveStatus back = ask(server -> server.moves().cancel("t", id, true, "test"));
+        world.runFor(Duration.ofMinutes(1));
+        return back;
+    }
+
+    private boolean isUndoable(String id) {
+        return ask(server -> server.moves().status("t", id)).undoable();
+    }
+
+    private <T> T ask(Function<ServerRole, CompletableFuture<T>> request) {
+        return world.await(deployment.serversOf(0).get(0).ask(request));
+    }
+}
