@@ -127,11 +127,12 @@ public final class NodeMain {
                         daemon.retiredSites(),
                         daemon.fence()::isFencedBy)
                 .run(disk);
-        VersionCheck.markUpgraded(config.dataDir());
         progress.follow(CommitLog.instance, marker::countNote);
         inventory.afterEachNote(marker::countNote);
         CommitLogReach.follow(CommitLog.instance, config.dataDir());
         marker.start();
+        // Not before: a start that is upgraded but unproven waits for a word that the earlier release never gives.
+        VersionCheck.markUpgraded(config.dataDir());
         daemon.staleDiskDetector().caughtUp();
         daemon.openToReplicas();
 
