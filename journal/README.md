@@ -546,3 +546,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1266](1266-a-render-forgot-a-dropped-ring.md) A render forgot the nodes of a dropped ring.
 - [1267](1267-a-repair-refused-a-retained-table.md) A repair refused the name of a retained table.
 - [1251](1251-a-kill-at-the-end-of-an-upgrade.md) A kill at the very end of an upgrade kept a node shut.
+- [1252](1252-a-suspect-was-reread-only-once.md) A suspect SSTable was reread only once.

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import dev.decant.bulk.wire.RpcThreads;
 import dev.decant.node.admission.BackgroundBudget;
 import dev.decant.node.catchup.DiskState;
+import dev.decant.node.internals.SuspectMarks;
 import dev.decant.protocol.port.WorkPriority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -19,8 +21,8 @@ import java.util.WeakHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.Predicate;
 import org.apache.cassandra.db.ColumnFamilyStore;
 import org.apache.cassandra.db.Directories;
 import org.apache.cassandra.db.Keyspace;
@@ -49,10 +51,13 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
     private static final int BYTES_PER_SECOND = 4 << 20;
 
     private static final Duration BETWEEN_PASSES = Duration.ofSeconds(20);
+    private static final int MOST_SECONDS_AS_SUSPECT = 512;
 
     private final Path dataDir;
     private final BiConsumer<SSTableFiles, String> onDamage;
-    private final Set<SSTableReader> suspects = Collections.newSetFromMap(new WeakHashMap<>());
+    private final Map<SSTableReader, Integer> secondsAsSuspect = new WeakHashMap<>();
+    private final Set<SSTableReader> damaged =
+            Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
     private final RateLimiter pace = RateLimiter.create(BYTES_PER_SECOND);
 
     SSTableVerifier(Path dataDir, BiConsumer<SSTableFiles, String> onDamage) {
@@ -176,27 +181,38 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
     }
 
     private void rereadAll() {
-        reread(reader -> true, this::rest);
+        forEachFinished(reader -> reread(reader, this::rest));
     }
 
     /** Cassandra marks an SSTable that fails a read, but may lose the error: that of a read's first chunk, always. */
     void rereadSuspects() {
-        reread(reader -> reader.isMarkedSuspect() && suspects.add(reader), bytes -> {});
+        forEachFinished(reader -> {
+            if (reader.isMarkedSuspect() && !damaged.contains(reader) && isDue(reader) && reread(reader, bytes -> {})) {
+                // Or the next read that fails would not show.
+                SuspectMarks.clear(reader);
+            }
+        });
+    }
+
+    /** The pauses double, so that an SSTable which fails reads and yet is whole does not keep the disk busy. */
+    private boolean isDue(SSTableReader suspect) {
+        int seconds = secondsAsSuspect.merge(suspect, 1, Integer::sum);
+        return Integer.bitCount(seconds) == 1 || seconds % MOST_SECONDS_AS_SUSPECT == 0;
     }
 
     /** A failure must not end the passes to come. */
-    private void reread(Predicate<SSTableReader> which, IntConsumer pacer) {
+    private static void forEachFinished(Consumer<SSTableReader> action) {
         try {
             for (ColumnFamilyStore table : ColumnFamilyStore.all()) {
-                finished(table).stream().filter(which).forEach(reader -> reread(reader, pacer));
+                finished(table).forEach(action);
             }
         } catch (RuntimeException e) {
             LOG.warn("A pass over the SSTables failed", e);
         }
     }
 
-    /** Takes no reference, which would keep a compacted file's space for hours. */
-    private void reread(SSTableReader reader, IntConsumer pacer) {
+    /** Says whether it is whole. Takes no reference, which would keep a compacted file's space for hours. */
+    private boolean reread(SSTableReader reader, IntConsumer pacer) {
         SSTableFiles sstable = filesOf(reader);
         try {
             checksumsOf(reader).verify(sstable, pacer);
@@ -204,8 +220,10 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
                 pacer.accept(piece.limit());
                 return !reader.isMarkedCompacted();
             });
+            return true;
         } catch (IOException fault) {
             report(reader, fault);
+            return false;
         }
     }
 
@@ -221,6 +239,7 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
             return;
         }
         if (SSTableFiles.isDamage(fault)) {
+            damaged.add(reader);
             onDamage.accept(filesOf(reader), fault.toString());
         } else {
             LOG.warn("Could not check {}", reader, fault);

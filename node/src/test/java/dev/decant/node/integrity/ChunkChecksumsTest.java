@@ -122,6 +122,25 @@ class ChunkChecksumsTest {
         assertThat(reported).containsOnlyOnce(dataOf(wide));
     }
 
+    @Test
+    void anSSTableThatWasFoundWholeIsRereadWhenItFailsAgain(@TempDir Path dataDir) throws IOException {
+        List<Path> reported = new ArrayList<>();
+        var verifier = new SSTableVerifier(dataDir, (damaged, why) -> reported.add(damaged.file(SSTableFiles.DATA)));
+        sstable.markSuspect();
+        verifier.rereadSuspects();
+        assertThat(reported).doesNotContain(data);
+
+        byte[] bytes = Files.readAllBytes(data);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(data, bytes);
+        verifier.rereadSuspects();
+        assertThat(reported).doesNotContain(data);
+        sstable.markSuspect();
+        verifier.rereadSuspects();
+
+        assertThat(reported).containsOnlyOnce(data);
+    }
+
     private void readAsAStream(long position, int bytes) {
         try (ChannelProxy channel = sstable.getDataChannel().newChannel()) {
             assertThat(channel.read(ByteBuffer.allocate(bytes), position)).isEqualTo(bytes);
