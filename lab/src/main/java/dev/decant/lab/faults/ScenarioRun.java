@@ -6,10 +6,10 @@ import dev.decant.lab.check.Verdict;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Load;
 import dev.decant.lab.load.Move;
+import dev.decant.lab.load.OldServerStop;
 import dev.decant.lab.load.Operators;
 import dev.decant.lab.load.RequestMix;
 import dev.decant.lab.load.RetryingCalls;
-import dev.decant.lab.load.SiteConnections;
 import dev.decant.lab.load.Stats;
 import dev.decant.lab.load.TargetServers;
 import dev.decant.lab.load.Traffic;
@@ -225,9 +225,13 @@ public final class ScenarioRun {
         return made;
     }
 
-    /** See {@link SiteConnections#setTakenOut}. */
-    public void setTakenOut(URI server, boolean isTakenOut) {
-        loads.forEach(each -> each.clients().forEach(client -> client.site().setTakenOut(server, isTakenOut)));
+    /** Whether the release that brought the cluster up has the defect of {@link OldServerStop}. */
+    public boolean beganWithServersThatReset() {
+        return scenario.layout.release().filter(EarlierRelease::resetsAsItStops).isPresent();
+    }
+
+    public void setOldServerStopping(URI server, boolean isStopping) {
+        loads.forEach(each -> each.clients().forEach(client -> client.site().setOldServerStopping(server, isStopping)));
     }
 
     /** Holds such a record to every promise, and gives the verdict's first line. */

@@ -54,7 +54,7 @@ public final class SiteConnections implements AutoCloseable {
         final HttpClient http;
         final AtomicInteger unanswered = new AtomicInteger();
         volatile long shunnedUntil = System.nanoTime();
-        volatile boolean isTakenOut;
+        volatile Optional<OldServerStop> stop = Optional.empty();
 
         Server(URI url, HttpClient http) {
             this.url = url;
@@ -62,7 +62,7 @@ public final class SiteConnections implements AutoCloseable {
         }
 
         int burden() {
-            return isTakenOut || shunnedUntil - System.nanoTime() > 0 ? Integer.MAX_VALUE : unanswered.get();
+            return shunnedUntil - System.nanoTime() > 0 ? Integer.MAX_VALUE : unanswered.get();
         }
     }
 
@@ -119,9 +119,11 @@ public final class SiteConnections implements AutoCloseable {
         return servers.stream().map(server -> server.url).toList();
     }
 
-    /** As an operator takes a server out of the balancer, or puts it back. What it has been sent goes on. */
-    public void setTakenOut(URI url, boolean isTakenOut) {
-        servers.stream().filter(server -> server.url.equals(url)).forEach(server -> server.isTakenOut = isTakenOut);
+    /** See {@link OldServerStop}. The server is chosen for requests just as before. */
+    public void setOldServerStopping(URI url, boolean isStopping) {
+        servers.stream()
+                .filter(server -> server.url.equals(url))
+                .forEach(server -> server.stop = isStopping ? Optional.of(new OldServerStop()) : Optional.empty());
     }
 
     /** Asks any server. The future never fails, and completes on this site's loop. */
@@ -168,7 +170,7 @@ public final class SiteConnections implements AutoCloseable {
         server.http
                 .request(options)
                 .onComplete(
-                        request -> send(call, request)
+                        request -> send(call, request, server.stop)
                                 .otherwise(HttpAnswer::none)
                                 .onSuccess(answer -> {
                                     server.unanswered.decrementAndGet();
@@ -185,14 +187,15 @@ public final class SiteConnections implements AutoCloseable {
                         });
     }
 
-    private Future<HttpAnswer> send(Call call, HttpClientRequest request) {
+    private Future<HttpAnswer> send(Call call, HttpClientRequest request, Optional<OldServerStop> stop) {
         request.idleTimeout(PATIENCE_MILLIS).putHeader(HttpHeaders.AUTHORIZATION, authorization);
         var response = call.body().length == 0
                 ? request.send()
                 : request.putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
                         .send(Buffer.buffer(call.body()));
+        var watched = stop.map(it -> it.watch(response)).orElse(response);
         // The idle timeout ends with the head, and a server that loses its power after that closes no connection.
-        return response.compose(head -> head.body()
+        return watched.compose(head -> head.body()
                 .timeout(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
                 .map(body -> new HttpAnswer(
                         head.statusCode(),
