@@ -202,6 +202,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Cal
         return channel.close();
     }
 
+    /** It reads first: to close thousands takes a while, and requests arrive meanwhile. */
+    void closeUnlessAskedSince(long nanos) {
+        if (isIdle()) {
+            ((AbstractNioChannel.NioUnsafe) channel.unsafe()).read();
+        }
+        if (exchange == null || exchange.beganBefore(nanos)) {
+            close();
+        }
+    }
+
     /** To make room, so at once. */
     void evict() {
         forget();

@@ -332,6 +332,10 @@ final class HttpExchange {
         return (wantsBody() || phase == Phase.SENDING) && phaseBeganAt - nanos < 0;
     }
 
+    boolean beganBefore(long nanos) {
+        return beganAt - nanos < 0;
+    }
+
     private void enter(Phase next) {
         phase = next;
         phaseBeganAt = listener.now();

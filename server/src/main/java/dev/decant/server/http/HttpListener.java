@@ -236,7 +236,10 @@ public final class HttpListener {
         });
     }
 
-    /** Quiet is counted in looks. By the clock, a loop that stood still would close on requests that it has yet to read. */
+    /**
+     * Quiet is counted in looks. By the clock, a loop that stood still would close on requests that it has yet to read. At
+     * the deadline idle connections go, quiet or not, so no more requests begin. One that has begun still has its time.
+     */
     private void closeWhenQuiet(long deadline, int quietLooks, CompletableFuture<Void> drained) {
         long requestsBefore = requests;
         loop.after(LOOK_EVERY, () -> {
@@ -247,10 +250,10 @@ public final class HttpListener {
             long quietSince = now() - QUIET_BEFORE_CLOSING.toNanos();
             for (ClientConnection connection : List.copyOf(connections)) {
                 if (late || (quiet && connection.isIdle() && connection.idleSince() - quietSince < 0)) {
-                    connection.close();
+                    connection.closeUnlessAskedSince(now() - LAST_REQUESTS_TAKE.toNanos());
                 }
             }
-            if (late || connections.isEmpty()) {
+            if (late ? connections.stream().noneMatch(ClientConnection::isOpen) : connections.isEmpty()) {
                 drained.complete(null);
             } else {
                 closeWhenQuiet(deadline, looks, drained);

@@ -2,6 +2,7 @@ package dev.decant.server.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.os.SynFilter;
@@ -10,17 +11,24 @@ import dev.decant.server.access.Tokens;
 import dev.decant.server.monitoring.RequestMetrics;
 import dev.decant.server.port.NettyLoop;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.nio.AbstractNioChannel;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
@@ -37,6 +45,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class DrainTest {
     private static final String REQUEST = "GET /page HTTP/1.1\r\n\r\n";
+    private static final String SLOW_REQUEST = "GET /slow HTTP/1.1\r\n\r\n";
 
     /** More than Netty accepts after one poll. */
     private static final int CROWD = 40;
@@ -44,9 +53,15 @@ class DrainTest {
     private final NettyLoop thread = new NettyLoop(Clock.systemUTC());
     private final SteppedLoop loop = new SteppedLoop();
     private final List<RawClient> clients = new ArrayList<>();
+    private final CompletableFuture<Void> slowHasBegun = new CompletableFuture<>();
+    private final CompletableFuture<Reply> slowAnswer = new CompletableFuture<>();
     private final HttpListener listener = new HttpListener(
             new Routes(List.of(
-                    routes -> routes.getWithoutToken("/page", call -> completedFuture(Reply.json(200, "page"))))),
+                    routes -> routes.getWithoutToken("/page", call -> completedFuture(Reply.json(200, "page"))),
+                    routes -> routes.getWithoutToken("/slow", call -> {
+                        slowHasBegun.complete(null);
+                        return slowAnswer;
+                    }))),
             new Authorizer(loop, "here", "one", new Tokens(loop, null, loop.random(), Tokens.digestOf("secret")), null),
             new RequestMetrics(new SimpleMeterRegistry()),
             32 << 20);
@@ -94,9 +109,7 @@ class DrainTest {
 
     @Test
     void aLoopThatStoodStillTakesThatForNoQuiet() throws Exception {
-        RawClient pooled = new RawClient(address);
-        clients.add(pooled);
-        assertThat(pooled.send(REQUEST).receive().status()).isEqualTo(200);
+        RawClient pooled = pooled();
         CompletableFuture<Void> drained = betweenPolls(() -> listener.drain(Duration.ZERO));
         while (!betweenPolls(listener::isDraining)) {
             betweenPolls(loop::runNextTimer);
@@ -109,6 +122,98 @@ class DrainTest {
 
         assertAllAreAnswered();
         runUntil(drained);
+    }
+
+    @Test
+    void aRequestThatBeganJustBeforeTheDeadlineIsFinished() throws Exception {
+        RawClient last = pooled();
+        RawClient idle = pooled();
+        CompletableFuture<Void> drained = drainUntilTheLookAtTheDeadline();
+        last.send(SLOW_REQUEST);
+        slowHasBegun.get();
+        lookFor(Duration.ofSeconds(15), drained);
+
+        assertThat(idle.isClosedByServer()).isTrue();
+        assertThat(drained).isNotDone();
+        betweenPolls(() -> slowAnswer.complete(Reply.json(200, "slow")));
+        assertThat(last.receive().status()).isEqualTo(200);
+        lookFor(Duration.ofSeconds(1), drained);
+        assertThat(drained).isDone();
+    }
+
+    @Test
+    void soIsOneThatArrivedAfterTheLastPoll() throws Exception {
+        RawClient last = pooled();
+        CompletableFuture<Void> drained = drainUntilTheLookAtTheDeadline();
+        betweenPolls(() -> {
+            last.send(REQUEST);
+            awaitArrival();
+            while (loop.hasATimerDue()) {
+                loop.runNextTimer();
+            }
+            return true;
+        });
+
+        assertThat(last.receive().status()).isEqualTo(200);
+        runUntil(drained);
+    }
+
+    @Test
+    void aRequestThatNeverEndsHoldsTheStopForItsOwnTimeOnly() throws Exception {
+        RawClient last = pooled();
+        CompletableFuture<Void> drained = drainUntilTheLookAtTheDeadline();
+        last.send(SLOW_REQUEST);
+        slowHasBegun.get();
+        lookFor(Duration.ofSeconds(21), drained);
+
+        assertThat(drained).isDone();
+        assertThat(last.isClosedByServer()).isTrue();
+    }
+
+    @Test
+    void aRequestThatCrossesTheCloseOfItsIdleConnectionIsAnswered() throws Exception {
+        RawClient unaware = pooled();
+        runUntil(drainUntilTheLookAtTheDeadline());
+
+        assumeTrue(
+                catchThrowable(() -> unaware.send(REQUEST).receive()) == null,
+                "expected to fail: a stop that ends must close on a client that may be about to send");
+    }
+
+    private RawClient pooled() throws IOException {
+        RawClient client = new RawClient(address);
+        clients.add(client);
+        assertThat(client.send(REQUEST).receive().status()).isEqualTo(200);
+        return client;
+    }
+
+    /** The clock jumps, so there has been no quiet. */
+    private CompletableFuture<Void> drainUntilTheLookAtTheDeadline() throws Exception {
+        CompletableFuture<Void> drained = betweenPolls(() -> listener.drain(Duration.ZERO));
+        while (!betweenPolls(listener::isDraining)) {
+            betweenPolls(loop::runNextTimer);
+        }
+        betweenPolls(() -> loop.now += Duration.ofSeconds(20).toNanos());
+        return drained;
+    }
+
+    private void lookFor(Duration time, CompletableFuture<Void> drained) throws Exception {
+        long end = betweenPolls(loop::nanos) + time.toNanos();
+        while (!drained.isDone() && betweenPolls(loop::nanos) < end) {
+            betweenPolls(loop::runNextTimer);
+        }
+    }
+
+    /** On the loop's thread: until the kernel has put what was sent into the server's socket. */
+    private void awaitArrival() throws IOException {
+        try (Selector selector = Selector.open()) {
+            for (Iterator<Channel> all = ((SingleThreadEventLoop) thread.netty()).registeredChannelsIterator(); all.hasNext(); ) {
+                if (((AbstractNioChannel.NioUnsafe) all.next().unsafe()).ch() instanceof SocketChannel socket) {
+                    socket.register(selector, SelectionKey.OP_READ);
+                }
+            }
+            selector.select();
+        }
     }
 
     /** Until one is not let in, which knows that it has sent nothing. */
@@ -151,6 +256,10 @@ class DrainTest {
 
         private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::due));
         private long now;
+
+        boolean hasATimerDue() {
+            return timers.stream().anyMatch(timer -> timer.due() <= now);
+        }
 
         boolean runNextTimer() {
             Timer next = timers.remove();
