@@ -26,8 +26,8 @@ import org.junit.jupiter.api.Timeout;
 /** What an upgrade's scenario excuses, and that it excuses nothing else. */
 @Timeout(120)
 class OldServerStopTest {
-    private final ServerSocket old = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"));
-    private final ServerSocket other = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"));
+    private final ServerSocket old = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private final ServerSocket other = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final SiteConnections site = new SiteConnections(
             new TargetServers("token", Map.of("east", List.of(url(old), url(other))), Optional.empty()), "east");
 
@@ -76,7 +76,8 @@ class OldServerStopTest {
         site.setOldServerStopping(url(old), true);
 
         for (int status : List.of(400, 429, 500, 503)) {
-            assertThat(answerAndClose(old, "HTTP/1.1 " + status + " No\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"))
+            assertThat(answerAndClose(
+                            old, "HTTP/1.1 " + status + " No\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"))
                     .startsWith(Integer.toString(status));
         }
         assertThat(answerAndClose(old, "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n{"))

@@ -207,7 +207,8 @@ class DrainTest {
     /** On the loop's thread: until the kernel has put what was sent into the server's socket. */
     private void awaitArrival() throws IOException {
         try (Selector selector = Selector.open()) {
-            for (Iterator<Channel> all = ((SingleThreadEventLoop) thread.netty()).registeredChannelsIterator(); all.hasNext(); ) {
+            for (Iterator<Channel> all = ((SingleThreadEventLoop) thread.netty()).registeredChannelsIterator();
+                    all.hasNext(); ) {
                 if (((AbstractNioChannel.NioUnsafe) all.next().unsafe()).ch() instanceof SocketChannel socket) {
                     socket.register(selector, SelectionKey.OP_READ);
                 }

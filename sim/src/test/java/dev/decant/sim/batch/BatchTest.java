@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.pacing.BackgroundLimits;
@@ -532,6 +533,40 @@ class BatchTest {
         ask(EAST, server -> server.moves().resume("t0", id));
         ask(EAST, server -> server.moves().promote("t0", id));
         awaitPurged(1);
+    }
+
+    @Test
+    void aPauseByHandThatTheBatchsSiteHasNotSeenOutlastsItToo() {
+        start(1);
+        apply(EAST, "batch b\nt0 placement=cold hold=true retain=0s");
+        String id = awaitHeld("t0");
+        world.runFor(Duration.ofSeconds(10));
+        world.store().replication().cutOff(WEST, true, true);
+        assertThat(ask(WEST, server -> server.moves().pause("t0", id)).paused()).isTrue();
+
+        ask(EAST, server -> server.batches().pause("b"));
+        world.runFor(Duration.ofSeconds(20));
+        ask(EAST, server -> server.batches().resume("b"));
+        world.runFor(Duration.ofSeconds(20));
+        world.store().heal();
+        world.runFor(Duration.ofMinutes(1));
+
+        assumeTrue(table("t0").move().orElseThrow().paused(), "expected to fail: the batch's count is the greater");
+    }
+
+    @Test
+    void aPauseByHandOfAMoveThatItsBatchHasPausedOutlastsItToo() {
+        start(1);
+        apply(EAST, "batch b\nt0 placement=cold hold=true retain=0s");
+        String id = awaitHeld("t0");
+        ask(EAST, server -> server.batches().pause("b"));
+        await(() -> table("t0").move().orElseThrow().paused());
+
+        ask(EAST, server -> server.moves().pause("t0", id));
+        ask(EAST, server -> server.batches().resume("b"));
+        world.runFor(Duration.ofSeconds(20));
+
+        assumeTrue(table("t0").move().orElseThrow().paused(), "expected to fail: such a pause writes nothing");
     }
 
     private String awaitHeld(String name) {
