@@ -14,7 +14,7 @@ By reading, so does the repair. A write that the old disk lacks comes back with 
 
 To keep the disk's id with each mark would have spared the repair after a reboot. But it changes three stored records, and the repair needs the same answer.
 
-**Tests.** Both cases now pass. `ChangeLogCases.aCleanStopKeepsTheLogButNotForACopy…` replaces the test that demanded the old behaviour, and so does one in `NodeChangeLogTest`. Its first form passed without the fix too, probably as it left the node's note of its commit log, which shows an old disk. It now deletes that, and was not run again: only the cases are known to fail without the fix. `aCommitLogWhosePositionsGoBack…` takes its marks after its last reboot.
+**Tests.** Both cases now pass. `ChangeLogCases.aCleanStopKeepsTheLogButNotForACopy…` replaces the test that demanded the old behaviour, and so does one in `NodeChangeLogTest`. An outside tester found that both pass without the fix too, as witnesses find that old disk out, and wrote `aCleanStopKeepsTheLogButNotAcrossAReboot`, which fails without it. `aCommitLogWhosePositionsGoBack…` takes its marks after its last reboot, and before a kill.
 The simulator's nodes always kept the contract, so it could not have found this. It now has the fault, in `an-old-target-is-not-promoted-without-its-source` and `a-primary-is-put-back-under-an-unused-mirror`.
 
 **Cost.** A planned reboot, a new container and the upgrade from 555dafc now cost what a loss of power did. None of this was timed.

@@ -21,3 +21,6 @@ One of them changed: `doomed` now plants no write in a site that does not serve 
 
 **Cost.** A creation takes one more exchange between the sites, and two more writes of facts in each.
 A mover of an earlier version still promotes at once, so this and [1221](1221-a-served-table-showed-no-primary.md) hold for tables that are created once every mover is upgraded. So does `neverServed`, which now goes by COPIED: otherwise a creation that a cut stops between the two steps would stop backups.
+
+**Attacked.** An outside tester raced, moved, deleted and backed up 543 new tables under faults, also beside processes of 555dafc, and found no bug. One run was unsure, as a deletion did not survive a retirement and its site had not been recorded.
+The changed tests had lost the only check that `neverServed` can be false without a primary. `MoveStateMachineTest.aSiteMayHaveServed…` has it again.

@@ -77,6 +77,25 @@ abstract class ChangeLogCases extends ChangeLogContract {
         assertThat(changesOf(a, marks)).noneMatch(change -> change.source() == Source.FILE);
     }
 
+    /** No witness can tell this disk from a copy that ran on unseen, so nothing but the reboot may end the log. */
+    @Test
+    void aCleanStopKeepsTheLogButNotAcrossAReboot() throws IOException {
+        Map<String, Mark> marks = marks(0);
+        // Now a quorum must include it.
+        cluster.kill(b.name());
+        store.callUntilAnswered(0, ports -> ports.rows().write(storage, rows));
+        stop(a);
+        start(a, b);
+        List<Change> changes = changesOf(a, marks);
+        assertThat(rows).allMatch(row -> covers(changes, row));
+
+        stop(a);
+        store.reboot(a);
+        start(a);
+
+        assertThat(read(0, name(a), marks.get(name(a)))).isEmpty();
+    }
+
     /** A disk from a clean stop, put back over a reboot, is the one that looks most like a good one. */
     @Test
     void aCleanStopKeepsTheLogButNotForACopyThatIsPutBack() throws IOException {
@@ -116,6 +135,9 @@ abstract class ChangeLogCases extends ChangeLogContract {
         // Now a quorum must include it.
         cluster.kill(b.name());
         store.callUntilAnswered(0, ports -> ports.rows().write(storage, rows));
+        // The marks must outlive a replay, beside SSTables whose positions are far ahead.
+        cluster.kill(a.name());
+        start(a, b);
 
         List<Change> changes = changesOf(a, marks);
         assertThat(rows).allMatch(row -> covers(changes, row));
