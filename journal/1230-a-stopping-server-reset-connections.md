@@ -25,7 +25,7 @@ For each stop and pool, no more are excused than were in flight at one instant. 
 `rolling-restart` and `new-credentials` excuse nothing.
 
 **Runs.** The short `rolling-restart` passed, with none of 13,683 requests failed. With the changed load, the short `upgrade` was begun twice, at a load of 170 to 660, and both times stopped by hand after some nine minutes, while still among the storage nodes. In the first, many requests of mixed sizes had failed by its end, most with 429 or 503.
-With the load put back, the short `upgrade-from-last` passed, with none of 22,572 requests failed and none excused.
+With the load put back, the short `upgrade-from-last` and `upgrade` passed, with none of 22,572 and 25,944 requests failed, and none excused.
 
 **Cost.** A stop takes 200 ms longer, and up to a second if connections are idle. A client that connects in those 200 ms is refused only when it sends its SYN again, a second later.
 Without native code, or if the kernel allows no filter, the server logs `no-syn-filter`, and a connection made in the instant between the last accept and the close is still reset. So is one whose TCP handshake takes over 200 ms.
