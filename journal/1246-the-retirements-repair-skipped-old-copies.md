@@ -9,4 +9,4 @@ The sites were then said to agree while 300 of 600 documents were stale (`by-han
 
 **Test.** The story `a-repair-after-a-retirement-reads-the-old-copy`, which failed before. Both cases now say ok.
 
-**Cost.** The primary of a table with an old copy is gathered twice, and the repair waits for an old copy's ring, as its purge does. One note serves all placements, so one ring that is down holds back the agreement of all.
+**Cost.** Each old copy is read too, and the repair waits for an old copy's ring, as its purge does. One note serves all placements, so one ring that is down holds back the agreement of all.

@@ -548,3 +548,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1251](1251-a-kill-at-the-end-of-an-upgrade.md) A kill at the very end of an upgrade kept a node shut.
 - [1252](1252-a-suspect-was-reread-only-once.md) A suspect SSTable was reread only once.
 - [1270](1270-a-stop-cut-requests-that-had-just-begun.md) A stop cut requests that had just begun.
+- [1249](1249-a-retired-sites-write-stayed-in-one-live-copy.md) A retired site's write stayed in one of two live copies.

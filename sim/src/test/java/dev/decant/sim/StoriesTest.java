@@ -65,6 +65,16 @@ class StoriesTest {
                 }));
     }
 
+    /** The story's skimped load only makes sure that it catches its rule. */
+    @Test
+    void aLostSitesWriteOnOneReplicaOutlivesAnOrdinaryLoadToo() throws IOException {
+        String story = Files.readString(STORIES.resolve("a-lost-sites-write-reaches-only-one-replica.txt"))
+                .replace("trap *-m1 load cold/4 skimped always\n", "");
+        for (long seed = 1; seed <= SEEDS; seed++) {
+            assertThat(SafeguardRemover.all().tell(story, seed, null)).isEqualTo(story);
+        }
+    }
+
     /**
      * The mover forgets too, or it might write the promotion anew. The first reads race the servers' news of the cancel,
      * and may meet the dead ring, but none may be stale.
