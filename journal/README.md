@@ -549,3 +549,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1252](1252-a-suspect-was-reread-only-once.md) A suspect SSTable was reread only once.
 - [1270](1270-a-stop-cut-requests-that-had-just-begun.md) A stop cut requests that had just begun.
 - [1249](1249-a-retired-sites-write-stayed-in-one-live-copy.md) A retired site's write stayed in one of two live copies.
+- [1280](1280-a-rare-path-was-too-rare.md) A rare path was too rare for 400 seeds.

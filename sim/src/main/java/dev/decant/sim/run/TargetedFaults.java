@@ -6,14 +6,17 @@ import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.Deployment;
+import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.check.InvariantChecker;
+import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.SeededRandom;
 import dev.decant.sim.store.Call;
 import dev.decant.sim.store.CallOutcome;
 import dev.decant.sim.store.FaultInjector;
 import dev.decant.sim.store.Store;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,7 +28,9 @@ final class TargetedFaults implements FaultInjector {
     private static final Duration SOONEST = Duration.ofNanos(200_000);
     private static final Duration SLOWEST_CALL = Duration.ofSeconds(8);
     private static final Duration LATEST_WRITE = Duration.ofSeconds(25);
+    private static final long FAR_AHEAD_MICROS = 60_000_000;
 
+    private final Deployment deployment;
     private final World world;
     private final SeededRandom random;
     private final Operators operators;
@@ -44,9 +49,12 @@ final class TargetedFaults implements FaultInjector {
     private final double rowPauses;
     private final double rowFailures;
     private final double lateWrites;
+    private final double jams;
     private final double batchPauses;
+    private final List<Machine> jammed = new ArrayList<>();
 
     TargetedFaults(Deployment deployment, Operators operators, Nemesis nemesis, Traffic traffic) {
+        this.deployment = deployment;
         this.operators = operators;
         this.nemesis = nemesis;
         this.traffic = traffic;
@@ -76,6 +84,7 @@ final class TargetedFaults implements FaultInjector {
         rowPauses = random.oneOf(0.0, 0.0, 0.003, 0.02);
         rowFailures = haunted ? 0.3 : random.oneOf(0.0, 0.0, 0.15);
         lateWrites = random.oneOf(0.0, 0.0, 0.0, 0.03);
+        jams = random.oneOf(0.0, 0.1);
         batchPauses = random.oneOf(0.0, 0.03, 0.15);
         deployment.listen((machine, event, subject, detail) -> {
             if (event == Event.STEP_REACHED && detail.equals(step.toString())) {
@@ -150,6 +159,9 @@ final class TargetedFaults implements FaultInjector {
     }
 
     private Optional<CallOutcome> outcomeOfRows(Call call) {
+        if (call.verb() == Call.Verb.WRITE && isJammed(call.caller())) {
+            return Optional.of(CallOutcome.PARKED);
+        }
         if (call.verb() == Call.Verb.WRITE && !world.store().hasParked() && random.chance(lateWrites)) {
             // Long enough for its storage to be purged meanwhile.
             world.timeline().after(random.between(SLOWEST_CALL, LATEST_WRITE), world.store()::releaseParked);
@@ -163,6 +175,28 @@ final class TargetedFaults implements FaultInjector {
                 ? Optional.of(random.oneOf(
                         CallOutcome.REFUSED, CallOutcome.UNANSWERED, CallOutcome.GHOST, CallOutcome.SCATTERED))
                 : Optional.empty();
+    }
+
+    /**
+     * Now and then all writes of a clock that is far ahead are stuck. Only so does one arrive above a purge's tombstones, which
+     * go above the rows that have come.
+     */
+    private boolean isJammed(Machine caller) {
+        if (!world.store().hasParked()) {
+            jammed.clear();
+        }
+        if (jammed.isEmpty() && random.chance(jams) && isFarAhead(caller)) {
+            jammed.add(caller);
+            world.timeline().after(LATEST_WRITE.toNanos(), world.store()::releaseParked);
+        }
+        return jammed.contains(caller);
+    }
+
+    private boolean isFarAhead(Machine machine) {
+        long ahead = machine.clocks().aheadMicros();
+        return deployment.members().stream()
+                .map(SimulatedProcess::machine)
+                .allMatch(other -> other == machine || other.clocks().aheadMicros() < ahead - FAR_AHEAD_MICROS);
     }
 
     private void spring(String table) {
