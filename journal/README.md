@@ -550,3 +550,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1270](1270-a-stop-cut-requests-that-had-just-begun.md) A stop cut requests that had just begun.
 - [1249](1249-a-retired-sites-write-stayed-in-one-live-copy.md) A retired site's write stayed in one of two live copies.
 - [1280](1280-a-rare-path-was-too-rare.md) A rare path was too rare for 400 seeds.
+- [1281](1281-a-resent-batch-applied-out-of-order.md) A resent batch applied its writes out of order.

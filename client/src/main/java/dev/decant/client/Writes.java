@@ -111,8 +111,7 @@ record Writes(Transport transport) {
         for (int position : stage) {
             Op op = ops.get(position);
             if (op.lacksReservation() && unsettled.contains(nameOf(op))) {
-                results[position] =
-                        Op.Result.failed(503, "unavailable", "not sent, as an earlier write of its key failed", op);
+                results[position] = heldBack(op);
             } else {
                 sent.add(position);
             }
@@ -125,12 +124,20 @@ record Writes(Transport transport) {
                 Op op = ops.get(sent.get(i));
                 Op.Result answer = answers.get(i);
                 results[sent.get(i)] = answer;
-                if (!op.isGet() && (answer.status() == 429 || answer.status() >= 500)) {
+                if (!op.isGet() && isWorthARetry(answer.status())) {
                     unsettled.add(nameOf(op));
                 }
             }
             return completedFuture(null);
         });
+    }
+
+    private static boolean isWorthARetry(int status) {
+        return status == 429 || status >= 500;
+    }
+
+    private static Op.Result heldBack(Op op) {
+        return Op.Result.failed(503, "unavailable", "not sent, as an earlier write of its key failed", op);
     }
 
     private Call<List<Op.Result>> together(List<Op> ops) {
@@ -169,17 +176,26 @@ record Writes(Transport transport) {
                                 : failedFuture(failure));
     }
 
-    /** An op that got no reservation is not sent, and fails as its reservation did. */
+    /**
+     * An op that got no reservation is not sent, and fails as its reservation did. Sent again, it would be reserved above the
+     * later writes of its key, so those wait for it.
+     */
     private Call<List<Op.Result>> sendReserved(List<Op> ops, Iterator<Reserved> reservations) {
         List<Op> ready = new ArrayList<>();
         List<Op.Result> results = new ArrayList<>();
+        Set<List<String>> unreserved = new HashSet<>();
         for (Op op : ops) {
             Reserved it = op.lacksReservation() ? reservations.next() : null;
-            if (it == null || it.reservation() != null) {
+            if (it != null && it.reservation() != null && unreserved.contains(nameOf(op))) {
+                results.add(heldBack(op));
+            } else if (it == null || it.reservation() != null) {
                 ready.add(it == null ? op : op.reserved(requireNonNull(it.reservation())));
                 results.add(null);
             } else {
                 results.add(Op.Result.failed(it.status(), it.code(), it.detail(), op));
+                if (isWorthARetry(it.status())) {
+                    unreserved.add(nameOf(op));
+                }
             }
         }
         return send(ready, Effect.RESERVED).map(answers -> {

@@ -225,6 +225,25 @@ class DecantClientTest {
         }
     }
 
+    /** Sent again, the first would be reserved above the second. */
+    @Test
+    void aWriteIsNotSentAfterAnEarlierOneOfItsKeyGotNoReservation() {
+        other.answers(
+                        200,
+                        results(
+                                "{\"status\": 503}",
+                                "{\"status\": 200, \"reservation\": \"r2\"}",
+                                "{\"status\": 200, \"reservation\": \"r3\"}"))
+                .answers(200, results(found("1")));
+        List<Op> ops = List.of(Op.put("t", "k", "{}"), Op.put("t", "k", "{\"last\": 1}"), Op.delete("t", "j"));
+
+        List<Op.Result> results = to(other.url()).build().batch(ops).execute();
+
+        assertThat(other.heard.get(1).body()).contains("r3").doesNotContain("last");
+        assertThat(results).extracting(Op.Result::status).containsExactly(503, 503, 200);
+        assertThat(results.get(1).retry()).isEqualTo(ops.get(1));
+    }
+
     /** No reservation is sure to go above that of a write that has yet to land. */
     @ParameterizedTest
     @CsvSource({"503", "429"})
