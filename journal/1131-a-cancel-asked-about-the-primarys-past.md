@@ -23,6 +23,7 @@ The silent node's own part of the mirror is left out, as it has both copies on o
 
 **Tests.** The story `one-replica-of-a-mirror-has-what-a-dead-one-had`, which was the test that was expected to fail, breaks a promise without the rule. `a-cancel-does-without-one-node-of-a-shared-ring` and `a-cancel-waits-for-one-of-two-nodes` show who waits.
 In the case `by-hand/one-replica-loads-from-one-that-dies`, on two real sites, one replica of a mirror had the last copy of 30 documents. The cancels ended with the node still dead, and all 30 were read.
+An outside tester found no bug in the fix, but thinks that this case's rows are saved by the reading of every replica before the purge. So only the story shows the carry from single replicas saving a write.
 
 **Cost.** With a node of the primary away, DROPPED of a cancel reads those shards of the mirror once for each replica, and the primary beside them. That was not timed on a large table. There is a new bulk call.
 Unless every site vouches in the first way, the purge now also waits for every replica of the mirror if, in one site, a node of the primary is away and *another* that holds the same keys in the mirror is away too, or has had to catch up since the move began.

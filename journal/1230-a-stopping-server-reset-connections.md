@@ -29,3 +29,5 @@ With the load put back, the short `upgrade-from-last` and `upgrade` passed, with
 
 **Cost.** A stop takes 200 ms longer, and up to a second if connections are idle. A client that connects in those 200 ms is refused only when it sends its SYN again, a second later.
 Without native code, or if the kernel allows no filter, the server logs `no-syn-filter`, and a connection made in the instant between the last accept and the close is still reset. So is one whose TCP handshake takes over 200 ms.
+
+**Checked.** A second outside tester read the scenarios as they are now, and accepted them as a recorded give-up. For old servers the excuse covers their whole stop, which is a little wider than the instant at which their port closes.

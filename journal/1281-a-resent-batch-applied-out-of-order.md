@@ -6,6 +6,6 @@
 
 **Fix.** After a reservation has got 429 or a 5xx, no later write of that key is sent with one from the same request. It gets 503, and itself as its `retry`.
 
-**Test.** `DecantClientTest.aWriteIsNotSentAfterAnEarlierOneOfItsKeyGotNoReservation`, which failed before.
+**Test.** `DecantClientTest.aWriteIsNotSentAfterAnEarlierOneOfItsKeyGotNoReservation`, which failed before. The case now says ok.
 
 **Cost.** Such a write fails where it would have been stored.

@@ -551,3 +551,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1249](1249-a-retired-sites-write-stayed-in-one-live-copy.md) A retired site's write stayed in one of two live copies.
 - [1280](1280-a-rare-path-was-too-rare.md) A rare path was too rare for 400 seeds.
 - [1281](1281-a-resent-batch-applied-out-of-order.md) A resent batch applied its writes out of order.
+- [1282](1282-restarts-in-an-outage-hide-a-setback.md) Restarts in an outage hide a setback.

@@ -420,6 +420,25 @@ class AgreementTest {
         assumeTrue(agreedByWatch() <= written, "expected to fail: nobody has seen the setback");
     }
 
+    /** No fix is possible: those who saw the setback could store it nowhere, and what is left fits a shorter outage. */
+    @Test
+    void clocksThatAreSetRightInAnOutageThatNoProcessOutlivesLeaveNoSuchClaim() {
+        deploy(true);
+        long written = strandAWriteWhileAllAreAhead();
+        world.store().ring(Store.CATALOG).setHealth(WEST, Ring.Health.DEAD);
+
+        setAhead(site -> true, AHEAD.negated());
+        world.runFor(AHEAD.plusMinutes(1));
+        for (SimulatedProcess<?> member : deployment.members()) {
+            member.machine().crash();
+            member.restart();
+        }
+        world.store().ring(Store.CATALOG).setHealth(WEST, Ring.Health.UP);
+        world.runFor(Duration.ofMinutes(1));
+
+        assumeTrue(agreedByWatch() <= written, "expected to fail: nobody who saw the setback is left");
+    }
+
     /** No fix is possible: a slew slows the monotonic clock too, so it looks like right clocks in a shorter time. */
     @Test
     void clocksThatAreSlewedRightInACutLeaveNoClaimOfAWriteThatWasStillToCome() {
