@@ -552,3 +552,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1280](1280-a-rare-path-was-too-rare.md) A rare path was too rare for 400 seeds.
 - [1281](1281-a-resent-batch-applied-out-of-order.md) A resent batch applied its writes out of order.
 - [1282](1282-restarts-in-an-outage-hide-a-setback.md) Restarts in an outage hide a setback.
+- [1283](1283-an-audit-took-a-put-on-its-way-for-deleted.md) An audit took a put on its way for a deleted one.

@@ -1,8 +1,8 @@
 package dev.decant.lab.load;
 
 import dev.decant.lab.check.Checker;
+import dev.decant.lab.check.SettlingClaim;
 import dev.decant.lab.check.Verdict;
-import dev.decant.lab.check.ViolationKind;
 import dev.decant.lab.history.HistoryEntry.Access;
 import dev.decant.lab.history.HistoryEntry.Settled;
 import dev.decant.lab.history.HistoryEntry.Sighting;
@@ -215,10 +215,7 @@ public final class Load implements AutoCloseable {
     }
 
     private boolean refutes(Settled claim) {
-        return new Checker(!preloaded, 0)
-                .check(recorder.history().with(claim))
-                .broken()
-                .containsKey(ViolationKind.LOST_WRITE);
+        return SettlingClaim.isRefuted(claim, recorder.history(), new Checker(!preloaded, 0));
     }
 
     /** "Sites agree up to", as the first site shows it half a second from now. The epoch if it shows none. */

@@ -50,6 +50,23 @@ class CheckerTest {
     }
 
     @Test
+    void anAuditDoesNotTakeAPutThatIsOnItsWayForOneThatAnUnansweredDeleteTook() {
+        Access unanswered = access(Verb.DELETE, WEST, 0, UNKNOWN, "");
+        Settled claim = new Settled(20, 20);
+        Checker checker = new Checker(true, 0);
+
+        History apart = history(unanswered, put(WEST, 10, "a"), miss(EAST, 21), get(WEST, 21, "a"));
+        History deleted = history(unanswered, put(WEST, 10, "a"), miss(EAST, 21), miss(WEST, 21));
+        History arrived = apart.with(get(EAST, 31, "a")).with(get(WEST, 31, "a"));
+
+        assertThat(SettlingClaim.isRefuted(claim, apart, checker)).isTrue();
+        assertThat(SettlingClaim.isRefuted(claim, deleted, checker)).isFalse();
+        assertThat(SettlingClaim.isRefuted(new Settled(20, 30), arrived, checker))
+                .isFalse();
+        assertThat(checker.check(arrived.with(claim)).broken()).containsOnlyKeys(ViolationKind.READ_WENT_BACK);
+    }
+
+    @Test
     void aRepairCoversOnlyWhatCameBeforeItAndOnlyOnceItIsDone() {
         assertThat(broken(new Settled(0, 20), put(EAST, 10, "a"), miss(WEST, 30)))
                 .isEmpty();
