@@ -520,23 +520,29 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1142](1142-the-stock-recipe-skipped-a-newer-keyspace.md) The stock recipe skipped a newer keyspace.
 - [1150](1150-what-the-testers-fixes-cost.md) What the fixes of the testers' finds cost.
 - [1151](1151-the-runs-after-the-testers-fixes.md) The runs after the fixes of the testers' finds.
-- [1241](1241-a-batch-lifted-an-operators-pause.md) A batch lifted an operator's pause.
-- [1242](1242-a-killed-command-went-on-writing.md) A killed command went on writing.
-- [1243](1243-a-jvm-warning-went-into-an-export.md) A JVM's warning went into an export.
-- [1244](1244-the-hold-command-never-worked.md) The hold command never worked.
-- [1245](1245-a-wait-ended-before-a-released-move.md) A wait ended before a released move did.
+
+## What the next testers found
+
+- [1220](1220-a-site-served-a-table-that-it-could-forget.md) A site served a table that it could forget.
+- [1221](1221-a-served-table-showed-no-primary.md) A served table showed no primary.
 - [1230](1230-a-stopping-server-reset-connections.md) A stopping server reset connections.
 - [1231](1231-a-restart-forgot-a-stop.md) A node that started again forgot its SIGTERM.
 - [1232](1232-a-refused-render-changed-the-secrets.md) A refused render changed the secrets.
 - [1233](1233-a-spoiled-answer-passed-for-no-change.md) An import took a spoiled answer for no change.
 - [1234](1234-an-odd-host-in-a-target.md) A target with an odd host was served.
 - [1240](1240-a-retirement-left-its-last-writes-where-they-were.md) A retirement left its site's last writes where they were.
-- [1220](1220-a-site-served-a-table-that-it-could-forget.md) A site served a table that it could forget.
-- [1221](1221-a-served-table-showed-no-primary.md) A served table showed no primary.
+- [1241](1241-a-batch-lifted-an-operators-pause.md) A batch lifted an operator's pause.
+- [1242](1242-a-killed-command-went-on-writing.md) A killed command went on writing.
+- [1243](1243-a-jvm-warning-went-into-an-export.md) A JVM's warning went into an export.
+- [1244](1244-the-hold-command-never-worked.md) The hold command never worked.
+- [1245](1245-a-wait-ended-before-a-released-move.md) A wait ended before a released move did.
 - [1246](1246-the-retirements-repair-skipped-old-copies.md) The repair after a retirement skipped old copies.
-- [1250](1250-every-process-checks-that-its-sites-time-keeps-up.md) Every process checks that its site's time keeps up.
 - [1247](1247-a-page-grew-back-to-the-size-that-failed.md) A page grew back to the size that had failed.
 - [1248](1248-more-changed-keys-than-a-mover-remembers.md) More changed keys than a mover remembers.
+- [1249](1249-a-retired-sites-write-stayed-in-one-live-copy.md) A retired site's write stayed in one of two live copies.
+- [1250](1250-every-process-checks-that-its-sites-time-keeps-up.md) Every process checks that its site's time keeps up.
+- [1251](1251-a-kill-at-the-end-of-an-upgrade.md) A kill at the very end of an upgrade kept a node shut.
+- [1252](1252-a-suspect-was-reread-only-once.md) A suspect SSTable was reread only once.
 - [1260](1260-a-retired-sites-backup-left-out-a-table.md) A retired site's backup left out a table that it had served.
 - [1261](1261-a-later-stage-wrote-below-a-failed-write.md) A batch's later stage could write below its failed write.
 - [1262](1262-a-dry-run-could-create-a-table.md) A restore's dry run could create a table.
@@ -545,11 +551,9 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1265](1265-an-undone-move-was-shown-as-undoable.md) An undone move was shown as undoable.
 - [1266](1266-a-render-forgot-a-dropped-ring.md) A render forgot the nodes of a dropped ring.
 - [1267](1267-a-repair-refused-a-retained-table.md) A repair refused the name of a retained table.
-- [1251](1251-a-kill-at-the-end-of-an-upgrade.md) A kill at the very end of an upgrade kept a node shut.
-- [1252](1252-a-suspect-was-reread-only-once.md) A suspect SSTable was reread only once.
 - [1270](1270-a-stop-cut-requests-that-had-just-begun.md) A stop cut requests that had just begun.
-- [1249](1249-a-retired-sites-write-stayed-in-one-live-copy.md) A retired site's write stayed in one of two live copies.
 - [1280](1280-a-rare-path-was-too-rare.md) A rare path was too rare for 400 seeds.
 - [1281](1281-a-resent-batch-applied-out-of-order.md) A resent batch applied its writes out of order.
 - [1282](1282-restarts-in-an-outage-hide-a-setback.md) Restarts in an outage hide a setback.
 - [1283](1283-an-audit-took-a-put-on-its-way-for-deleted.md) An audit took a put on its way for a deleted one.
+- [1290](1290-what-the-last-fixes-cost.md) What the last fixes cost.

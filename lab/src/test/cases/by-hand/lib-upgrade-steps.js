@@ -1,5 +1,6 @@
 // The cold ring's nodes are upgraded from 555dafc in turn, beside old servers and movers. Each must open by itself, with all documents.
 //   site 1: killed in its first catch-up, twice     site 2: killed as the file `upgraded` appears     site 3: killed once it is open (the control)
+// ORDER=a,b,c gives those trials to other sites.
 'use strict';
 const {fs, dir, cluster, of, east, sleep, decant, must, range, alive, now, say, until, table, write, kill, listens, promise, probe} = require('../lib');
 const {log, signal, within, missing} = require('../lib-returning-node');

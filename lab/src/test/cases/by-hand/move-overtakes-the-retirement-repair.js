@@ -2,6 +2,7 @@
 // As repair-after-retirement-skips-one-replica: the west's last writes reach one eastern node, and the west is lost and retired.
 // But some tables have a move waiting, which goes on at the retirement and is promoted before the retirement's repair comes to them.
 // That repair reads only the new copy. The control is in the same run: tables that do not move.
+// BARE=1 leaves out the tables that keep the repair busy, so it is quicker, and may miss the race of journal 1246.
 'use strict';
 const {of, cluster, east, west, table, create, write, batch, range, kill, start, call, until, decant, sleep, say, noise, promise, must, probe, nameOf} = require('../lib');
 probe('move-overtakes-the-retirement-repair', async () => {

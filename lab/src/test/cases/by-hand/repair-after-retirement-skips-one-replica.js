@@ -1,7 +1,7 @@
 // cluster: --sites 2 --nodes 3 --servers 1 --movers 1 --shared-ring --delay 10ms --node-heap 384 --frugal
 // Two eastern nodes are down while the west acknowledges writes, which reach the third. The west is then lost, the two come back,
 // and the operator follows "A lost site": retire, and repair. The repair must spread what the remaining site has (R11, R1, note on X1).
-// CONTROL=1: only one eastern node is down.
+// CONTROL=1: only one eastern node is down. WAIT=N rests N seconds, not 5, before it reads.
 'use strict';
 const {of, cluster, east, west, table, write, batch, range, kill, start, call, until, decant, sleep, say, promise, must, probe, nameOf, dir, fs} = require('../lib');
 probe('repair-after-retirement-skips-one-replica', async () => {
