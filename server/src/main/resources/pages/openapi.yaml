@@ -980,7 +980,7 @@ components:
           properties: {rows: {type: integer}, bytes: {type: integer}, fraction: {type: number, minimum: 0, maximum: 1}}
         kind: {enum: [move, cancel, rollback, creation, replacement]}
         step: {$ref: "#/components/schemas/State", description: "How far it came, also if it was superseded."}
-        undoable: {type: boolean, description: "Whether a cancel or rollback would still be taken, even with an `Idempotency-Key`."}
+        undoable: {type: boolean, description: Whether a cancel or rollback would still be taken.}
         hold: {type: boolean}
         released: {type: boolean, description: Whether an operator has told this held move to be promoted.}
         retain: {$ref: "#/components/schemas/Duration"}

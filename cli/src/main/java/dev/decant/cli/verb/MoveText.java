@@ -65,15 +65,9 @@ final class MoveText {
         return columns;
     }
 
-    static String whyNotUndoable(Move move) {
-        return move.state() == Move.State.SUPERSEDED
-                ? "it has been undone, or its old copy has expired. Only a later move can be undone"
-                : "the old copy has expired. Going back is a new move";
-    }
-
     private static String undo(Move move) {
         if (!move.undoable()) {
-            return "no: " + whyNotUndoable(move);
+            return "no: the old copy has expired. Going back is a new move";
         }
         if (move.state() == Move.State.SUPERSEDED) {
             return "a later move took over";

@@ -116,7 +116,7 @@ public final class MoveVerbs {
                 : "keep " + move.table() + " on " + move.from().shape() + ", and erase its copy on "
                         + move.to().shape();
         if (change.isDryRun() && !move.undoable()) {
-            throw ExitCode.REFUSED.because(MoveText.whyNotUndoable(move));
+            throw ExitCode.REFUSED.because("the old copy has expired. Going back is a new move");
         }
         if (change.proceedsTo(action)) {
             report(change, watch, moves(change).cancel(move.table(), move.id()).execute(), State.PROMOTED);
@@ -134,13 +134,7 @@ public final class MoveVerbs {
     @Command(description = "Erase a promoted move's old copy now, and give up the rollback.")
     void expire(@Mixin Which which, @Mixin ProgressWatcher.IfAsked watch, @Mixin ChangeSession.Destructive change) {
         Move move = which.find(change);
-        boolean isEarlier = move.state() == State.SUPERSEDED
-                && change.client()
-                        .tables()
-                        .get(move.table())
-                        .execute()
-                        .storages()
-                        .contains(move.from());
+        boolean isEarlier = move.state() == State.SUPERSEDED && move.undoable();
         if (!isEarlier && !move.state().hasReached(State.PROMOTED)) {
             throw ExitCode.REFUSED.because(
                     "only a promoted move has an old copy, and this one is " + MoveText.state(move));

@@ -115,32 +115,7 @@ final class StatusReporter {
                 && incarnation.find(move.rank()).isEmpty();
     }
 
-    /** For a cancel with an idempotency key, which is taken only where one without is too. */
-    private static boolean isUndoable(TableFacts facts, OrderState move, Storage from) {
-        return canGoBack(facts, move, from)
-                && facts.current()
-                        .filter(it -> it.top().order().targets(from) || !mayBeLateRepeat(it, move, from, true))
-                        .isPresent();
-    }
-
-    /** A repeat that comes late must not undo a move that was ordered after the first cancel. */
-    static boolean mayBeLateRepeat(TableIncarnation incarnation, OrderState move, Storage back, boolean onlyOnce) {
-        // A cancel of a cancel asks for nothing, as the table was there already. It must not come to mean something.
-        if (move.order().targets(back)) {
-            return true;
-        }
-        boolean movedSince = false;
-        for (OrderState later : incarnation.orders()) {
-            if (later.rank().isAbove(move.rank()) && later.order().targets(back)) {
-                return onlyOnce || movedSince;
-            }
-            movedSince |= later.rank().isAbove(move.rank()) && later.order().kind() == Order.Kind.MOVE;
-        }
-        // It did ask for nothing once, if the promotion that it raced has surfaced since.
-        return movedSince && move.order().kind() == Order.Kind.CANCEL;
-    }
-
-    static boolean canGoBack(TableFacts facts, OrderState move, Storage from) {
+    static boolean isUndoable(TableFacts facts, OrderState move, Storage from) {
         return facts.current()
                 .filter(incarnation ->
                         incarnation.number() == move.rank().incarnation() && !incarnation.hasExpired(from))
