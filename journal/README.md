@@ -557,3 +557,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1282](1282-restarts-in-an-outage-hide-a-setback.md) Restarts in an outage hide a setback.
 - [1283](1283-an-audit-took-a-put-on-its-way-for-deleted.md) An audit took a put on its way for a deleted one.
 - [1290](1290-what-the-last-fixes-cost.md) What the last fixes cost.
+- [1284](1284-a-purge-of-very-many-old-copies.md) A purge of very many old copies.
