@@ -4,7 +4,7 @@
 
 **How it showed.** Seed 5138112 of 631821c8: four minutes after its faults, a table still had old copies. One purge had ended after 241 s, and the next was under way.
 
-**Cause.** Moves and cancels had left that table over a hundred old copies, and the purge had to gather them. It takes one after another. That seed's rings send two rows in a page, so each copy began with pages that failed, some after 2 s.
+**Cause.** Moves and cancels had left that table 61 old copies, and the purge had to gather them. It takes one after another. That seed's rings send two rows in a page, so each copy began with pages that failed, some after 2 s.
 
 **To try.** Gather several at once, or let one purge's passes share a page size. Neither was tried.
 
