@@ -558,3 +558,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1283](1283-an-audit-took-a-put-on-its-way-for-deleted.md) An audit took a put on its way for a deleted one.
 - [1290](1290-what-the-last-fixes-cost.md) What the last fixes cost.
 - [1284](1284-a-purge-of-very-many-old-copies.md) A purge of very many old copies.
+- [1291](1291-the-promises-checked-before-and-after.md) The promises, checked before and after the last fixes.
