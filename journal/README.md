@@ -559,3 +559,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1290](1290-what-the-last-fixes-cost.md) What the last fixes cost.
 - [1284](1284-a-purge-of-very-many-old-copies.md) A purge of very many old copies.
 - [1291](1291-the-promises-checked-before-and-after.md) The promises, checked before and after the last fixes.
+- [1292](1292-the-runs-after-the-last-fixes.md) The runs after the last fixes.
