@@ -8,7 +8,7 @@ The last change to the product's code is ca094cb4. The commits after it add one 
 | `.ci/run` | 386aab14 | **failed**: a test took a pass's label for an error code. The label was moved |
 | `.ci/run` | dd56cd06 | **failed**: [a rare path was not taken](1280-a-rare-path-was-too-rare.md) |
 | the short scenarios | 9fc6c3a0 | **three failed**, and it was stopped after ten. `site-crash` met [a fault of the audit](1283-an-audit-took-a-put-on-its-way-for-deleted.md). The other two are below |
-| `.ci/run` | ca094cb4 | passed as far as it had run when this was written: all but the module `cli`, with the 28 short scenarios |
+| `.ci/run` | ca094cb4 | passed, in 48 minutes beside other work |
 | the review's 82 cases, unchanged | 78fb244d | all ok |
 | seeds 5100001 to 5102000 | 386aab14 | **two ended late**: [1247](1247-a-page-grew-back-to-the-size-that-failed.md), [1248](1248-more-changed-keys-than-a-mover-remembers.md) |
 | seeds from 5110001 | 78fb244d | none of the first 3,596 failed, and it was stopped there |
