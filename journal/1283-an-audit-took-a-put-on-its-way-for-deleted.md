@@ -8,3 +8,5 @@ But a delete had gone unanswered a minute before, and that excuses any 404. So t
 **Fix.** An audit is also repeated while one site shows an acknowledged put, and another a 404. The limit and every rule of the checker are unchanged.
 
 **Test.** `CheckerTest.anAuditDoesNotTakeAPutThatIsOnItsWay…`, which also shows the old verdict.
+
+Its reviewer saw that such a difference passed in silence if it outlasted the limit. That now fails the run.

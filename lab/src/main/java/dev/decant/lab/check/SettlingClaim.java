@@ -16,8 +16,16 @@ public final class SettlingClaim {
     private SettlingClaim() {}
 
     public static boolean isRefuted(Settled claim, History history, Checker checker) {
-        return checker.check(history.with(claim)).broken().containsKey(ViolationKind.LOST_WRITE)
-                || isOnItsWay(claim, history.all(Access.class));
+        return showsLoss(claim, history, checker) || isOnItsWay(claim, history.all(Access.class));
+    }
+
+    /** Whether the sites differ in a way that the checker's verdict would excuse. */
+    public static boolean hidesDifference(Settled claim, History history, Checker checker) {
+        return isOnItsWay(claim, history.all(Access.class)) && !showsLoss(claim, history, checker);
+    }
+
+    private static boolean showsLoss(Settled claim, History history, Checker checker) {
+        return checker.check(history.with(claim)).broken().containsKey(ViolationKind.LOST_WRITE);
     }
 
     /**

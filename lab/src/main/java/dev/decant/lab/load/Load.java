@@ -191,7 +191,7 @@ public final class Load implements AutoCloseable {
 
     /**
      * Audits until every site shows every acknowledged write, without asking for a repair. What is still missing
-     * after {@code patience} goes on record as lost.
+     * after {@code patience} goes on record as lost, and sites that still differ about a delete fail the run.
      */
     public void settle(Duration patience) {
         settle(patience, this::audit);
@@ -212,6 +212,11 @@ public final class Load implements AutoCloseable {
             audit.run();
         }
         recorder.add(claim);
+        if (claim.end() - began >= patience.toNanos()
+                && SettlingClaim.hidesDifference(claim, recorder.history(), new Checker(!preloaded, 0))) {
+            throw new IllegalStateException(
+                    "after " + patience + ", one site still shows an acknowledged put, and another a 404");
+        }
     }
 
     private boolean refutes(Settled claim) {

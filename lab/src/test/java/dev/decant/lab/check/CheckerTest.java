@@ -63,6 +63,8 @@ class CheckerTest {
         assertThat(SettlingClaim.isRefuted(claim, deleted, checker)).isFalse();
         assertThat(SettlingClaim.isRefuted(new Settled(20, 30), arrived, checker))
                 .isFalse();
+        assertThat(SettlingClaim.hidesDifference(claim, apart, checker)).isTrue();
+        assertThat(SettlingClaim.hidesDifference(claim, deleted, checker)).isFalse();
         assertThat(checker.check(arrived.with(claim)).broken()).containsOnlyKeys(ViolationKind.READ_WENT_BACK);
     }
 
