@@ -6,6 +6,6 @@
 
 **Fix.** The file is made after that beat, and still before the node opens. A kill between the two leaves a proven disk, whose next start makes the file.
 
-**Test.** The case `by-hand/restart-within-the-upgrade`, which needs a built tree of 555dafc. It failed twice of two before. No unit test covers the order.
+**Test.** The case `by-hand/restart-within-the-upgrade`, which needs a built tree of 555dafc. It failed twice of two before, and again when the fix alone was taken out later. A run with the fix just after that proved nothing: the machine was so loaded that the node had not begun to start within its 60 s. No unit test covers the order.
 
 **Cost.** None.
