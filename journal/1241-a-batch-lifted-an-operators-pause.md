@@ -3,20 +3,22 @@
 **How it showed.** An outside tester found it, with no fault, in the case `batch-lifts-a-pause`. An operator paused a batch's move just after its promotion, to keep the rollback open. The batch resumed it, and the old copy was purged.
 To pause and resume the batch also lifted a pause that had been made by hand before.
 
-**Cause.** The batch resumed any promoted move that was paused, and its own count of toggles outranked any that was made by hand.
+A first fix kept only a pause that the batch's site had seen. Another tester paused a move in the west during a cut, and paused and resumed its batch in the east: the batch's 8192 outranked the west's 1.
+And to pause a move that its batch had already paused wrote nothing.
 
-**Fix.** A batch lifts only a pause of its own. Its other wishes keep a pause by hand, as a count just above their own.
+**Cause.** Operators and the batch shared one count, and the greatest won.
 
-**Tests.** `BatchTest.aPauseByHand…`, two that failed before.
+**Fix.** All counts are kept, so `Pauses` reads the hand's latest and the batch's apart. A move is paused if the hand's says so, or if the batch's does and is the greater. A pause by hand is written under a batch's pause too.
 
-**Cost.** None.
+That had been turned down for three reasons:
 
-**Still open.** A batch keeps only a pause that its own site has seen. Another tester paused a move in the west during a cut, and paused and resumed its batch in the east. After the healing the move was not paused: the batch's 8192 outranks the west's 1.
-And to pause a move that its batch has already paused writes nothing, so that one goes on with the batch. `BatchTest` has a test for each, expected to fail.
+- "555dafc leaves 1, 4097 and 8192 for a running move." That was wrong. It only ever adds one, also for a batch, so its counts mean what they meant, up to 8,191 toggles of one move.
+- 4098 was both a batch that lifts its own pause and an operator's resume. The batch now lifts with the count of its next resume, and has a count of its own for a resume under a pause by hand.
+- Old movers can drive a move that new servers show as paused. See the cost.
 
-All counts are kept, so a pause could be derived from the hand's and the batch's apart. That was weighed, and not built:
+A new kind of fact would have made 555dafc refuse the table, and a resume at one of its servers could not have lifted it.
 
-- 555dafc leaves the same counts, 1, 4097 and 8192, for a move that it shows as running. An upgrade would pause such moves, and until its end old movers would drive a move that new servers show as paused.
-- 4098 is both a batch that lifts its own pause and an operator who resumes the move.
+**Tests.** `BatchTest.aPauseByHand…`: two failed before the first fix, and two before this one. `PausesTest` steers from two sites at random. Case `by-hand/batch-lifts-a-pause-from-another-site`.
 
-A sound fix needs a fact of its own for a pause by hand, which [one release must read before the next writes it](../docs/formats.md).
+**Cost.** No new record. 555dafc still goes by the greatest count, which agrees with this release unless a batch's resume crosses a pause or resume by hand.
+Then, until the upgrade ends, its processes do what all did before this fix, while new ones show what the operator asked for. To repeat the command at a new server makes them agree.

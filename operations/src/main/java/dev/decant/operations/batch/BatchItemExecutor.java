@@ -13,6 +13,7 @@ import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.Pauses;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.support.Async;
@@ -82,14 +83,14 @@ final class BatchItemExecutor {
         if (told.getOrDefault(move.id(), DesiredState.FIRST).equals(desired)) {
             return CompletableFuture.completedFuture(new Seen(item, Optional.of(move)));
         }
-        return moves.toggleTo(move.table(), move.id(), desired::toggledFrom).thenApply(now -> {
+        return moves.toggleTo(move.table(), move.id(), it -> it.toFollowBatch(desired.count())).thenApply(now -> {
             told.put(move.id(), desired);
             return new Seen(item, Optional.of(now));
         });
     }
 
     private CompletableFuture<MoveStatus> liftPause(String table, String move) {
-        return moves.toggleTo(table, move, DesiredState::lifted);
+        return moves.toggleTo(table, move, Pauses::toLiftPauseOfBatch);
     }
 
     private CompletableFuture<Seen> refused(BatchItem item, RequestRefused refusal) {
@@ -141,7 +142,7 @@ final class BatchItemExecutor {
             Optional<TableIncarnation> table = item.move().table().in(facts);
             table.map(it -> it.latestMove(settings.sites()))
                     .filter(move -> move.order().terms().batch().equals(header.name()))
-                    .filter(move -> DesiredState.isPauseOfABatch(move.toggles()))
+                    .filter(move -> move.pauses().isPausedByBatch())
                     .ifPresent(move -> Async.bestEffort(
                             liftPause(item.table(), move.order().moveId())));
             return table;

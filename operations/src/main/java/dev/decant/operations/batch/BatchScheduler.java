@@ -15,6 +15,7 @@ import dev.decant.operations.tables.TableCommandQueue;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderState;
+import dev.decant.protocol.catalog.Pauses;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
@@ -104,13 +105,13 @@ public final class BatchScheduler implements BatchGate {
     public boolean isLeftBehind(OrderState move) {
         return ended.contains(move.order().terms().batch())
                 && (!move.reached(Step.PROMOTED)
-                        || (DesiredState.isPauseOfABatch(move.toggles()) && move.step() != Step.PURGED));
+                        || (move.pauses().isPausedByBatch() && move.step() != Step.PURGED));
     }
 
     @Override
     public CompletableFuture<Void> tidyUp(String table, OrderState move) {
         if (move.reached(Step.PROMOTED)) {
-            return moves.toggleTo(table, move.order().moveId(), DesiredState::lifted)
+            return moves.toggleTo(table, move.order().moveId(), Pauses::toLiftPauseOfBatch)
                     .thenAccept(resumed -> {});
         }
         return admits(table, move.order()).thenAccept(admitted -> {

@@ -48,33 +48,8 @@ public record MoveBatch(Header header, DesiredState desired, Progress progress) 
         static final DesiredState FIRST = new DesiredState(0);
         static final DesiredState CANCEL = new DesiredState(Integer.MAX_VALUE - 1);
 
-        /** Leaves room between two wishes for an operator to pause and resume one move by hand. */
-        private static final int TOGGLES_APART = 4096;
-
         boolean isPause() {
             return count % 2 == 1;
-        }
-
-        /**
-         * As a move counts its own pauses and resumes. A later wish outranks an earlier, whichever is written last. A move that
-         * an operator has paused by hand stays so.
-         */
-        int toggledFrom(int toggles) {
-            int wished = Math.toIntExact(count * TOGGLES_APART + count % 2);
-            boolean isPausedByHand = toggles % 2 == 1 && !isPauseOfABatch(toggles);
-            if (toggles >= wished) {
-                return toggles;
-            }
-            return isPausedByHand ? wished + (isPause() ? 2 : 1) : wished;
-        }
-
-        /** Without the pause of a batch. */
-        static int lifted(int toggles) {
-            return isPauseOfABatch(toggles) ? toggles + 1 : toggles;
-        }
-
-        static boolean isPauseOfABatch(int toggles) {
-            return toggles % (2 * TOGGLES_APART) == TOGGLES_APART + 1;
         }
 
         boolean isCancel() {

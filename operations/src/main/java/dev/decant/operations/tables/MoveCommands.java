@@ -9,6 +9,7 @@ import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.OrderState;
+import dev.decant.protocol.catalog.Pauses;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
@@ -25,8 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /** Orders, shows and steers moves. {@code by} names the operator, for the record. */
 public final class MoveCommands {
@@ -167,21 +168,16 @@ public final class MoveCommands {
     }
 
     public CompletableFuture<MoveStatus> pause(String table, String id) {
-        return steer(table, id, move -> toggle(move).filter(it -> !move.isPaused() && move.step() != Step.PURGED));
+        return steer(table, id, move -> toggle(move, Pauses::toPauseByHand).filter(it -> move.step() != Step.PURGED));
     }
 
     public CompletableFuture<MoveStatus> resume(String table, String id) {
-        return steer(table, id, move -> toggle(move).filter(it -> move.isPaused()));
+        return toggleTo(table, id, Pauses::toResumeByHand);
     }
 
-    /** Pauses or resumes, as the move's next count of toggles is odd or even, if that is greater than its count now. */
-    public CompletableFuture<MoveStatus> toggleTo(String table, String id, IntUnaryOperator next) {
-        return steer(
-                table,
-                id,
-                move -> Optional.of(next.applyAsInt(move.toggles()))
-                        .filter(count -> move.toggles() < count)
-                        .map(count -> new Fact.Toggled(move.rank(), count)));
+    /** Writes the move's next count of toggles, if that is greater than its latest. */
+    public CompletableFuture<MoveStatus> toggleTo(String table, String id, ToIntFunction<Pauses> next) {
+        return steer(table, id, move -> toggle(move, next));
     }
 
     /** The latest first: those in that state and batch, of tables with that prefix, from an earlier page's {@code next} or "". */
@@ -282,8 +278,10 @@ public final class MoveCommands {
                 .anyMatch(spared -> spared.by().equals(move.rank()));
     }
 
-    private static Optional<Fact> toggle(OrderState move) {
-        return Optional.of(new Fact.Toggled(move.rank(), move.toggles() + 1));
+    private static Optional<Fact> toggle(OrderState move, ToIntFunction<Pauses> next) {
+        return Optional.of(next.applyAsInt(move.pauses()))
+                .filter(count -> count > move.pauses().latest())
+                .map(count -> new Fact.Toggled(move.rank(), count));
     }
 
     private CompletableFuture<MoveStatus> describe(TableFacts facts, OrderState move, boolean detailed) {

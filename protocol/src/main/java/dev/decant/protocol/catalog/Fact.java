@@ -83,7 +83,7 @@ public sealed interface Fact {
         }
     }
 
-    /** Operators have paused or resumed the order this many times: an odd count means paused. */
+    /** An operator or a batch has paused or resumed the order. {@link Pauses} says what the count means. */
     record Toggled(OrderRank rank, int count) implements Fact {
         @Override
         public MetadataRow toRow() {

@@ -109,17 +109,11 @@ public record OrderState(Order order, Step step, List<Fact> facts) {
                 .toList();
     }
 
-    public int toggles() {
-        int count = 0;
-        for (Fact fact : facts) {
-            if (fact instanceof Fact.Toggled toggled) {
-                count = Math.max(count, toggled.count());
-            }
-        }
-        return count;
+    public Pauses pauses() {
+        return Pauses.of(facts);
     }
 
     public boolean isPaused() {
-        return toggles() % 2 == 1;
+        return pauses().isPaused();
     }
 }

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.pacing.BackgroundLimits;
@@ -551,7 +550,10 @@ class BatchTest {
         world.store().heal();
         world.runFor(Duration.ofMinutes(1));
 
-        assumeTrue(table("t0").move().orElseThrow().paused(), "expected to fail: the batch's count is the greater");
+        assertThat(table("t0").move().orElseThrow().paused()).isTrue();
+        ask(EAST, server -> server.moves().resume("t0", id));
+        ask(EAST, server -> server.moves().promote("t0", id));
+        awaitPurged(1);
     }
 
     @Test
@@ -566,7 +568,10 @@ class BatchTest {
         ask(EAST, server -> server.batches().resume("b"));
         world.runFor(Duration.ofSeconds(20));
 
-        assumeTrue(table("t0").move().orElseThrow().paused(), "expected to fail: such a pause writes nothing");
+        assertThat(table("t0").move().orElseThrow().paused()).isTrue();
+        ask(EAST, server -> server.moves().resume("t0", id));
+        ask(EAST, server -> server.moves().promote("t0", id));
+        awaitPurged(1);
     }
 
     private String awaitHeld(String name) {
