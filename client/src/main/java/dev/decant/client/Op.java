@@ -68,7 +68,7 @@ public record Op(
      * @param code the reason for a failure, otherwise null
      * @param json the document that a get found, otherwise null
      * @param retry after a failure, the op to send so that both tries are one write. Null if there is no such op, as
-     *     the write had no reservation and may yet land
+     *     the write had no reservation and may yet land, or would now undo a later write of its key in the batch
      */
     public record Result(
             int status,

@@ -51,6 +51,29 @@ record Writes(Transport transport) {
     }
 
     Call<List<Op.Result>> batch(List<Op> ops) {
+        return inStages(ops).map(results -> withoutOvertakenRetries(ops, results));
+    }
+
+    /** A write that is sent again without a reservation gets a new version, which would undo the later writes of its key. */
+    private static List<Op.Result> withoutOvertakenRetries(List<Op> ops, List<Op.Result> results) {
+        List<Op.Result> safe = new ArrayList<>(results);
+        Set<List<String>> writtenLater = new HashSet<>();
+        for (int i = results.size() - 1; i >= 0; i--) {
+            Op op = ops.get(i);
+            Op.Result it = results.get(i);
+            Op retry = it.retry();
+            if (retry != null && retry.lacksReservation()) {
+                if (writtenLater.contains(nameOf(op))) {
+                    safe.set(i, Op.Result.failed(it.status(), it.code(), it.detail(), null));
+                }
+            } else if (op.isPutOrDelete() && (it.succeeded() || isWorthARetry(it.status()))) {
+                writtenLater.add(nameOf(op));
+            }
+        }
+        return List.copyOf(safe);
+    }
+
+    private Call<List<Op.Result>> inStages(List<Op> ops) {
         List<List<Integer>> stages = stagesOf(ops);
         if (stages.size() < 2 || !(transport.retries() || isRetry(ops))) {
             return together(ops);

@@ -244,6 +244,35 @@ class DecantClientTest {
         assertThat(results.get(1).retry()).isEqualTo(ops.get(1));
     }
 
+    /** Its table came to be between the two reservations. Sent again, the first would be reserved above the second. */
+    @ParameterizedTest
+    @CsvSource({"200", "503"})
+    void aRefusedWriteHasNoRetryOnceALaterOneOfItsKeyIsSent(int status) {
+        String refused = "{\"status\": 404}";
+        other.answers(200, results(refused, refused, refused, "{\"status\": 200, \"reservation\": \"r\"}"))
+                .answers(200, results("{\"status\": " + status + "}"));
+        List<Op> ops = List.of(Op.put("t", "j", "{}"), Op.delete("t", "j"), Op.put("t", "k", "{}"), Op.delete("t", "k"));
+
+        List<Op.Result> results = to(other.url()).build().batch(ops).execute();
+
+        assertThat(results).extracting(Op.Result::status).containsExactly(404, 404, 404, status);
+        assertThat(results.subList(0, 3)).extracting(Op.Result::retry).containsExactly(ops.get(0), ops.get(1), null);
+    }
+
+    @Test
+    void aRefusedWriteHasNoRetryOnceALaterStageHasWrittenItsKey() {
+        other.answers(200, results("{\"status\": 404}"))
+                .answers(200, results(found("1")))
+                .answers(200, results("{\"status\": 200, \"reservation\": \"r\"}"))
+                .answers(200, results(found("2")));
+        List<Op> ops = List.of(Op.put("t", "k", "{}"), Op.get("t", "k"), Op.delete("t", "k"));
+
+        List<Op.Result> results = to(other.url()).build().batch(ops).execute();
+
+        assertThat(results).extracting(Op.Result::status).containsExactly(404, 200, 200);
+        assertThat(results.get(0).retry()).isNull();
+    }
+
     /** No reservation is sure to go above that of a write that has yet to land. */
     @ParameterizedTest
     @CsvSource({"503", "429"})
