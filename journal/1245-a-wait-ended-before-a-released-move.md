@@ -6,6 +6,6 @@
 
 **Fix.** A move also shows whether it is `released`, and then `--wait` waits for every site's promotion.
 
-**Test.** `MoveTest.aHeldMoveThatWasReleased…`, which needs the new field, and so was not run on the old code. `BatchTest.aPauseByHand…` has the server's side.
+**Tests.** `ExitCodesTest.aWaitAfterTheResume…` runs the command, and `MoveTest.aHeldMoveThatWasReleased…` has the rule. Both fail if the goal goes by `hold` alone, as before. `BatchTest.aPauseByHand…` has the server's side.
 
 **Cost.** One more field in a move's JSON, and in the Java client's `Move`. A server of an earlier release does not send it.

@@ -548,7 +548,7 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1262](1262-a-dry-run-could-create-a-table.md) A restore's dry run could create a table.
 - [1263](1263-an-import-and-its-bad-lines.md) An import mishandled bad lines.
 - [1264](1264-an-empty-prefix-gave-a-token-for-all-tables.md) An empty prefix gave a token for all tables.
-- [1265](1265-an-undone-move-was-shown-as-undoable.md) An undone move is shown as undoable.
+- [1265](1265-an-undone-move-was-shown-as-undoable.md) An undone move was shown as undoable.
 - [1266](1266-a-render-forgot-a-dropped-ring.md) A render forgot the nodes of a dropped ring.
 - [1267](1267-a-repair-refused-a-retained-table.md) A repair refused the name of a retained table.
 - [1270](1270-a-stop-cut-requests-that-had-just-begun.md) A stop cut requests that had just begun.
@@ -560,3 +560,5 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1284](1284-a-purge-of-very-many-old-copies.md) A purge of very many old copies.
 - [1291](1291-the-promises-checked-before-and-after.md) The promises, checked before and after the last fixes.
 - [1292](1292-the-runs-after-the-last-fixes.md) The runs after the last fixes.
+- [1320](1320-a-repeated-rollback-rolled-forward.md) A repeated rollback rolled forward.
+- [1321](1321-a-refused-writes-retry-undid-a-later-one.md) A refused write's retry undid a later one.

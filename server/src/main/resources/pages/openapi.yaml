@@ -980,7 +980,8 @@ components:
           properties: {rows: {type: integer}, bytes: {type: integer}, fraction: {type: number, minimum: 0, maximum: 1}}
         kind: {enum: [move, cancel, rollback, creation, replacement]}
         step: {$ref: "#/components/schemas/State", description: "How far it came, also if it was superseded."}
-        undoable: {type: boolean, description: Whether a cancel or rollback would still be taken.}
+        undoable: {type: boolean, description: "Whether its old copy is still there to go back to, or to expire. For whether this move's own cancel would be taken, see cancellable."}
+        cancellable: {type: boolean, description: "Whether a cancel or rollback would be taken, with an Idempotency-Key or without. If it is false, one with a key gets 409."}
         hold: {type: boolean}
         released: {type: boolean, description: Whether an operator has told this held move to be promoted.}
         retain: {$ref: "#/components/schemas/Duration"}

@@ -156,6 +156,60 @@ class ExitCodesTest {
     }
 
     @Test
+    void aWaitAfterTheResumeOfAReleasedMoveLastsUntilEverySiteHasPromotedIt() {
+        String held = MOVE + "'consistent','hold':true,'released':true,'sites':['east','west']}";
+        String here = "{'step':'promoted','site':'east'}";
+        String promoted = held.replace("consistent", "promoted");
+        answers("GET /v1/tables/t", "200 {'name':'t','move':" + held + "}");
+        answers("POST /v1/tables/t/moves/m/resume", "202 " + held);
+        answers(
+                "GET /v1/tables/t/moves/m",
+                "200 " + promoted.replace("[]", "[" + here + "]"),
+                "200 " + promoted.replace("[]", "[" + here + "," + here.replace("east", "west") + "]"));
+
+        decant("move resume t --wait --json").exits(OK);
+
+        assertThat(calls).filteredOn("GET /v1/tables/t/moves/m"::equals).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rollback", "cancel"})
+    void aRollbackThatIsRepeatedDoesNotUndoItself(String kind) {
+        String back = MOVE
+                + "'promoted','undoable':true,'kind':'%s','from':%s,'to':%s}"
+                        .formatted(kind, STORAGE.replace("'s'", "'new'"), STORAGE);
+        answers("GET /v1/tables/t", "200 {'name':'t','move':" + back + "}");
+        answers("GET /v1/tables/t/moves/m", "200 " + back);
+        answers("POST /v1/tables/t/moves/m/cancel", "202 " + back);
+
+        assertThat(decant("move rollback t -y --json").exits(REFUSED).out()).contains("decant move cancel t m");
+        assertThat(calls).allMatch(it -> it.startsWith("GET"));
+        decant("move rollback t m -y --json").exits(OK);
+        assertThat(calls).contains("POST /v1/tables/t/moves/m/cancel");
+    }
+
+    @Test
+    void aCancelThatIsRepeatedSendsNothing() {
+        String stay = MOVE + "'created','undoable':true,'kind':'cancel','from':%s,'to':%s}".formatted(STORAGE, STORAGE);
+        answers("GET /v1/tables/t", "200 {'name':'t','move':" + stay + "}");
+        answers("POST /v1/tables/t/moves/m/cancel", "202 " + stay);
+
+        decant("move cancel t -y --json").exits(OK);
+
+        assertThat(calls).allMatch(it -> it.startsWith("GET"));
+    }
+
+    @Test
+    void aDryRunOfACancelIsRefusedIfTheCancelWouldBe() {
+        String undone = MOVE + "'superseded','undoable':true,'from':%s,'to':%s".formatted(STORAGE, STORAGE);
+
+        answers("GET /v1/tables/t/moves/m", "200 " + undone + ",'cancellable':false}");
+        assertThat(decant("move cancel t m --dry-run").exits(REFUSED).err()).contains("has been undone");
+        answers("GET /v1/tables/t/moves/m", "200 " + undone + "}");
+        decant("move cancel t m --dry-run").exits(OK);
+    }
+
+    @Test
     void aWaitForARepairEndsAsTheRepairDoes() {
         answers("POST /v1/repairs", "202 {'id':'r'}");
         answers("GET /v1/repairs/r", "200 {'state':'done'}", "200 {'state':'failed'}", REVOKED);

@@ -10,7 +10,8 @@ import java.util.stream.Collectors;
  * A move of a table from one storage to another. A cancel or a rollback is a move too.
  *
  * @param waitingFor what holds it up, in words, or null
- * @param undoable whether a cancel or rollback would still be taken
+ * @param undoable whether its old copy is still there to go back to, or to expire
+ * @param cancellable whether a cancel or rollback with an idempotency key would be taken. A server of an earlier release does not say, and then it is {@code undoable}
  * @param released whether an operator has told this held move to be promoted
  * @param sites those that it waits for, which are all but the retired. Null from a server of an earlier release
  */
@@ -24,6 +25,7 @@ public record Move(
         String waitingFor,
         Progress progress,
         boolean undoable,
+        Boolean cancellable,
         String kind,
         boolean hold,
         boolean released,
@@ -34,6 +36,15 @@ public record Move(
         String orderedAt,
         List<Confirmation> timeline,
         List<String> sites) {
+
+    public Move {
+        cancellable = cancellable == null ? undoable : cancellable;
+    }
+
+    /** Whether it is a cancel or a rollback, or stands in for one that came too late. */
+    public boolean isUndoing() {
+        return "cancel".equals(kind) || "rollback".equals(kind) || "replacement".equals(kind);
+    }
 
     /** Whether no server of any site reads the old copy any more. The state says so of the answering site only. */
     public boolean isPromotedEverywhere() {

@@ -251,7 +251,8 @@ class DecantClientTest {
         String refused = "{\"status\": 404}";
         other.answers(200, results(refused, refused, refused, "{\"status\": 200, \"reservation\": \"r\"}"))
                 .answers(200, results("{\"status\": " + status + "}"));
-        List<Op> ops = List.of(Op.put("t", "j", "{}"), Op.delete("t", "j"), Op.put("t", "k", "{}"), Op.delete("t", "k"));
+        List<Op> ops =
+                List.of(Op.put("t", "j", "{}"), Op.delete("t", "j"), Op.put("t", "k", "{}"), Op.delete("t", "k"));
 
         List<Op.Result> results = to(other.url()).build().batch(ops).execute();
 

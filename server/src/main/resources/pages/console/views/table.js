@@ -47,7 +47,7 @@ function moveCard(move, table, sites) {
       Copied: `${percent(fraction)}, ${number(rows)} rows, ${bytes(move.progress.bytes)}`,
       Order: `${move.kind} by ${move.orderedBy} in ${move.orderedIn}`,
       At: clock(move.orderedAt),
-      "Can be undone": move.undoable ? "yes" : "no",
+      "Can be undone": (move.cancellable ?? move.undoable) ? "yes" : "no",
       Id: h("code", move.id),
     }),
     waitingFor(move.waitingFor),
@@ -72,7 +72,7 @@ function steering(move) {
     move.state === "consistent" && steer("Promote", "promote", `Make ${to} the primary.`, { kind: "primary" }),
     move.paused && steer("Resume", "resume", "Let the move go on."),
     !move.paused && isUnderWay(move) && steer("Pause", "pause", "Stop the move where it is, until it is resumed."),
-    move.undoable && undo,
+    (move.cancellable ?? move.undoable) && undo,
   ];
 }
 

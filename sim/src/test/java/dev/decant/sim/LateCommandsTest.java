@@ -2,7 +2,6 @@ package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
@@ -12,9 +11,11 @@ import dev.decant.operations.tables.TableCommands;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.TableRef;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,17 +37,38 @@ class LateCommandsTest {
     }
 
     @Test
-    void aMoveIsShownAsUndoableOnlyWhileItsCancelIsTaken() {
+    void aMoveIsShownAsCancellableOnlyWhileItsCancelIsTaken() {
         String first = move(2);
         String back = cancel(first).id();
-        assertThat(isUndoable(first)).isTrue();
+        assertThat(status(first).cancellable()).isTrue();
         assertThat(cancel(first).id()).isEqualTo(back);
 
         String second = move(4);
         assertThatThrownBy(() -> cancel(first)).hasMessageContaining("has been undone");
         assertThatThrownBy(() -> cancel(back)).hasMessageContaining("has been undone");
-        assertThat(isUndoable(second)).isTrue();
-        assumeTrue(!isUndoable(first) && !isUndoable(back), "expected to fail: only the old copy is looked at");
+        assertThat(status(second).cancellable()).isTrue();
+        assertThat(List.of(status(first), status(back))).noneMatch(MoveStatus::cancellable);
+        assertThat(status(first).undoable()).as("its old copy is still there").isTrue();
+    }
+
+    @Test
+    void everyMovesStatusForetellsTheAnswerToItsCancel() {
+        Random random = new Random(1);
+        List<String> ids = new ArrayList<>(List.of(move(2)));
+        for (int step = 0; step < 40; step++) {
+            String id = ids.get(Math.max(0, ids.size() - 1 - random.nextInt(4)));
+            if (status(id).cancellable()) {
+                ids.add(cancel(id).id());
+            } else {
+                assertThatThrownBy(() -> cancel(id)).hasMessageMatching(".*(has been undone|has expired).*");
+            }
+            if (step % 8 == 7) {
+                String next = move(4 << (step / 8));
+                ask(server -> server.moves().promote("t", next));
+                world.runFor(Duration.ofMinutes(2));
+                ids.add(next);
+            }
+        }
     }
 
     @Test
@@ -76,8 +98,8 @@ class LateCommandsTest {
         return back;
     }
 
-    private boolean isUndoable(String id) {
-        return ask(server -> server.moves().status("t", id)).undoable();
+    private MoveStatus status(String id) {
+        return ask(server -> server.moves().status("t", id));
     }
 
     private <T> T ask(Function<ServerRole, CompletableFuture<T>> request) {

@@ -65,15 +65,22 @@ final class MoveText {
         return columns;
     }
 
+    static String whyNotCancellable(Move move) {
+        return move.undoable()
+                ? "it has been undone, and the table has been ordered elsewhere since. Cancel the latest move instead"
+                : "the old copy has expired. Going back is a new move";
+    }
+
     private static String undo(Move move) {
-        if (!move.undoable()) {
-            return "no: the old copy has expired. Going back is a new move";
+        if (!move.cancellable()) {
+            return "no: " + whyNotCancellable(move);
         }
         if (move.state() == Move.State.SUPERSEDED) {
             return "a later move took over";
         }
+        String which = move.isUndoing() ? move.table() + " " + move.id() : move.table();
         return move.state() == Move.State.PROMOTED
-                ? "yes, until the old copy expires: decant move rollback " + move.table()
-                : "yes: decant move cancel " + move.table();
+                ? "yes, until the old copy expires: decant move rollback " + which
+                : "yes: decant move cancel " + which;
     }
 }

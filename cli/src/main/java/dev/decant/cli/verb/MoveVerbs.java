@@ -110,16 +110,26 @@ public final class MoveVerbs {
     @Command(aliases = "rollback", description = "Go back to where the table was. No write is lost.")
     void cancel(@Mixin Which which, @Mixin ProgressWatcher.IfAsked watch, @Mixin ChangeSession.Destructive change) {
         Move move = which.find(change);
+        // The latest move may be this very command's, from a run whose answer was lost.
+        boolean mayBeRepeat = which.id == null && move.isUndoing();
+        if (mayBeRepeat && !move.from().equals(move.to())) {
+            throw ExitCode.REFUSED.because(
+                    "the latest move of %s already takes it back to %s. To undo that, name it: decant move cancel %s %s"
+                            .formatted(move.table(), move.to().shape(), move.table(), move.id()));
+        }
         String action = move.state().hasReached(State.PROMOTED)
                 ? "roll " + move.table() + " back from " + move.to().shape() + " to "
                         + move.from().shape()
                 : "keep " + move.table() + " on " + move.from().shape() + ", and erase its copy on "
                         + move.to().shape();
-        if (change.isDryRun() && !move.undoable()) {
-            throw ExitCode.REFUSED.because("the old copy has expired. Going back is a new move");
+        if (change.isDryRun() && !move.cancellable()) {
+            throw ExitCode.REFUSED.because(MoveText.whyNotCancellable(move));
         }
         if (change.proceedsTo(action)) {
-            report(change, watch, moves(change).cancel(move.table(), move.id()).execute(), State.PROMOTED);
+            Move back = mayBeRepeat
+                    ? move
+                    : moves(change).cancel(move.table(), move.id()).execute();
+            report(change, watch, back, State.PROMOTED);
         }
     }
 

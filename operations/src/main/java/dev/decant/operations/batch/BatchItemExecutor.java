@@ -83,10 +83,11 @@ final class BatchItemExecutor {
         if (told.getOrDefault(move.id(), DesiredState.FIRST).equals(desired)) {
             return CompletableFuture.completedFuture(new Seen(item, Optional.of(move)));
         }
-        return moves.toggleTo(move.table(), move.id(), it -> it.toFollowBatch(desired.count())).thenApply(now -> {
-            told.put(move.id(), desired);
-            return new Seen(item, Optional.of(now));
-        });
+        return moves.toggleTo(move.table(), move.id(), it -> it.toFollowBatch(desired.count()))
+                .thenApply(now -> {
+                    told.put(move.id(), desired);
+                    return new Seen(item, Optional.of(now));
+                });
     }
 
     private CompletableFuture<MoveStatus> liftPause(String table, String move) {

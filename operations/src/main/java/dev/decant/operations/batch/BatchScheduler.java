@@ -8,7 +8,6 @@ import dev.decant.mover.config.Settings;
 import dev.decant.mover.schedule.BatchGate;
 import dev.decant.operations.batch.BatchStore.Plan;
 import dev.decant.operations.batch.BatchStore.Turn;
-import dev.decant.operations.batch.MoveBatch.DesiredState;
 import dev.decant.operations.batch.MoveBatch.Header;
 import dev.decant.operations.tables.MoveCommands;
 import dev.decant.operations.tables.TableCommandQueue;
@@ -104,8 +103,7 @@ public final class BatchScheduler implements BatchGate {
     @Override
     public boolean isLeftBehind(OrderState move) {
         return ended.contains(move.order().terms().batch())
-                && (!move.reached(Step.PROMOTED)
-                        || (move.pauses().isPausedByBatch() && move.step() != Step.PURGED));
+                && (!move.reached(Step.PROMOTED) || (move.pauses().isPausedByBatch() && move.step() != Step.PURGED));
     }
 
     @Override

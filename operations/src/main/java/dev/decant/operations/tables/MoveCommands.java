@@ -112,7 +112,7 @@ public final class MoveCommands {
                                         ? "no table goes back to the builders; start a new move instead"
                                         : "the old copy has expired; start a new move instead");
                     }
-                    if (mayBeLateRepeat(incarnation, move, back, onlyOnce)) {
+                    if (StatusReporter.mayBeLateRepeat(incarnation, move, back, onlyOnce)) {
                         throw conflict(
                                 "already-cancelled", "move " + id + " has been undone; cancel the latest move instead");
                     }
@@ -128,24 +128,6 @@ public final class MoveCommands {
                             incarnation.stillRetained(settings.sites()));
                     return place(facts, order, Step.CREATED);
                 }));
-    }
-
-    /** A repeat that comes late must not undo a move that was ordered after the first cancel. */
-    private static boolean mayBeLateRepeat(
-            TableIncarnation incarnation, OrderState move, Storage back, boolean onlyOnce) {
-        // A cancel of a cancel asks for nothing, as the table was there already. It must not come to mean something.
-        if (move.order().targets(back)) {
-            return true;
-        }
-        boolean movedSince = false;
-        for (OrderState later : incarnation.orders()) {
-            if (later.rank().isAbove(move.rank()) && later.order().targets(back)) {
-                return onlyOnce || movedSince;
-            }
-            movedSince |= later.rank().isAbove(move.rank()) && later.order().kind() == Order.Kind.MOVE;
-        }
-        // It did ask for nothing once, if the promotion that it raced has surfaced since.
-        return movedSince && move.order().kind() == Order.Kind.CANCEL;
     }
 
     /** Lets a held move go on, now or when it becomes consistent. */

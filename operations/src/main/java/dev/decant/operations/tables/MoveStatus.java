@@ -11,7 +11,8 @@ import java.util.Optional;
  * A move as one site sees it.
  *
  * @param step how far it came; PURGED only once every site has confirmed that
- * @param undoable whether a cancel or rollback would still be taken
+ * @param undoable whether its old copy is still there to go back to, or to expire
+ * @param cancellable whether a cancel or rollback with an idempotency key would be taken
  * @param timeline when each site confirmed each step, by its own clock
  * @param sites those that it waits for, which are all but the retired
  */
@@ -24,6 +25,7 @@ public record MoveStatus(
         boolean paused,
         boolean released,
         boolean undoable,
+        boolean cancellable,
         Optional<String> waitingFor,
         Progress progress,
         List<Fact.Confirmed> timeline,

@@ -92,6 +92,7 @@ final class StatusReporter {
                 driven && !purged && move.isPaused(),
                 move.order().terms().hold() && !move.isHeld(),
                 isUndoable(facts, move, from),
+                isCancellable(facts, move, from),
                 driven && !purged
                         ? waitingFor(facts.incarnationOf(move.rank()).orElseThrow(), move, obstacles)
                         : Optional.empty(),
@@ -122,6 +123,31 @@ final class StatusReporter {
                 .filter(incarnation -> !Placement.isOnBuilders(from.placement())
                         || incarnation.primary().equals(Optional.of(from)))
                 .isPresent();
+    }
+
+    /** What {@link MoveCommands#cancel} would answer to a call with an idempotency key. */
+    private static boolean isCancellable(TableFacts facts, OrderState move, Storage back) {
+        return facts.current()
+                .filter(incarnation -> incarnation.top().order().targets(back)
+                        || (isUndoable(facts, move, back) && !mayBeLateRepeat(incarnation, move, back, true)))
+                .isPresent();
+    }
+
+    /** A repeat that comes late must not undo a move that was ordered after the first cancel. */
+    static boolean mayBeLateRepeat(TableIncarnation incarnation, OrderState move, Storage back, boolean onlyOnce) {
+        // A cancel of a cancel asks for nothing, as the table was there already. It must not come to mean something.
+        if (move.order().targets(back)) {
+            return true;
+        }
+        boolean movedSince = false;
+        for (OrderState later : incarnation.orders()) {
+            if (later.rank().isAbove(move.rank()) && later.order().targets(back)) {
+                return onlyOnce || movedSince;
+            }
+            movedSince |= later.rank().isAbove(move.rank()) && later.order().kind() == Order.Kind.MOVE;
+        }
+        // It did ask for nothing once, if the promotion that it raced has surfaced since.
+        return movedSince && move.order().kind() == Order.Kind.CANCEL;
     }
 
     private Optional<String> waitingFor(TableIncarnation incarnation, OrderState move, List<String> obstacles) {
