@@ -52,6 +52,7 @@ final class DigestComparison {
     private final ReplicaReader source;
     private final ReplicaReader target;
     private final SortedSet<Key> lacking = new TreeSet<>();
+    private final SortedSet<Key> surplus = new TreeSet<>();
     private final List<HashRange> unproven = new ArrayList<>();
 
     DigestComparison(ChunkPlan reach) {
@@ -82,7 +83,7 @@ final class DigestComparison {
                     .mapToLong(digest -> digest.tally().rows())
                     .max()
                     .orElseThrow();
-            if (rows > MAX_LISTED_ROWS || lacking.size() > MAX_LISTED_ROWS) {
+            if (rows > MAX_LISTED_ROWS || lacking.size() + surplus.size() > MAX_LISTED_ROWS) {
                 unproven.add(buckets.get(i));
                 continue;
             }
@@ -97,7 +98,7 @@ final class DigestComparison {
         compareVersions(unequal);
 
         return new Chunk(
-                reach.range().to(), seen.rows(), seen.bytes(), List.copyOf(lacking), RangeLists.joined(unproven));
+                reach.range().to(), seen.rows(), seen.bytes(), List.copyOf(lacking), List.copyOf(surplus), RangeLists.joined(unproven));
     }
 
     private List<HashRange> evenBuckets() {
@@ -126,7 +127,7 @@ final class DigestComparison {
         }
         List<Listing> ofSourceAgain = Listing.of(source, unsettled);
         for (int i = 0; i < unsettled.size(); i++) {
-            lacking.addAll(ofSourceAgain.get(i).missing(owedBySource.get(i)).keySet());
+            surplus.addAll(ofSourceAgain.get(i).missing(owedBySource.get(i)).keySet());
         }
     }
 

@@ -3,6 +3,7 @@ package dev.decant.bulk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.decant.protocol.port.BulkTransfer.Chunk;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
@@ -25,6 +26,9 @@ class DigestComparisonTest {
 
     private FakeRing source = new FakeRing(3, 2);
     private FakeRing target = new FakeRing(3, 8);
+
+    /** Those that a carry heeds. */
+    private final List<HashRange> doubtsOfTarget = new ArrayList<>();
 
     @Property(tries = 60)
     void whatIsNotDoubtedIsOnAQuorumOfBothOrOfNeither(@ForAll long seed) {
@@ -51,6 +55,9 @@ class DigestComparisonTest {
                 if (doubts.stream().noneMatch(d -> d.contains(key.hash()))) {
                     assertThat(target.replicasWith(key, version) >= 2)
                             .isEqualTo(source.replicasWith(key, version) >= 2);
+                }
+                if (source.replicasWith(key, version) >= 2 && target.replicasWith(key, version) < 2) {
+                    assertThat(doubtsOfTarget).anyMatch(d -> d.contains(key.hash()));
                 }
             }
         }
@@ -90,6 +97,7 @@ class DigestComparisonTest {
         target.put(KEY, NEW, 1, 2);
 
         assertThat(doubts()).containsExactly(JUST_THAT_KEY);
+        assertThat(doubtsOfTarget).isEmpty();
     }
 
     @Example
@@ -164,13 +172,17 @@ class DigestComparisonTest {
 
     private List<HashRange> doubts() {
         List<HashRange> doubts = new ArrayList<>();
+        doubtsOfTarget.clear();
         for (HashRange rest = HashRange.ALL; !rest.isEmpty(); ) {
             ChunkPlan reach = ChunkPlan.ofComparison(
                     source.ring().locate(source.storage, rest),
                     target.ring().locate(target.storage, rest),
                     rest,
                     1_500L * source.sampledRows);
-            doubts.addAll(new DigestComparison(reach).run().doubts());
+            Chunk chunk = new DigestComparison(reach).run();
+            doubts.addAll(chunk.doubts());
+            chunk.lacking().forEach(key -> doubtsOfTarget.add(new HashRange(key.hash(), key.hash() + 1)));
+            doubtsOfTarget.addAll(chunk.unproven());
             rest = rest.startingAt(reach.range().to());
         }
         return doubts;

@@ -86,6 +86,11 @@ public interface ProtocolLimits {
         return 4;
     }
 
+    /** A table's old copies pile up while a fault stops purges, and a small one spends its time on round trips. */
+    default int copiesAtOnce() {
+        return 8;
+    }
+
     /** The keys that one listing gathers before it visits them, so as not to visit them once for each replica. */
     default int rememberedKeys() {
         return 250_000;

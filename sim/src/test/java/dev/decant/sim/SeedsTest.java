@@ -2,7 +2,6 @@ package dev.decant.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.sim.campaign.Campaign;
 import dev.decant.sim.campaign.Outcome;
@@ -36,15 +35,6 @@ class SeedsTest {
                 .isEmpty();
         assertThat(summary.neverReached()).isEmpty();
         assertThat(summary.moves()).isGreaterThan(10_000);
-    }
-
-    /** A seed holds only for one version of the code. If this one passes, the bug may only have moved: see journal 1284. */
-    @Test
-    @Tag("slow")
-    void aPurgeThatGathersVeryManyOldCopiesEndsInTime() throws Exception {
-        assumeTrue(
-                run(new Seeds(5138112, 5138112)).failures().isEmpty(),
-                "expected to fail: they are gathered one after another");
     }
 
     /** There, identity hashes and the order of {@code Set.of} differ, and one thread takes the seeds in turn. */

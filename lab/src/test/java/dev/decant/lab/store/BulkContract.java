@@ -75,8 +75,10 @@ abstract class BulkContract {
         write(from, behind);
 
         List<HashRange> doubts = new ArrayList<>();
-        whole((bulk, range) -> bulk.compare(from, to, range, STEP_BYTES))
-                .forEach(chunk -> doubts.addAll(chunk.doubts()));
+        whole((bulk, range) -> bulk.compare(from, to, range, STEP_BYTES)).forEach(chunk -> {
+            chunk.lacking().forEach(key -> doubts.add(new HashRange(key.hash(), key.hash() + 1)));
+            doubts.addAll(chunk.unproven());
+        });
         assertThat(behind)
                 .allMatch(row -> doubts.stream()
                         .anyMatch(doubt -> doubt.contains(row.key().hash())));
@@ -96,7 +98,7 @@ abstract class BulkContract {
                 .filteredOn(row -> !row.equals(rows.get(1)))
                 .allMatch(row -> doubts.stream()
                         .anyMatch(doubt -> doubt.contains(row.key().hash())));
-        assertThat(chunks).allMatch(chunk -> chunk.lacking().size() < rows.size() / 2);
+        assertThat(chunks).allMatch(chunk -> chunk.differing().size() < rows.size() / 2);
     }
 
     @Test

@@ -16,18 +16,26 @@ import java.util.stream.Stream;
  */
 public interface BulkTransfer {
     /**
-     * How far a call got, exclusive, and how much of the source it saw. Only a comparison has doubts: keys that the
-     * target seems to lack or to have older, and ranges about which it cannot say that much.
+     * How far a call got, exclusive, and how much of the source it saw. Only a comparison has doubts.
+     *
+     * @param lacking keys that the target seems to lack or to have older
+     * @param surplus keys that the source seems to. Only those also {@code lacking} cast doubt on the target
+     * @param unproven ranges about which it cannot say that much
      */
-    record Chunk(long end, long rows, long bytes, List<Key> lacking, List<HashRange> unproven) {
+    record Chunk(long end, long rows, long bytes, List<Key> lacking, List<Key> surplus, List<HashRange> unproven) {
         public Chunk(long end, long rows, long bytes) {
-            this(end, rows, bytes, List.of(), List.of());
+            this(end, rows, bytes, List.of(), List.of(), List.of());
         }
 
-        /** Both kinds, as ranges. */
+        /** The keys about which the two storages may differ, either way. */
+        public List<Key> differing() {
+            return Stream.concat(lacking.stream(), surplus.stream()).distinct().toList();
+        }
+
+        /** All kinds, as ranges. */
         public List<HashRange> doubts() {
             return Stream.concat(
-                            lacking.stream().map(key -> new HashRange(key.hash(), key.hash() + 1)), unproven.stream())
+                            differing().stream().map(key -> new HashRange(key.hash(), key.hash() + 1)), unproven.stream())
                     .toList();
         }
     }

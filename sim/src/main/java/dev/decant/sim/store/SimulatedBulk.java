@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 record SimulatedBulk(StoreConnection session) implements BulkTransfer {
     private static final long DISK_BYTES = 1L << 40;
 
-    private record Doubts(List<Key> lacking, List<HashRange> unproven) {}
+    private record Doubts(List<Key> lacking, List<Key> surplus, List<HashRange> unproven) {}
 
     @Override
     public boolean serves(String placement) {
@@ -50,11 +50,12 @@ record SimulatedBulk(StoreConnection session) implements BulkTransfer {
         return cover(Verb.COMPARE, from, to, Replicas.ofSite(session.site), range, bytes, (row, doubts) -> {
             Partition.Cell<Key, Row> has = target.assured(session.site, row.key());
             Partition.Cell<Key, Row> had = source.assured(session.site, row.key());
-            boolean differs = target.newer(has, had) != has || source.newer(had, has) != had;
+            boolean isLacking = target.newer(has, had) != has;
+            boolean differs = isLacking || source.newer(had, has) != had;
             HashRange doubt = new HashRange(row.key().hash(), row.key().hash() + 1);
             boolean isDamaged = has != null && !has.value().isIntact();
             if (differs && !isDamaged && session.store.random.chance(0.7)) {
-                doubts.lacking().add(row.key());
+                (isLacking ? doubts.lacking() : doubts.surplus()).add(row.key());
             } else if ((differs || isDamaged) && !doubts.unproven().contains(doubt)) {
                 doubts.unproven().add(doubt);
             }
@@ -115,19 +116,19 @@ record SimulatedBulk(StoreConnection session) implements BulkTransfer {
 
     private static Chunk visit(
             Storage from, List<Row> rows, HashRange range, long budget, BiConsumer<Row, Doubts> visit) {
-        Doubts doubts = new Doubts(new ArrayList<>(), new ArrayList<>());
+        Doubts doubts = new Doubts(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         long bytes = 0;
         for (int seen = 0; seen < rows.size(); seen++) {
             Row row = rows.get(seen);
             if (seen > 0
                     && bytes >= budget
                     && row.key().hash() > rows.get(seen - 1).key().hash()) {
-                return new Chunk(row.key().hash(), seen, bytes, doubts.lacking(), doubts.unproven());
+                return new Chunk(row.key().hash(), seen, bytes, doubts.lacking(), doubts.surplus(), doubts.unproven());
             }
             visit.accept(CorruptRow.check(from, row), doubts);
             bytes += row.bytes();
         }
-        return new Chunk(range.to(), rows.size(), bytes, doubts.lacking(), doubts.unproven());
+        return new Chunk(range.to(), rows.size(), bytes, doubts.lacking(), doubts.surplus(), doubts.unproven());
     }
 
     /** Nothing is too large to read here, so no storage counts as large. */
