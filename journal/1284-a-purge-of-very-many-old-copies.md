@@ -6,6 +6,6 @@
 
 **Cause.** Moves and cancels had left that table 61 old copies, and the purge had to gather them. It takes one after another. That seed's rings send two rows in a page, so each copy began with pages that failed, some after 2 s.
 
-**To try.** Gather several at once, or let one purge's passes share a page size. Neither was tried.
+**To do.** Eight copies are now erased at once. `StepCarries` still carries and gathers them one after another.
 
-**Test.** `SeedsTest.aPurgeThatGathersVeryManyOldCopiesEndsInTime` plays that seed, and is expected to fail. It is no story, so a change to the protocol can hide it.
+**Test.** Both cases of `OldCopiesTest` are expected to fail. Sixty copies took 388 s where each call is slow, and 155 s with two rows in a page.

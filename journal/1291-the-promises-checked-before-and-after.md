@@ -19,9 +19,9 @@ The *copy* of the check adds reserved writes with late repeats, puts that are gi
 
 9602 to 9605 also expired the copies of moves that are not `undoable`. An author of fixes then ran the unchanged check on bfa893c7, seed 9611, in the shape `rings`: ok, but **late**, at 128 s.
 
-## Open: moves that end late
+## Moves that ended late
 
-B7 gives moves 120 s after the faults. Three runs here and two before took 128 to 251 s, one of them on a machine that was not overloaded. All moves ended. **The cause was not found,** as a run that is ok keeps no record.
-[Purges that gather](1284-a-purge-of-very-many-old-copies.md) are the first suspect, and that entry's test is the only one. Run the check with `--strict-times --keep`.
+B7 gives moves 120 s after the faults. Three runs here and two before took 128 to 251 s, one of them on a machine that was not overloaded. All moves ended. A run that is ok keeps no record, so seed 9611 was run again with `--strict-times --keep`.
+Its time went to [needless look-ups](1310-a-carry-looked-up-what-it-would-never-write.md) and [reads that timed out](1311-replicas-that-differ-were-asked-again-one-by-one.md), for [one old copy after another](1284-a-purge-of-very-many-old-copies.md).
 
 Neither check has a stalled or full disk, or a loss of power. The other testers found their bugs by reading the code first: see [the index](README.md#what-the-next-testers-found).

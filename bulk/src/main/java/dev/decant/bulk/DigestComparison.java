@@ -98,7 +98,12 @@ final class DigestComparison {
         compareVersions(unequal);
 
         return new Chunk(
-                reach.range().to(), seen.rows(), seen.bytes(), List.copyOf(lacking), List.copyOf(surplus), RangeLists.joined(unproven));
+                reach.range().to(),
+                seen.rows(),
+                seen.bytes(),
+                List.copyOf(lacking),
+                List.copyOf(surplus),
+                RangeLists.joined(unproven));
     }
 
     private List<HashRange> evenBuckets() {

@@ -73,7 +73,10 @@ class OldCopiesTest {
     }
 
     private List<Storage> storages() {
-        return world.await(deployment.servers().get(0).ask(server -> server.tables().describe("t")))
+        return world.await(deployment
+                        .servers()
+                        .get(0)
+                        .ask(server -> server.tables().describe("t")))
                 .storages();
     }
 

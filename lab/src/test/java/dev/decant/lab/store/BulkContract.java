@@ -57,6 +57,22 @@ abstract class BulkContract {
     }
 
     @Test
+    void aGatheringGivesASiteWhatAnotherHasLoadedIntoManyShards() {
+        Storage wide = storage("cold", 256);
+        write(from, rows);
+        whole((bulk, range) -> bulk.load(from, wide, range, STEP_BYTES));
+        List<Row> loaded = Samples.scan(subject, 0, wide);
+
+        assertThat(Samples.all(
+                        HashRange.ALL,
+                        range -> subject.callUntilAnswered(
+                                1, ports -> ports.rows().gather(wide, range, 100))))
+                .isNotEmpty()
+                .containsAll(loaded);
+        assertThat(Samples.scan(subject, 1, wide)).containsAll(loaded);
+    }
+
+    @Test
     void aLoadKeepsNewerRowsAndDoesNotUndoAPurge() {
         Row newer = row("key-1", 11, 1);
         write(from, rows);

@@ -2,6 +2,7 @@ package dev.decant.node.internals;
 
 import org.apache.cassandra.db.MessageParams;
 import org.apache.cassandra.db.SinglePartitionReadCommand;
+import org.apache.cassandra.db.filter.DataLimits;
 import org.apache.cassandra.db.filter.LocalReadSizeTooLargeException;
 import org.apache.cassandra.net.ParamType;
 import org.apache.cassandra.schema.TableMetadata;
@@ -18,12 +19,22 @@ public abstract class SizeTrackedRead extends SinglePartitionReadCommand {
                 read.nowInSec(),
                 read.columnFilter(),
                 read.rowFilter(),
-                read.limits(),
+                asPlainLimit(read.limits()),
                 read.partitionKey(),
                 read.clusteringIndexFilter(),
                 read.indexQueryPlan(),
                 /* trackWarnings= */ true,
                 read.dataRange());
+    }
+
+    /**
+     * The same for one partition. But under a {@code PER PARTITION LIMIT}, a coordinator whose replicas differ asks each for
+     * more, however few rows it gave: one after another, and for every shard of the statement, which then times out.
+     */
+    private static DataLimits asPlainLimit(DataLimits limits) {
+        return limits.isDistinct()
+                ? limits
+                : DataLimits.cqlLimits(Math.min(limits.count(), limits.perPartitionCount()));
     }
 
     /** A coordinator goes by the read's own copy of the table's options. */

@@ -35,7 +35,8 @@ public interface BulkTransfer {
         /** All kinds, as ranges. */
         public List<HashRange> doubts() {
             return Stream.concat(
-                            differing().stream().map(key -> new HashRange(key.hash(), key.hash() + 1)), unproven.stream())
+                            differing().stream().map(key -> new HashRange(key.hash(), key.hash() + 1)),
+                            unproven.stream())
                     .toList();
         }
     }
