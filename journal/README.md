@@ -564,3 +564,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1321](1321-a-refused-writes-retry-undid-a-later-one.md) A refused write's retry undid a later one.
 - [1310](1310-a-carry-looked-up-what-it-would-never-write.md) A carry looked up keys that it would never write.
 - [1311](1311-replicas-that-differ-were-asked-again-one-by-one.md) Replicas that differ were asked again, one by one.
+- [1350](1350-a-racing-deletion-ended-a-retention.md) A racing deletion ended a retention.

@@ -17,6 +17,7 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -137,7 +138,11 @@ public final class TableCommands {
                 .thenApply(facts -> facts.retained()
                         .map(incarnation -> new Deleted(
                                 TableRef.of(table, incarnation.number()),
-                                incarnation.top().order()))
+                                incarnation.deletions().stream()
+                                        .map(OrderState::order)
+                                        .max(Comparator.comparing(
+                                                it -> it.terms().retain()))
+                                        .orElseThrow()))
                         .toList());
     }
 

@@ -58,6 +58,10 @@ public record OrderRank(String key) implements Comparable<OrderRank> {
         return of(incarnation, FINAL, idAt(0, loop));
     }
 
+    boolean standsInForLostDeletion() {
+        return number() == FINAL && HexFormat.fromHexDigitsToLong(key, ID_AT, ID_AT + 11) == 0;
+    }
+
     /** For an order whose writer knows of none higher than this. */
     public OrderRank next(ProtocolLoop loop) {
         return of(incarnation(), number() + 1, newId(loop));

@@ -52,7 +52,7 @@ public record TableFacts(String table, List<TableIncarnation> incarnations) {
     /** The deleted tables of this name that can still be read, the latest first. */
     public Stream<TableIncarnation> retained() {
         return incarnations.stream()
-                .filter(incarnation -> incarnation.top().retains()
+                .filter(incarnation -> incarnation.deletions().stream().anyMatch(OrderState::retains)
                         && incarnation
                                 .retained()
                                 .filter(it ->
