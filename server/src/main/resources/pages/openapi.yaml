@@ -1176,7 +1176,7 @@ components:
         - {const: version-taken, title: "409", description: A restore gave the key's present version with another text.}
         - {const: no-greater-version, title: "409", description: The table's `versionFloor` has left no room for a write.}
         - {const: table-not-ready, title: "409", description: It is still being created.}
-        - {const: table-deleted, title: "409", description: The table that this idempotency key created has been deleted.}
+        - {const: table-deleted, title: "409", description: The table that this idempotency key created or moved has been deleted.}
         - {const: idempotency-key-reused, title: "409", description: The key came with another request before.}
         - {const: already-cancelled, title: "409", description: "The move has been undone, and the table has been ordered elsewhere since."}
         - {const: move-in-progress, title: "409", description: Another move of the table is not promoted yet.}

@@ -28,6 +28,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /** Orders, shows and steers moves. {@code by} names the operator, for the record. */
 public final class MoveCommands {
@@ -59,16 +60,38 @@ public final class MoveCommands {
         String id = OrderRank.newId(ports.loop());
         return commandQueue.change(table.name(), facts -> {
             TableIncarnation incarnation = table.in(facts).orElseThrow(table::notFound);
-            String key = keyOf(incarnation, request);
+            String key = keyOf(incarnation.number(), request);
             return commandQueue
                     .findRepeated(facts, key, request::gave)
                     .thenCompose(same -> same.isPresent()
                             ? describe(facts, same.get(), detailed)
-                            : place(
-                                    facts,
-                                    newMove(table.name(), incarnation, request, id, commandQueue.origin(by, key)),
-                                    Step.QUEUED));
+                            : requireUnusedBefore(facts, incarnation, request)
+                                    .thenCompose(unused -> place(
+                                            facts,
+                                            newMove(
+                                                    table.name(),
+                                                    incarnation,
+                                                    request,
+                                                    id,
+                                                    commandQueue.origin(by, key)),
+                                            Step.QUEUED)));
         });
+    }
+
+    /** A repeat must not move the next table of the name. A key's digest depends on the incarnation, so each is asked. */
+    private CompletableFuture<Void> requireUnusedBefore(
+            TableFacts facts, TableIncarnation incarnation, MoveRequest request) {
+        List<String> earlier = IntStream.range(1, incarnation.number())
+                .mapToObj(number -> keyOf(number, request))
+                .toList();
+        return Async.map(earlier, key -> commandQueue.findRepeated(facts, key, any -> true))
+                .thenAccept(found -> {
+                    if (found.stream().anyMatch(Optional::isPresent)) {
+                        throw conflict(
+                                "table-deleted",
+                                "the table that this idempotency key moved has been deleted; use a new key");
+                    }
+                });
     }
 
     /** Whether a request with this one's idempotency key has ordered a move. */
@@ -77,13 +100,13 @@ public final class MoveCommands {
                 .look(table.name())
                 .thenCompose(facts -> table.in(facts)
                         .map(incarnation -> commandQueue
-                                .findRepeated(facts, keyOf(incarnation, request), any -> true)
+                                .findRepeated(facts, keyOf(incarnation.number(), request), any -> true)
                                 .thenApply(Optional::isPresent))
                         .orElse(CompletableFuture.completedFuture(false)));
     }
 
-    private static String keyOf(TableIncarnation incarnation, MoveRequest request) {
-        return TableCommandQueue.digest(String.valueOf(incarnation.number()), request.idempotencyKey());
+    private static String keyOf(int incarnation, MoveRequest request) {
+        return TableCommandQueue.digest(String.valueOf(incarnation), request.idempotencyKey());
     }
 
     /** A move that is unknown here may have been ordered in another site a moment ago, so they are asked too. */
