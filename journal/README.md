@@ -566,3 +566,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1311](1311-replicas-that-differ-were-asked-again-one-by-one.md) Replicas that differ were asked again, one by one.
 - [1350](1350-a-racing-deletion-ended-a-retention.md) A racing deletion ended a retention.
 - [1351](1351-a-repeated-move-took-the-next-table.md) A repeated move took the next table of its name.
+- [1330](1330-a-retired-sites-last-facts-stayed-on-one-replica.md) A retired site's last facts stayed on one replica.

@@ -28,14 +28,16 @@ final class CqlMetadataStore implements MetadataStore {
             WriteCoalescer writes,
             MetadataReadCoalescer here,
             MetadataReadCoalescer most,
-            MetadataReadCoalescer everywhere) {
+            MetadataReadCoalescer everywhere,
+            MetadataReadCoalescer all) {
         Table(KeyspaceClient keyspace, ProtocolLoop loop) {
             this(
                     keyspace,
                     new WriteCoalescer(keyspace, loop),
                     new MetadataReadCoalescer(keyspace, loop, ConsistencyLevel.LOCAL_QUORUM),
                     new MetadataReadCoalescer(keyspace, loop, ConsistencyLevel.QUORUM),
-                    new MetadataReadCoalescer(keyspace, loop, ConsistencyLevel.EACH_QUORUM));
+                    new MetadataReadCoalescer(keyspace, loop, ConsistencyLevel.EACH_QUORUM),
+                    new MetadataReadCoalescer(keyspace, loop, ConsistencyLevel.ALL));
         }
     }
 
@@ -105,6 +107,11 @@ final class CqlMetadataStore implements MetadataStore {
     @Override
     public CompletableFuture<List<MetadataRow>> settleAmongMost(MetadataPartition partition, String from, int limit) {
         return tableOf(partition).most().read(partition, from, limit);
+    }
+
+    @Override
+    public CompletableFuture<List<MetadataRow>> gather(MetadataPartition partition, String from, int limit) {
+        return tableOf(partition).all().read(partition, from, limit);
     }
 
     private Table tableOf(MetadataPartition partition) {

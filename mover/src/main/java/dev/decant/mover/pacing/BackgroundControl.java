@@ -21,7 +21,7 @@ import java.util.function.BooleanSupplier;
 
 /** Keeps operators' limits and holds in the catalog, and passes them on to this site's storage nodes. No promise rests on it. */
 public final class BackgroundControl {
-    private static final MetadataPartition PARTITION = MetadataPartition.everywhere("background");
+    public static final MetadataPartition PARTITION = MetadataPartition.everywhere("background");
     private static final String LIMITS_KEY = "limits";
     private static final String HOLD_KEY = "hold/";
 

@@ -47,7 +47,14 @@ final class MetadataRepair implements RepairScheduler.Task {
     }
 
     private CompletableFuture<Void> round() {
-        List<MetadataPartition> partitions = new ArrayList<>(further.get());
+        return settle(reach, further.get())
+                .thenCompose(settled -> lastStep.get())
+                .whenComplete((settled, failure) -> isSettled = failure == null);
+    }
+
+    /** These partitions, and then the catalog's own lists. */
+    static CompletableFuture<Void> settle(Reach reach, List<MetadataPartition> further) {
+        List<MetadataPartition> partitions = new ArrayList<>(further);
         partitions.addAll(List.of(
                 RepairRequests.STATES,
                 RepairAdoption.REQUESTS,
@@ -55,12 +62,10 @@ final class MetadataRepair implements RepairScheduler.Task {
                 CatalogIndexes.BATCHES,
                 CatalogIndexes.DIRECTORY,
                 CatalogIndexes.MOVES));
-        return Async.forEach(partitions, 1, this::settle)
-                .thenCompose(settled -> lastStep.get())
-                .whenComplete((settled, failure) -> isSettled = failure == null);
+        return Async.forEach(partitions, 1, partition -> settle(reach, partition));
     }
 
-    private CompletableFuture<Void> settle(MetadataPartition partition) {
+    private static CompletableFuture<Void> settle(Reach reach, MetadataPartition partition) {
         return MetadataReads.walk(
                 reach.lines(partition), "", LINES_PER_PAGE, page -> CompletableFuture.completedFuture(true));
     }

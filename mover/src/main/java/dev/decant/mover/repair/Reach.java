@@ -19,8 +19,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Which sites a full repair brings together. Only one that reaches {@link EverySite} says anything of the sites. The others
- * stand in for it while a site is away.
+ * Which sites a full repair brings together. Only one that reaches {@link EverySite} or {@link EveryReplica} says anything of
+ * the sites. The others stand in while a site is away.
  */
 sealed interface Reach extends PageSettler {
     /** Ends every name that progress is stored under, so that a stand-in's never passes for another repair's. */
@@ -38,7 +38,7 @@ sealed interface Reach extends PageSettler {
     }
 
     default boolean isStandIn() {
-        return !(this instanceof EverySite);
+        return !(this instanceof EverySite || this instanceof EveryReplica);
     }
 
     record EverySite(Ports ports, Catalog catalog) implements Reach {
@@ -65,6 +65,35 @@ sealed interface Reach extends PageSettler {
         @Override
         public CompletableFuture<RowPage> settle(Storage storage, HashRange range, int limit) {
             return ports.rows().settle(storage, range, limit);
+        }
+    }
+
+    /** For what a retired site may have left on just one. */
+    record EveryReplica(Ports ports, Limits limits, Catalog catalog) implements Reach {
+        @Override
+        public String suffix() {
+            return " at every replica";
+        }
+
+        @Override
+        public boolean covers(String placement) {
+            return true;
+        }
+
+        @Override
+        public MetadataReads.Pages lines(MetadataPartition partition) {
+            return (from, limit) -> ports.metadata().gather(partition, from, limit);
+        }
+
+        @Override
+        public CompletableFuture<TableFacts> facts(String table) {
+            return MetadataReads.all(lines(Catalog.partitionOf(table)), limits.partitionPageLines())
+                    .thenCompose(gathered -> catalog.load(table));
+        }
+
+        @Override
+        public CompletableFuture<RowPage> settle(Storage storage, HashRange range, int limit) {
+            return ports.rows().gather(storage, range, limit);
         }
     }
 

@@ -26,8 +26,12 @@ record RepairContext(
         return reaching(new Reach.MostReplicas(ports, limits(), catalog));
     }
 
-    private RepairContext reaching(Reach lesser) {
-        return new RepairContext(ports, settings, catalog, membership, clock, absence, lesser, new RepairCounts());
+    RepairContext atEveryReplica() {
+        return reaching(new Reach.EveryReplica(ports, limits(), catalog));
+    }
+
+    private RepairContext reaching(Reach other) {
+        return new RepairContext(ports, settings, catalog, membership, clock, absence, other, new RepairCounts());
     }
 
     List<String> otherSites() {

@@ -86,7 +86,7 @@ public final class RepairScheduler {
                 listening,
                 tellingTime,
                 requested.routine(),
-                new RetirementRepair(context, urgent).routine(),
+                new RetirementRepair(context, urgent, () -> furtherPartitions.get()).routine(),
                 new RepairAdoption(context).routine());
     }
 

@@ -5,6 +5,12 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import java.util.List;
 import java.util.Optional;
+import java.util.ArrayList;
+import java.util.function.Supplier;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.mover.config.PlacementRegistry;
+import dev.decant.mover.pacing.BackgroundControl;
+import dev.decant.mover.catalog.CatalogIndexes;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -16,9 +22,12 @@ final class RetirementRepair {
 
     private final RepairContext context;
     private final FullRepair full;
+    private final Supplier<List<MetadataPartition>> further;
     private final PeriodicTask polls;
 
-    RetirementRepair(RepairContext context, FullRepair full) {
+    /** @param further see {@link RepairScheduler#keepSettled} */
+    RetirementRepair(RepairContext context, FullRepair full, Supplier<List<MetadataPartition>> further) {
+        this.further = further;
         this.context = context;
         this.full = full;
         this.polls = new PeriodicTask(context.ports(), context.limits()::repairRound, this::poll);
@@ -38,9 +47,25 @@ final class RetirementRepair {
 
     /** Its checkpoints are named after the sites, as one that was not yet fenced may have written behind them. */
     private CompletableFuture<Void> spread(List<String> sites) {
-        return full.ofTables(ID + " of " + String.join("+", sites), Optional.empty(), this::isMine)
+        String id = ID + " of " + String.join("+", sites);
+        // The catalog first: a deletion or a revocation must not wait for days of reading tables.
+        return gatherCatalog(id)
+                .thenCompose(state -> state == State.DONE
+                        ? full.ofTables(id, Optional.empty(), this::isMine)
+                        : CompletableFuture.completedFuture(state))
                 .thenCompose(state ->
                         state == State.DONE ? RepairWatermark.noteSpread(context.ports(), sites) : Async.done());
+    }
+
+    private CompletableFuture<State> gatherCatalog(String id) {
+        RepairContext everyReplica = context.atEveryReplica();
+        List<MetadataPartition> lists = new ArrayList<>(further.get());
+        lists.addAll(List.of(PlacementRegistry.PARTITION, BackgroundControl.PARTITION, CatalogIndexes.OPEN_ORDERS));
+        // The iterator reads each table's facts, which is all that there is to do.
+        return MetadataRepair.settle(everyReplica.reach(), lists)
+                .thenCompose(gathered -> new RepairTableIterator(
+                                everyReplica, id, this::isMine, () -> 0, facts -> Async.done())
+                        .run(Optional.empty()));
     }
 
     private boolean isMine() {

@@ -30,4 +30,7 @@ public interface MetadataStore {
     default CompletableFuture<List<MetadataRow>> settleAmongMost(MetadataPartition partition, String from, int limit) {
         return settle(partition, from, limit);
     }
+
+    /** Like {@link #read}, at every replica of every site that is not fenced: what any had, all have when it returns. */
+    CompletableFuture<List<MetadataRow>> gather(MetadataPartition partition, String from, int limit);
 }

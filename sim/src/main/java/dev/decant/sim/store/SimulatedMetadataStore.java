@@ -51,6 +51,11 @@ record SimulatedMetadataStore(StoreConnection session) implements MetadataStore 
         return read(Verb.MEND, partition, from, limit);
     }
 
+    @Override
+    public CompletableFuture<List<MetadataRow>> gather(MetadataPartition partition, String from, int limit) {
+        return read(Verb.GATHER, partition, from, limit);
+    }
+
     private CompletableFuture<List<MetadataRow>> read(Verb verb, MetadataPartition partition, String from, int limit) {
         return session.read(
                 new Call(session.machine, verb, partition.name()),

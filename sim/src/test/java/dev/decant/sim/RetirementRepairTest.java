@@ -1,0 +1,114 @@
+package dev.decant.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.sim.store.Call;
+import dev.decant.sim.store.CallOutcome;
+import dev.decant.protocol.row.Storage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** North is cut off and retired. What it left on one replica of the other two sites must reach all of theirs. */
+class RetirementRepairTest {
+    private static final int EAST = 0;
+    private static final int WEST = 1;
+    private static final int NORTH = 2;
+    private static final TableRef TABLE = TableRef.named("t");
+    private static final MetadataPartition TOKENS = MetadataPartition.everywhere("tokens");
+
+    private final World world = new World(1, List.of("east", "west", "north"), Map.of("hot", true));
+    private final Deployment deployment =
+            new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), Limits.STANDARD));
+
+    RetirementRepairTest() {
+        ask(EAST, server -> server.tables().create("t", "hot", 4, Optional.empty(), "test"));
+        world.runFor(Duration.ofMinutes(1));
+        world.store().replication().cutOff(NORTH, true, true);
+    }
+
+    @Test
+    void aDeletionOnOneReplicaShowsAtOnceAndNotSomeDay() {
+        ask(NORTH, server -> server.tables().delete(TABLE, Duration.ofDays(1), Optional.empty(), "test"));
+        world.store().stray(Catalog.partitionOf("t"), NORTH, WEST);
+
+        retireNorth();
+        world.runFor(Duration.ofMinutes(1));
+
+        for (int site : List.of(EAST, WEST)) {
+            List<?> deleted = ask(site, server -> server.tables().listDeleted("t"));
+            assertThat(deleted).hasSize(1);
+        }
+    }
+
+    @Test
+    void aRevocationOnOneReplicaDoesNotWaitForTheTablesToBeRead() {
+        MetadataRow revoked = new MetadataRow("token", 2, new byte[0]);
+        deployment.movers().forEach(mover -> mover.role().keepSettled(() -> List.of(TOKENS)));
+        world.await(portsOf("north").metadata().write(TOKENS, List.of(revoked)));
+        world.store().stray(TOKENS, NORTH, WEST);
+        refuseReadsAtEveryReplicaOfTables();
+
+        retireNorth();
+        world.runFor(Duration.ofMinutes(1));
+
+        for (String site : List.of("east", "west")) {
+            assertThat(world.await(portsOf(site).metadata().read(TOKENS, "", 1)))
+                    .containsExactly(revoked);
+        }
+    }
+
+    @Test
+    void theAgreementWaitsForEveryReplicaOfTheCatalog() {
+        world.store()
+                .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
+                        .filter(it -> call.verb() == Call.Verb.GATHER && call.target() instanceof String));
+        long cut = nowMicros();
+
+        retireNorth();
+        world.runFor(Duration.ofMinutes(2));
+        assertThat(agreedMicros()).isLessThanOrEqualTo(cut);
+
+        world.store().setFaultInjector(call -> Optional.empty());
+        world.runFor(Duration.ofMinutes(1));
+        assertThat(agreedMicros()).isGreaterThan(cut);
+    }
+
+    /** As when one of the ring's nodes is down. */
+    private void refuseReadsAtEveryReplicaOfTables() {
+        world.store()
+                .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
+                        .filter(it -> call.verb() == Call.Verb.GATHER && call.target() instanceof Storage));
+    }
+
+    private void retireNorth() {
+        ask(EAST, server -> server.sites().retire(List.of("north")));
+    }
+
+    private Ports portsOf(String site) {
+        return world.ports(world.boot("operator", site), (event, subject, detail) -> {});
+    }
+
+    private long nowMicros() {
+        return deployment.serversOf(WEST).get(0).machine().wallMicros();
+    }
+
+    private long agreedMicros() {
+        return ask(WEST, server -> server.repairs().agreement()).get("hot").micros();
+    }
+
+    private <T> T ask(int site, Function<ServerRole, CompletableFuture<T>> call) {
+        return world.await(deployment.serversOf(site).get(0).ask(call));
+    }
+}
