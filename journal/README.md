@@ -567,3 +567,5 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1350](1350-a-racing-deletion-ended-a-retention.md) A racing deletion ended a retention.
 - [1351](1351-a-repeated-move-took-the-next-table.md) A repeated move took the next table of its name.
 - [1330](1330-a-retired-sites-last-facts-stayed-on-one-replica.md) A retired site's last facts stayed on one replica.
+- [1331](1331-one-node-kept-two-sites-apart-after-a-retirement.md) One node kept two sites apart after a retirement.
+- [1332](1332-the-retirements-repair-lost-its-progress.md) The retirement's repair lost its progress.

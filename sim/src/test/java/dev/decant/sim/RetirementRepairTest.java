@@ -1,5 +1,6 @@
 package dev.decant.sim;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.mover.config.Limits;
@@ -18,6 +19,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import dev.decant.protocol.row.Key;
+import java.util.Set;
+import java.util.HashSet;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Test;
 
 /** North is cut off and retired. What it left on one replica of the other two sites must reach all of theirs. */
@@ -26,11 +32,25 @@ class RetirementRepairTest {
     private static final int WEST = 1;
     private static final int NORTH = 2;
     private static final TableRef TABLE = TableRef.named("t");
+    private static final Key KEY = Key.of("key");
     private static final MetadataPartition TOKENS = MetadataPartition.everywhere("tokens");
 
-    private final World world = new World(1, List.of("east", "west", "north"), Map.of("hot", true));
+    /** Reading a table of {@link #fill} takes minutes. */
+    private static final Limits SLOW = new Limits() {
+        @Override
+        public long urgentRepairBytesPerSecond() {
+            return 16 << 10;
+        }
+
+        @Override
+        public long pageBytes() {
+            return 32 << 10;
+        }
+    };
+
+    private final World world = new World(1, List.of("east", "west", "north"), Map.of("hot", true, "cold", true));
     private final Deployment deployment =
-            new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), Limits.STANDARD));
+            new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), SLOW));
 
     RetirementRepairTest() {
         ask(EAST, server -> server.tables().create("t", "hot", 4, Optional.empty(), "test"));
@@ -83,6 +103,87 @@ class RetirementRepairTest {
         world.store().setFaultInjector(call -> Optional.empty());
         world.runFor(Duration.ofMinutes(1));
         assertThat(agreedMicros()).isGreaterThan(cut);
+    }
+
+    @ParameterizedTest(name = "the node is of the catalog: {0}")
+    @ValueSource(booleans = {false, true})
+    void aNodeThatIsDownDoesNotKeepTwoSitesQuorumsApart(boolean isOfCatalog) {
+        world.store().replication().setCut(NORTH, WEST, false);
+        ask(NORTH, server -> server.documents().put(TABLE, KEY, "{}".getBytes(UTF_8)));
+        long written = nowMicros();
+        world.runFor(Duration.ofSeconds(5));
+        world.store().replication().cutOff(NORTH, true, true);
+        assertThat(List.of(isIn(EAST), isIn(WEST))).containsExactly(false, true);
+        world.store()
+                .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
+                        .filter(it -> call.verb() == Call.Verb.GATHER && (call.target() instanceof String) == isOfCatalog));
+
+        retireNorth();
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(isIn(EAST)).isTrue();
+        assertThat(agreedMicros()).isLessThanOrEqualTo(written);
+    }
+
+    /** With the store's clocks set back a row that is kept for a time expires at once, as it would in a repair of weeks. */
+    @Test
+    void itEndsThoughMoversRestartMoreOftenThanATableIsReadAndRowsExpire() {
+        fill("t");
+        world.store().setClocksBack();
+        long cut = nowMicros();
+
+        retireNorth();
+        int restarts = 0;
+        for (; restarts < 30 && agreedMicros() <= cut; restarts++) {
+            world.runFor(Duration.ofSeconds(45));
+            restartMovers();
+        }
+
+        assertThat(restarts).isBetween(3, 29);
+        MetadataPartition checkpoints = MetadataPartition.everywhere("checkpoints/retirement of north after north/t");
+        assertThat(world.store().visible(EAST, checkpoints)).isEmpty();
+    }
+
+    @Test
+    void aTableThatIsDoneIsNotReadAgainAfterARestart() {
+        world.store().replication().cutOff(NORTH, false, false);
+        ask(EAST, server -> server.tables().create("large", "cold", 1, Optional.empty(), "test"));
+        world.runFor(Duration.ofMinutes(1));
+        world.store().replication().cutOff(NORTH, true, true);
+        fill("large");
+        retireNorth();
+        world.runFor(Duration.ofMinutes(1));
+
+        Set<String> read = new HashSet<>();
+        world.store().setFaultInjector(call -> {
+            if (call.verb() == Call.Verb.GATHER && call.target() instanceof Storage storage) {
+                read.add(storage.placement());
+            }
+            return Optional.empty();
+        });
+        restartMovers();
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(read).containsExactly("cold");
+    }
+
+    private void fill(String table) {
+        byte[] document = ("\"" + "x".repeat(4 << 10) + "\"").getBytes(UTF_8);
+        for (int key = 0; key < 800; key++) {
+            Key name = Key.of("key" + key);
+            ask(EAST, server -> server.documents().put(TableRef.named(table), name, document));
+        }
+    }
+
+    private void restartMovers() {
+        deployment.movers().forEach(mover -> {
+            mover.machine().crash();
+            mover.restart();
+        });
+    }
+
+    private boolean isIn(int site) {
+        return ask(site, server -> server.documents().get(TABLE, KEY)).isPresent();
     }
 
     /** As when one of the ring's nodes is down. */

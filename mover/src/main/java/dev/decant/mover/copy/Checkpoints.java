@@ -31,8 +31,19 @@ public final class Checkpoints {
 
     private final Ports ports;
     private final Settings settings;
+    private final Duration keep;
 
     public Checkpoints(Ports ports, Settings settings) {
+        this(ports, settings, KEEP);
+    }
+
+    /** They do not expire, so their job must {@link #erase} them. */
+    public static Checkpoints lasting(Ports ports, Settings settings) {
+        return new Checkpoints(ports, settings, Duration.ZERO);
+    }
+
+    private Checkpoints(Ports ports, Settings settings, Duration keep) {
+        this.keep = keep;
         this.ports = ports;
         this.settings = settings;
     }
@@ -58,8 +69,16 @@ public final class Checkpoints {
     }
 
     CompletableFuture<Void> save(RangePass pass, Checkpoint at) {
-        MetadataRow row = new MetadataRow(keyOf(pass, at.slices(), at.index()), 1 + (at.next() >> 14), encode(at));
+        MetadataRow row = new MetadataRow(keyOf(pass, at.slices(), at.index()), stampOf(at.next()), encode(at));
         return ports.metadata().write(partitionOf(pass.job()), List.of(row));
+    }
+
+    public CompletableFuture<Void> erase(String job) {
+        return ports.metadata().erase(partitionOf(job), " ", "~", stampOf(Long.MAX_VALUE));
+    }
+
+    private static long stampOf(long next) {
+        return 1 + (next >> 14);
     }
 
     CompletableFuture<Checkpoint> of(RangePass pass, int slices, int index) {
@@ -119,7 +138,7 @@ public final class Checkpoints {
                         CopyTotals.read(in)));
     }
 
-    private static MetadataPartition partitionOf(String job) {
-        return MetadataPartition.everywhere("checkpoints/" + job).keptFor(KEEP);
+    private MetadataPartition partitionOf(String job) {
+        return MetadataPartition.everywhere("checkpoints/" + job).keptFor(keep);
     }
 }

@@ -184,6 +184,9 @@ public final class RepairScheduler {
         for (RepairContext standIn : standIns) {
             String suffix = standIn.reach().suffix();
             all.put("requests" + suffix, () -> new RequestStandIn(standIn, urgent));
+            if (!settings.retiredSites().isEmpty()) {
+                all.put("retirement" + suffix, () -> new RetirementStandIn(standIn, urgent));
+            }
             for (String placement : settings.placements().names()) {
                 boolean hasLogs = ports.changeLog().covers(placement);
                 // Where it takes no rows, the one among most still mends each table's facts.

@@ -29,7 +29,7 @@ final class RetirementRepair {
     RetirementRepair(RepairContext context, FullRepair full, Supplier<List<MetadataPartition>> further) {
         this.further = further;
         this.context = context;
-        this.full = full;
+        this.full = full.lasting();
         this.polls = new PeriodicTask(context.ports(), context.limits()::repairRound, this::poll);
     }
 
@@ -46,8 +46,12 @@ final class RetirementRepair {
     }
 
     /** Its checkpoints are named after the sites, as one that was not yet fenced may have written behind them. */
+    static String idOf(List<String> sites) {
+        return ID + " of " + String.join("+", sites);
+    }
+
     private CompletableFuture<Void> spread(List<String> sites) {
-        String id = ID + " of " + String.join("+", sites);
+        String id = idOf(sites);
         // The catalog first: a deletion or a revocation must not wait for days of reading tables.
         return gatherCatalog(id)
                 .thenCompose(state -> state == State.DONE
@@ -61,11 +65,11 @@ final class RetirementRepair {
         RepairContext everyReplica = context.atEveryReplica();
         List<MetadataPartition> lists = new ArrayList<>(further.get());
         lists.addAll(List.of(PlacementRegistry.PARTITION, BackgroundControl.PARTITION, CatalogIndexes.OPEN_ORDERS));
-        // The iterator reads each table's facts, which is all that there is to do.
+        // Side by side, as only the iterator calls for stand-ins if it is stuck. It reads each table's facts by itself.
+        RepairTableIterator tables =
+                new RepairTableIterator(everyReplica, id, this::isMine, () -> 0, facts -> Async.done());
         return MetadataRepair.settle(everyReplica.reach(), lists)
-                .thenCompose(gathered -> new RepairTableIterator(
-                                everyReplica, id, this::isMine, () -> 0, facts -> Async.done())
-                        .run(Optional.empty()));
+                .thenCombine(tables.run(Optional.empty()), (gathered, state) -> state);
     }
 
     private boolean isMine() {

@@ -38,7 +38,7 @@ final class SiteAbsence {
     }
 
     boolean isSiteAway() {
-        return hasThirdSite() && (isRepairStuck || (isCut && isLongAgo(settledAt)));
+        return (mayNeedStandIns() && isRepairStuck) || (hasThirdSite() && isCut && isLongAgo(settledAt));
     }
 
     boolean hasLasted(Duration time) {
@@ -60,7 +60,7 @@ final class SiteAbsence {
     }
 
     void noteFailuresSince(long nanos) {
-        if (!hasThirdSite() || !isLongAgo(nanos) || ports.loop().nanos() - toldAt < TELL_EVERY.toNanos()) {
+        if (!mayNeedStandIns() || !isLongAgo(nanos) || ports.loop().nanos() - toldAt < TELL_EVERY.toNanos()) {
             return;
         }
         toldAt = ports.loop().nanos();
@@ -68,9 +68,15 @@ final class SiteAbsence {
     }
 
     CompletableFuture<Void> listen() {
-        return hasThirdSite()
+        return mayNeedStandIns()
                 ? ports.metadata().read(STUCK, "", 1).thenAccept(rows -> isRepairStuck = !rows.isEmpty())
                 : Async.done();
+    }
+
+    /** After a retirement one node that is down stops a repair, though two sites' quorums could still be brought together. */
+    private boolean mayNeedStandIns() {
+        return hasThirdSite()
+                || (settings.sites().size() == 2 && !settings.retiredSites().isEmpty());
     }
 
     private boolean hasThirdSite() {
