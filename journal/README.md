@@ -569,3 +569,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1330](1330-a-retired-sites-last-facts-stayed-on-one-replica.md) A retired site's last facts stayed on one replica.
 - [1331](1331-one-node-kept-two-sites-apart-after-a-retirement.md) One node kept two sites apart after a retirement.
 - [1332](1332-the-retirements-repair-lost-its-progress.md) The retirement's repair lost its progress.
+- [1333](1333-a-lost-step-came-back-after-the-second-handshake.md) A lost step came back after the second handshake.

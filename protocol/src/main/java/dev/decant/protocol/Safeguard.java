@@ -23,7 +23,7 @@ public enum Safeguard {
     EVERY_SITE_CONFIRMS,
     /** A change of the live set is confirmed only when no server can act on the old one. {@code StepExecutor} */
     HANDSHAKE,
-    /** And announced again if that took a lease, in which the site may have lost it. {@code StepExecutor} */
+    /** And announced again if that took a lease, in which the site may have lost it, and before a switch. {@code StepExecutor} */
     HANDSHAKE_AGAIN,
     /** A mover reads the facts again after it has written a step. {@code StepExecutor} */
     LOOK_AGAIN,
