@@ -570,3 +570,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1331](1331-one-node-kept-two-sites-apart-after-a-retirement.md) One node kept two sites apart after a retirement.
 - [1332](1332-the-retirements-repair-lost-its-progress.md) The retirement's repair lost its progress.
 - [1333](1333-a-lost-step-came-back-after-the-second-handshake.md) A lost step came back after the second handshake.
+- [1334](1334-a-pause-in-a-read-hid-a-setback.md) A pause in a read hid a setback.

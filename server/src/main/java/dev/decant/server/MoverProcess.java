@@ -1,10 +1,7 @@
 package dev.decant.server;
 
 import dev.decant.mover.config.Limits;
-import dev.decant.mover.repair.RepairRequests;
-import dev.decant.mover.repair.SiteClock;
 import dev.decant.operations.role.MoverRole;
-import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.PeriodicTask;
@@ -23,7 +20,6 @@ final class MoverProcess implements ProcessRole {
     private final MoverRole role;
     private final SiteRegistry sites;
     private final SiteReports reports;
-    private final RepairRequests repairs;
     private final SiteGauges gauges;
     private final PeriodicTask reporting;
     private final PeriodicTask watchingNodes;
@@ -39,8 +35,6 @@ final class MoverProcess implements ProcessRole {
         role.afterSettling(components.authorizer().audit()::settle);
         sites = components.settings().siteRegistry();
         reports = components.reports();
-        repairs = new RepairRequests(
-                ports, components.settings(), new Catalog(ports, limits), new SiteClock(ports, components.settings()));
         gauges = new SiteGauges(ports.loop(), components.settings().site(), components.meters());
         reporting =
                 new PeriodicTask(ports, () -> reachesCatalog ? SiteReports.EVERY : limits.heartbeat(), this::report);
@@ -54,7 +48,7 @@ final class MoverProcess implements ProcessRole {
         return reports.processes()
                 .whenComplete((read, failure) -> reachesCatalog = failure == null)
                 .thenCompose(reports::publish)
-                .thenCompose(published -> reports.read().thenAcceptBoth(repairs.agreement(), gauges::show));
+                .thenCompose(published -> reports.read().thenAcceptBoth(role.agreement(), gauges::show));
     }
 
     @Override

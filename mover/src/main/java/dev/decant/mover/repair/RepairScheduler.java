@@ -95,6 +95,11 @@ public final class RepairScheduler {
         tasks.values().forEach(task -> task.routine().stop());
     }
 
+    /** By the clock that this mover watches, so with any setback that it has seen and not yet noted. */
+    public CompletableFuture<Map<String, RepairWatermark>> agreement() {
+        return new RepairRequests(ports, settings, context.catalog(), context.clock()).agreement();
+    }
+
     public RepairCounts counts() {
         return context.counts();
     }

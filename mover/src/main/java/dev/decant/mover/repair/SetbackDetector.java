@@ -47,7 +47,10 @@ final class SetbackDetector {
         lastStamp = stamp;
         long lacking = lacking(micros + setbackMicros, readNanos);
         if (lacking == 0) {
-            offsetMicros = OptionalLong.of(micros + setbackMicros - loop.nanos() / 1000);
+            // The row was read at some time between the two, so a pause must move the offset neither way.
+            long least = micros + setbackMicros - loop.nanos() / 1000;
+            long most = micros + setbackMicros - readNanos / 1000;
+            offsetMicros = OptionalLong.of(Math.max(least, Math.min(most, offsetMicros.orElse(least))));
             lateRows = 0;
             return 0;
         }
