@@ -571,3 +571,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1332](1332-the-retirements-repair-lost-its-progress.md) The retirement's repair lost its progress.
 - [1333](1333-a-lost-step-came-back-after-the-second-handshake.md) A lost step came back after the second handshake.
 - [1334](1334-a-pause-in-a-read-hid-a-setback.md) A pause in a read hid a setback.
+- [1335](1335-a-second-try-noted-a-newer-disk-as-the-first.md) A second try noted a newer disk as the first.

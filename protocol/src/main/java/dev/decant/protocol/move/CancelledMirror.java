@@ -46,7 +46,7 @@ record CancelledMirror(
         }
         List<Part> rest = parts.stream().filter(it -> !carried.contains(it)).toList();
         Set<String> nodes = new TreeSet<>(parts.stream().map(Part::node).toList());
-        return new FirstDisks(ports, task.table()).keptBy(mirror, nodes).thenCompose(kept -> {
+        return new FirstDisks(ports, task.table()).keptSinceFillBy(mirror, nodes).thenCompose(kept -> {
             // One that has lost its disk may first have passed the row on to another site's mirror.
             boolean canTell = kept.containsAll(nodes);
             return !canTell || rest.isEmpty()

@@ -40,8 +40,18 @@ record FirstDisks(Ports ports, String table) {
                         1 + ids.size(),
                         encode(ids.stream().sorted().toList())))
                 .thenCompose(row -> isInTime.get()
-                        .thenCompose(
-                                inTime -> inTime ? ports.metadata().write(partition(), List.of(row)) : Async.done()));
+                        .thenCombine(
+                                rowsToWrite(storage, row),
+                                (inTime, rows) -> inTime ? ports.metadata().write(partition(), rows) : Async.done())
+                        .thenCompose(written -> written));
+    }
+
+    /** A later try may name more nodes, but also disks that are newer than the first loads. So the first is kept apart too. */
+    private CompletableFuture<List<MetadataRow>> rowsToWrite(Storage storage, MetadataRow row) {
+        return MetadataReads.line(ports, partition(), storage.id())
+                .thenApply(earlier -> earlier.isPresent()
+                        ? List.of(row)
+                        : List.of(row, new MetadataRow(firstTryOf(storage), row.stamp(), row.value())));
     }
 
     /** A node that does not answer counts as one that has lost its disk, and so do all of a ring that cannot say. */
@@ -61,8 +71,21 @@ record FirstDisks(Ports ports, String table) {
 
     /** Those of the nodes that answer, and still have their first disks. */
     CompletableFuture<Set<String>> keptBy(Storage storage, Set<String> nodes) {
+        return keptBy(storage, nodes, storage.id());
+    }
+
+    /** The same, of the disks that they had before any row was loaded into the mirror. */
+    CompletableFuture<Set<String>> keptSinceFillBy(Storage mirror, Set<String> nodes) {
+        return keptBy(mirror, nodes, firstTryOf(mirror));
+    }
+
+    private static String firstTryOf(Storage storage) {
+        return storage.id() + " before the fill";
+    }
+
+    private CompletableFuture<Set<String>> keptBy(Storage storage, Set<String> nodes, String key) {
         Set<String> kept = new HashSet<>();
-        return MetadataReads.line(ports, partition(), storage.id())
+        return MetadataReads.line(ports, partition(), key)
                 .thenApply(row -> row.map(FirstDisks::decode).orElse(List.of()))
                 .thenCompose(first -> Async.map(
                         first.isEmpty() ? List.<String>of() : List.copyOf(nodes),
@@ -75,7 +98,7 @@ record FirstDisks(Ports ports, String table) {
     }
 
     CompletableFuture<Void> forget(Storage storage) {
-        return ports.metadata().erase(partition(), storage.id(), storage.id(), Integer.MAX_VALUE);
+        return ports.metadata().erase(partition(), storage.id(), firstTryOf(storage), Integer.MAX_VALUE);
     }
 
     private CompletableFuture<Long> idOf(Storage storage, String node) {
