@@ -572,3 +572,5 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1333](1333-a-lost-step-came-back-after-the-second-handshake.md) A lost step came back after the second handshake.
 - [1334](1334-a-pause-in-a-read-hid-a-setback.md) A pause in a read hid a setback.
 - [1335](1335-a-second-try-noted-a-newer-disk-as-the-first.md) A second try noted a newer disk as the first.
+- [1336](1336-old-faults-put-off-a-reread.md) Old faults put off a reread.
+- [1337](1337-a-target-that-loses-two-disks-after-the-switch.md) A target that loses two disks after the switch.

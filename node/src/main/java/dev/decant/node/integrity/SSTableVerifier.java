@@ -53,9 +53,19 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
     private static final Duration BETWEEN_PASSES = Duration.ofSeconds(20);
     private static final int MOST_SECONDS_AS_SUSPECT = 512;
 
+    /** For how long an SSTable has been a suspect in all, and for how long it has been none since. */
+    private record Seconds(int suspect, int quiet) {
+        static final Seconds NONE = new Seconds(0, 0);
+
+        /** Faults of long ago must not put off the look at a new one. */
+        Seconds afterQuiet() {
+            return quiet < MOST_SECONDS_AS_SUSPECT ? new Seconds(suspect, quiet + 1) : NONE;
+        }
+    }
+
     private final Path dataDir;
     private final BiConsumer<SSTableFiles, String> onDamage;
-    private final Map<SSTableReader, Integer> secondsAsSuspect = new WeakHashMap<>();
+    private final Map<SSTableReader, Seconds> secondsAsSuspect = new WeakHashMap<>();
     private final Set<SSTableReader> damaged =
             Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
     private final RateLimiter pace = RateLimiter.create(BYTES_PER_SECOND);
@@ -187,7 +197,9 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
     /** Cassandra marks an SSTable that fails a read, but may lose the error: that of a read's first chunk, always. */
     void rereadSuspects() {
         forEachFinished(reader -> {
-            if (reader.isMarkedSuspect() && !damaged.contains(reader) && isDue(reader) && reread(reader, bytes -> {})) {
+            if (!reader.isMarkedSuspect()) {
+                secondsAsSuspect.computeIfPresent(reader, (whole, seconds) -> seconds.afterQuiet());
+            } else if (!damaged.contains(reader) && isDue(reader) && reread(reader, bytes -> {})) {
                 // Or the next read that fails would not show.
                 SuspectMarks.clear(reader);
             }
@@ -196,7 +208,8 @@ public final class SSTableVerifier implements INotificationConsumer, SchemaChang
 
     /** The pauses double, so that an SSTable which fails reads and yet is whole does not keep the disk busy. */
     private boolean isDue(SSTableReader suspect) {
-        int seconds = secondsAsSuspect.merge(suspect, 1, Integer::sum);
+        int seconds = secondsAsSuspect.getOrDefault(suspect, Seconds.NONE).suspect() + 1;
+        secondsAsSuspect.put(suspect, new Seconds(seconds, 0));
         return Integer.bitCount(seconds) == 1 || seconds % MOST_SECONDS_AS_SUSPECT == 0;
     }
 

@@ -141,6 +141,26 @@ class ChunkChecksumsTest {
         assertThat(reported).containsOnlyOnce(data);
     }
 
+    @Test
+    void faultsOfLongAgoDoNotPutOffTheReread(@TempDir Path dataDir) throws IOException {
+        List<Path> reported = new ArrayList<>();
+        var verifier = new SSTableVerifier(dataDir, (damaged, why) -> reported.add(damaged.file(SSTableFiles.DATA)));
+        for (int second = 0; second < 600; second++) {
+            if (second < 16) {
+                sstable.markSuspect();
+            }
+            verifier.rereadSuspects();
+        }
+
+        byte[] bytes = Files.readAllBytes(data);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(data, bytes);
+        sstable.markSuspect();
+        verifier.rereadSuspects();
+
+        assertThat(reported).containsOnlyOnce(data);
+    }
+
     private void readAsAStream(long position, int bytes) {
         try (ChannelProxy channel = sstable.getDataChannel().newChannel()) {
             assertThat(channel.read(ByteBuffer.allocate(bytes), position)).isEqualTo(bytes);
