@@ -10,21 +10,21 @@ import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Storage;
 import dev.decant.sim.store.Call;
 import dev.decant.sim.store.CallOutcome;
-import dev.decant.protocol.row.Storage;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import dev.decant.protocol.row.Key;
-import java.util.Set;
-import java.util.HashSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 
 /** North is cut off and retired. What it left on one replica of the other two sites must reach all of theirs. */
 class RetirementRepairTest {
@@ -116,7 +116,8 @@ class RetirementRepairTest {
         assertThat(List.of(isIn(EAST), isIn(WEST))).containsExactly(false, true);
         world.store()
                 .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
-                        .filter(it -> call.verb() == Call.Verb.GATHER && (call.target() instanceof String) == isOfCatalog));
+                        .filter(it ->
+                                call.verb() == Call.Verb.GATHER && (call.target() instanceof String) == isOfCatalog));
 
         retireNorth();
         world.runFor(Duration.ofMinutes(2));

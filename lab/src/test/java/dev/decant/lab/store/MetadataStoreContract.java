@@ -133,7 +133,8 @@ abstract class MetadataStoreContract {
         MetadataRow there = line("there", 1, "y");
         subject.whileCut(() -> subject.call(1, ports -> ports.metadata().write(partition, List.of(there))));
 
-        List<MetadataRow> gathered = subject.callUntilAnswered(0, ports -> ports.metadata().gather(partition, "", 10));
+        List<MetadataRow> gathered =
+                subject.callUntilAnswered(0, ports -> ports.metadata().gather(partition, "", 10));
 
         assertThat(gathered).containsExactly(there);
         assertThat(read(partition, 0, "", 10)).containsExactly(there);

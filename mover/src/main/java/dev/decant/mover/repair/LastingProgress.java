@@ -20,9 +20,8 @@ record LastingProgress(Ports ports, Checkpoints checkpoints) {
     /** @param job of one table's passes */
     CompletableFuture<Void> once(String job, Supplier<CompletableFuture<Void>> repair) {
         return MetadataReads.line(ports, DONE, job)
-                .thenCompose(line -> line.isPresent()
-                        ? Async.done()
-                        : repair.get().thenCompose(ran -> note(job)))
+                .thenCompose(
+                        line -> line.isPresent() ? Async.done() : repair.get().thenCompose(ran -> note(job)))
                 .thenCompose(noted -> Async.bestEffort(checkpoints.erase(job)));
     }
 

@@ -1,17 +1,17 @@
 package dev.decant.mover.repair;
 
-import dev.decant.mover.repair.RepairRequests.State;
-import dev.decant.protocol.support.Async;
-import dev.decant.protocol.support.PeriodicTask;
-import java.util.List;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.function.Supplier;
-import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.pacing.BackgroundControl;
-import dev.decant.mover.catalog.CatalogIndexes;
+import dev.decant.mover.repair.RepairRequests.State;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Spreads the last writes of retired sites, which may be on one replica of one site, and which no round pushes. Until it has

@@ -46,15 +46,17 @@ record CancelledMirror(
         }
         List<Part> rest = parts.stream().filter(it -> !carried.contains(it)).toList();
         Set<String> nodes = new TreeSet<>(parts.stream().map(Part::node).toList());
-        return new FirstDisks(ports, task.table()).keptSinceFillBy(mirror, nodes).thenCompose(kept -> {
-            // One that has lost its disk may first have passed the row on to another site's mirror.
-            boolean canTell = kept.containsAll(nodes);
-            return !canTell || rest.isEmpty()
-                    ? CompletableFuture.completedFuture(canTell)
-                    : Async.forEach(rest, MirrorSynchronizer.PASSES_AT_ONCE, this::salvage)
-                            .thenRun(() -> carried.addAll(rest))
-                            .thenCompose(ran -> leavesNoLoadedRow(carried));
-        });
+        return new FirstDisks(ports, task.table())
+                .keptSinceFillBy(mirror, nodes)
+                .thenCompose(kept -> {
+                    // One that has lost its disk may first have passed the row on to another site's mirror.
+                    boolean canTell = kept.containsAll(nodes);
+                    return !canTell || rest.isEmpty()
+                            ? CompletableFuture.completedFuture(canTell)
+                            : Async.forEach(rest, MirrorSynchronizer.PASSES_AT_ONCE, this::salvage)
+                                    .thenRun(() -> carried.addAll(rest))
+                                    .thenCompose(ran -> leavesNoLoadedRow(carried));
+                });
     }
 
     private CompletableFuture<?> salvage(Part part) {
