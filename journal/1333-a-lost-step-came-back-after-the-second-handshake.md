@@ -10,6 +10,6 @@ Between the switch and its handshake, that server wrote to the old storage alone
 
 To write the step again before the second handshake was rejected: the same loss can come just after it, or after a short confirmation.
 
-**Test.** The story `a-lost-step-comes-back-after-the-second-handshake`, which broke P2 before.
+**Test.** The story `a-lost-step-comes-back-after-the-second-handshake`, which broke P2 before. It has no `catches` line: `handshake-again` takes out the second handshake too, for which its trap waits.
 
 **Cost.** One more handshake for each move in each site. A server that stops just then puts off the switch by a lease, where before it put off only the confirmation. Not timed.
