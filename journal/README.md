@@ -574,3 +574,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1335](1335-a-second-try-noted-a-newer-disk-as-the-first.md) A second try noted a newer disk as the first.
 - [1336](1336-old-faults-put-off-a-reread.md) Old faults put off a reread.
 - [1337](1337-a-target-that-loses-two-disks-after-the-switch.md) A target that loses two disks after the switch.
+- [1352](1352-a-batchs-cancel-was-done-too-soon.md) A batch's cancel was said to be done too soon.

@@ -3,6 +3,7 @@ package dev.decant.cli;
 import static dev.decant.cli.terminal.ExitCode.FAILED;
 import static dev.decant.cli.terminal.ExitCode.OK;
 import static dev.decant.cli.terminal.ExitCode.REFUSED;
+import static dev.decant.cli.terminal.ExitCode.STILL_RUNNING;
 import static dev.decant.cli.terminal.ExitCode.UNREACHABLE;
 import static dev.decant.cli.terminal.ExitCode.USAGE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -186,6 +187,24 @@ class ExitCodesTest {
         assertThat(calls).allMatch(it -> it.startsWith("GET"));
         decant("move rollback t m -y --json").exits(OK);
         assertThat(calls).contains("POST /v1/tables/t/moves/m/cancel");
+    }
+
+    @Test
+    void aBatchsCancelIsNotDoneUntilEverySiteHasDoneIt() {
+        String batch =
+                " {'name':'b','state':'cancelled','moves':{'total':1,'cancelled':1},'progress':{},'problems':[]}";
+        String table =
+                "200 {'tables':[{'name':'t','move':" + MOVE.replace("'m'", "'back'") + "'%s','kind':'cancel'}}]}";
+        answers("GET /v1/batches/b", "200" + batch);
+        answers("POST /v1/batches/b/cancel", "202" + batch);
+        answers("GET /v1/moves", "200 {'moves':[" + MOVE + "'superseded'}]}");
+
+        answers("GET /v1/tables", table.formatted("consistent"));
+        decant("batch cancel b -y --timeout 1s --json").exits(STILL_RUNNING);
+        answers("GET /v1/tables", table.formatted("created"), table.formatted("purged"));
+        decant("batch cancel b -y --wait --json").exits(OK);
+        answers("GET /v1/tables", "200 {'tables':[]}");
+        decant("batch cancel b -y --wait --json").exits(OK);
     }
 
     @Test

@@ -32,6 +32,11 @@ public final class Moves {
         return new Listing<>(transport, Request.get("moves").query("state", state), "moves", Move.class);
     }
 
+    /** The moves that a batch has ordered. */
+    public Listing<Move> listOfBatch(String batch) {
+        return new Listing<>(transport, Request.get("moves").query("batch", batch), "moves", Move.class);
+    }
+
     /** Gives a new move, back to where the table was: a cancel before promotion, a rollback after it. A move is undone only once. */
     public Call<Move> cancel(String table, String id) {
         return transport.call(

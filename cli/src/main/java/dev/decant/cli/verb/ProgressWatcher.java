@@ -26,6 +26,9 @@ class ProgressWatcher {
             description = "Stop waiting after this long, with exit code 4.")
     private Duration timeout;
 
+    /** A command that waits for several things has one timeout for them all. */
+    private long waitedNanos;
+
     /** Where the work stands. Its amount is null if it cannot be measured, and its remark if there is none. */
     record Reading(
             String phase, @Nullable Amount amount, @Nullable String remark) {
@@ -39,8 +42,8 @@ class ProgressWatcher {
     /** Polls, and shows progress, until the work is done. */
     final <T> T until(Terminal terminal, Call<T> poll, Predicate<T> done, Function<T, Reading> reader) {
         var progressBar = new ProgressBar();
-        long began = System.nanoTime();
-        long heard = began;
+        long heard = System.nanoTime();
+        long began = heard - waitedNanos;
         try {
             while (true) {
                 try {
@@ -68,6 +71,7 @@ class ProgressWatcher {
                 LockSupport.parkNanos(POLL.toNanos());
             }
         } finally {
+            waitedNanos = System.nanoTime() - began;
             terminal.endProgress();
         }
     }
