@@ -12,3 +12,5 @@ Replicas differ after a loss of disks, and in a mirror that each site has filled
 **Test.** `MeteredReadCommandTest.aReplicaThatGaveFewerRows…` fails without it. `BulkContract.aGatheringGivesASite…` checks the rows on real nodes.
 
 **Cost.** None was seen. A stock ring's coordinator is not Decant's, and still asks again.
+
+**Afterwards.** Seed 9611 in the shape `rings`, with `--strict-times`, was ok on a55e04d9: moves ended 10 s after the faults, and 42 s after the retirement. The machine was far less loaded than before, and the faults that came differed.
