@@ -32,6 +32,4 @@ Unless every site vouches in the first way, the purge now also waits for every r
 
 The purge of a real old copy without a note still waits for every replica.
 
-A replica of the primary that has answered is taken to keep its disk until the purge. If it loses it after its site has confirmed DROPPED, such a write goes with the mirror, as it would have gone with that disk had the purge come sooner.
-`StoriesTest.aCancelKeepsAWriteWhoseOnlyReplicaDiesAfter…` is expected to fail. To carry from each replica in every cancel would close that, but no cancel would then free its space before it had read all that was loaded three times. It was not built.
-By reading, the same holds if the silent node had both copies, and a catch-up took the mirror's to another site before it died.
+A replica of the primary that had answered was taken to keep its disk until the purge, and a catch-up could take a silent node's row to another site. [1300](1300-a-replica-lost-its-disk-after-its-site-had-vouched.md) closed both, and replaced the rule about silent nodes.

@@ -18,6 +18,7 @@ These were thought through, and not built:
 
 **Tests.** The story `a-site-serves-no-table-that-it-could-forget` loses the write without the rule. It replaces the test that was expected to fail, and has the same commands.
 One of them changed: `doomed` now plants no write in a site that does not serve the table, as no server could have acknowledged it. In `a-site-forgets-that-it-has-served-a-table` west does serve, on the least that east must know, and the write is kept.
+`a-paused-mover-notes-no-later-disks` loses a write if disks are still noted until PROMOTED.
 
 **Cost.** A creation takes one more exchange between the sites, and two more writes of facts in each.
 A mover of an earlier version still promotes at once, so this and [1221](1221-a-served-table-showed-no-primary.md) hold for tables that are created once every mover is upgraded. So does `neverServed`, which now goes by COPIED: otherwise a creation that a cut stops between the two steps would stop backups.

@@ -109,8 +109,10 @@ public enum Safeguard {
     PUSH_BEFORE_VOUCHING,
     /** A mirror that was never live is carried from too, if its source may have lost rows. {@code StepCarries} */
     CARRY_FROM_UNUSED,
-    /** Where a replica of a cancel's primary is silent, each single one of the mirror is carried from. {@code CancelledMirror} */
+    /** Unless every site's primary has kept its disks, a cancel carries from each single replica of its mirror. {@code CancelledMirror} */
     CARRY_FROM_EACH_REPLICA,
+    /** A cancel's mirror is gathered if more than one site has done without a node of both storages. {@code StepCarries} */
+    ONE_SITE_WITHOUT_A_NODE,
     /** A fill that may have lost its first marks with the source's disks stores none for those. {@code ProofStore} */
     REFILL_PROVES_NOTHING,
     /** The sites exchange all facts before a purge, so that none overlooks a storage. {@code StepExecutor} */

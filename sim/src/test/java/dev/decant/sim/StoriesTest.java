@@ -155,16 +155,6 @@ class StoriesTest {
                 .isEqualTo(story);
     }
 
-    /** Every replica of the primary had its disk when east vouched. */
-    @Test
-    void aCancelKeepsAWriteWhoseOnlyReplicaDiesAfterItsSiteHasVouched() throws IOException {
-        expectToPurgeTheLastCopy(
-                Files.readString(STORIES.resolve("one-replica-of-a-mirror-has-what-a-dead-one-had.txt"))
-                        .replace("lose-replica hot/1 in east\n", "")
-                        .replace("await trap\n", "await trap\nlose-replica hot/1 in east\n"),
-                "a replica of the primary that has answered is taken to keep its disk until the purge");
-    }
-
     /** The first replica alone has the write. So many are silent, from the first on, when the fill begins again. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
@@ -191,15 +181,6 @@ class StoriesTest {
         for (long seed = 1; seed <= SEEDS; seed++) {
             assertThat(SafeguardRemover.all().tell(story, seed, null)).isEqualTo(story);
         }
-    }
-
-    /** The story must let the primary's replicas repair each other before its read, so that no copy is just hidden. */
-    private static void expectToPurgeTheLastCopy(String story, String why) {
-        String told = SafeguardRemover.all().tell(story, 1, null);
-        assumeFalse(
-                told.contains("servers: not found\nend\n" + Story.BROKEN + "P1") && told.contains("which was purged"),
-                "expected to fail: " + why);
-        assertThat(told).isEqualTo(story);
     }
 
     /** Decant's own nodes stay shut for a lease after such a loss. These answer at once, as stock ones do. */

@@ -3,15 +3,17 @@ package dev.decant.protocol.move;
 import dev.decant.protocol.ProcessIdentity;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.CopyTotals;
+import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.move.CancelledMirror.Outcome;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
+import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -27,6 +29,9 @@ record StepCarries(Ports ports, ProcessIdentity settings, Copier copier, MoveTas
 
     /** Added to that tally, if it vouches for the time since the fill of each mirror that is given up. */
     private static final CopyTotals VOUCHED_SINCE_FILL = new CopyTotals(1, 0, 0);
+
+    /** Added in its place, if the site has done {@linkplain Outcome#BUT_FOR_A_NODE without a node}. */
+    private static final CopyTotals VOUCHED_BUT_FOR_A_NODE = new CopyTotals(2, 0, 0);
 
     /** The only carry that also writes to its source, which a rollback will need. */
     CompletableFuture<Void> sweep(Storage from) {
@@ -92,6 +97,21 @@ record StepCarries(Ports ports, ProcessIdentity settings, Copier copier, MoveTas
         return carry(oldPrimary(), purpose);
     }
 
+    /**
+     * The tally of a cancel's EXPIRED. The sites were compared after the last load, so while each site's primary has its
+     * disks, no acknowledged write is on single replicas alone. Only if all say so may DROPPED leave those unread.
+     */
+    CompletableFuture<CopyTotals> vouchForWhatStays() {
+        if (retired(Step.CREATED).isEmpty() || !givesUpOnlyMirrors()) {
+            return CompletableFuture.completedFuture(CopyTotals.NONE);
+        }
+        return keptItsDisks(everLive().stream()
+                        .filter(it -> !task.order().retires(it))
+                        .toList())
+                .thenApply(kept -> tally(kept, CopyTotals.NONE))
+                .exceptionally(silent -> CopyTotals.NONE);
+    }
+
     /** All of them, not only the last primary: a later order may have overtaken any step of an earlier one. */
     CompletableFuture<CopyTotals> fromRetiredAndVouch(Supplier<CompletableFuture<Void>> push) {
         return Safeguard.CARRY_BEFORE_PURGE.holds()
@@ -111,22 +131,62 @@ record StepCarries(Ports ports, ProcessIdentity settings, Copier copier, MoveTas
         if (retired(Step.CREATED).isEmpty()) {
             return CompletableFuture.completedFuture(VOUCHED);
         }
-        return Async.map(retired(Step.CREATED), this::isNeedless)
-                .thenCompose(needless -> !needless.contains(false)
-                        ? keptItsDisks(everLive()).thenApply(kept -> tally(kept, true))
-                        : askDisks()
-                                .thenCompose(tally ->
-                                        !tally.equals(CopyTotals.NONE) && Safeguard.PUSH_BEFORE_VOUCHING.holds()
-                                                ? push.get().thenCompose(pushed -> askDisks())
-                                                : CompletableFuture.completedFuture(tally)));
+        return fromSingleReplicas()
+                .thenCompose(sinceFill -> Async.map(retired(Step.CREATED), this::isNeedless)
+                        .thenCompose(needless -> needless.contains(false)
+                                ? pushAndAskDisks(sinceFill, push)
+                                : keptItsDisks(everLive()).thenApply(kept -> tally(kept, sinceFill))));
     }
 
-    private CompletableFuture<CopyTotals> askDisks() {
-        return keptItsDisks(everLive()).thenCombine(keptSinceFill(), StepCarries::tally);
+    private CompletableFuture<CopyTotals> pushAndAskDisks(
+            CopyTotals sinceFill, Supplier<CompletableFuture<Void>> push) {
+        return askDisks(sinceFill)
+                .thenCompose(tally -> !tally.equals(CopyTotals.NONE) && Safeguard.PUSH_BEFORE_VOUCHING.holds()
+                        ? push.get().thenCompose(pushed -> askDisks(sinceFill))
+                        : CompletableFuture.completedFuture(tally));
     }
 
-    private static CopyTotals tally(boolean sinceMade, boolean sinceFill) {
-        return (sinceMade ? VOUCHED : CopyTotals.NONE).plus(sinceFill ? VOUCHED_SINCE_FILL : CopyTotals.NONE);
+    private CompletableFuture<CopyTotals> askDisks(CopyTotals sinceFill) {
+        return keptItsDisks(everLive())
+                .thenCombine(keptSinceFill(), (kept, stands) -> tally(kept, stands ? sinceFill : CopyTotals.NONE));
+    }
+
+    private static CopyTotals tally(boolean sinceMade, CopyTotals sinceFill) {
+        return (sinceMade ? VOUCHED : CopyTotals.NONE).plus(sinceFill);
+    }
+
+    private boolean givesUpOnlyMirrors() {
+        return task.order().target().isPresent() && retired(Step.PROMOTED).isEmpty();
+    }
+
+    /**
+     * A replica of the primary may lose its disk at any time before the purge, so what a fill took from it must be on a quorum.
+     *
+     * @return the most that this site may then say of the time since the fills
+     */
+    private CompletableFuture<CopyTotals> fromSingleReplicas() {
+        if (!givesUpOnlyMirrors()) {
+            return CompletableFuture.completedFuture(CopyTotals.NONE);
+        }
+        if (sitesThatSay(Step.EXPIRED, VOUCHED) == settings.sites().size()
+                || !Safeguard.CARRY_FROM_EACH_REPLICA.holds()
+                || !Safeguard.CARRY_FROM_UNUSED.holds()) {
+            return CompletableFuture.completedFuture(VOUCHED_SINCE_FILL);
+        }
+        return Async.map(retired(Step.CREATED), this::fromEachReplica)
+                .thenApply(outcomes -> switch (Collections.max(outcomes)) {
+                    case CARRIED -> VOUCHED_SINCE_FILL;
+                    case BUT_FOR_A_NODE -> VOUCHED_BUT_FOR_A_NODE;
+                    case IN_DOUBT -> CopyTotals.NONE;
+                });
+    }
+
+    private CompletableFuture<Outcome> fromEachReplica(Storage mirror) {
+        return new ProofStore(ports, settings.limits())
+                .filledFrom(task.table(), mirror)
+                .thenCompose(source -> source.map(
+                                it -> new CancelledMirror(ports, settings.limits(), copier, task, it, mirror).carry())
+                        .orElse(CompletableFuture.completedFuture(Outcome.IN_DOUBT)));
     }
 
     private List<Storage> everLive() {
@@ -143,34 +203,38 @@ record StepCarries(Ports ports, ProcessIdentity settings, Copier copier, MoveTas
      * read it. So only the time since counts, but then for each replica, as a load reads just one.
      */
     private CompletableFuture<Boolean> keptSinceFill() {
-        Optional<Storage> primary = task.order().target();
-        if (primary.isEmpty() || !retired(Step.PROMOTED).isEmpty()) {
+        if (!givesUpOnlyMirrors()) {
             return CompletableFuture.completedFuture(false);
         }
-        return Async.map(
-                        retired(Step.CREATED),
-                        mirror -> new CancelledMirror(ports, settings.limits(), copier, task, primary.get(), mirror)
-                                .leavesNoLoadedRow())
-                .thenCompose(stands -> stands.contains(false)
-                        ? CompletableFuture.completedFuture(false)
-                        : keptItsDisks(sources(everLive())));
+        ProofStore proofs = new ProofStore(ports, settings.limits());
+        Storage primary = task.order().target().orElseThrow();
+        return Async.map(retired(Step.CREATED), mirror -> proofs.answeringWithoutLoss(task.table(), primary, mirror))
+                .thenCompose(answering ->
+                        answering.stream().anyMatch(it -> it.byNode().isEmpty())
+                                ? CompletableFuture.completedFuture(false)
+                                : keptItsDisks(sources(everLive())));
     }
 
     /**
      * All in the same way: a write that one site had lost before the fill may have been loaded from a replica that another
      * has lost since. Nobody vouches for a retired site's writes, and a mover of an earlier version vouches for none.
+     * Only one site may do without a node, as a catch-up may have taken that node's row to one that another did without.
      */
     private boolean everySiteVouches() {
-        return settings.retiredSites().isEmpty() && (everySiteSays(VOUCHED) || everySiteSays(VOUCHED_SINCE_FILL));
+        int sites = settings.sites().size();
+        long butForANode = sitesThatSay(Step.DROPPED, VOUCHED_BUT_FOR_A_NODE);
+        long sinceFill = sitesThatSay(Step.DROPPED, VOUCHED_SINCE_FILL)
+                + (Safeguard.ONE_SITE_WITHOUT_A_NODE.holds() ? Math.min(1, butForANode) : butForANode);
+        return settings.retiredSites().isEmpty()
+                && (sitesThatSay(Step.DROPPED, VOUCHED) == sites || sinceFill == sites);
     }
 
-    private boolean everySiteSays(CopyTotals word) {
+    private long sitesThatSay(Step step, CopyTotals word) {
         return settings.sites().stream()
-                .allMatch(site -> incarnation
-                        .top()
-                        .confirmation(Step.DROPPED, site)
-                        .filter(it -> it.tally().equals(word) || it.tally().equals(tally(true, true)))
-                        .isPresent());
+                .flatMap(site -> incarnation.top().confirmation(step, site).stream())
+                .map(Fact.Confirmed::tally)
+                .filter(it -> word.equals(VOUCHED) ? it.covered() == VOUCHED.covered() : it.rows() == word.rows())
+                .count();
     }
 
     /** The other sites' confirmations may have taken days, and this site's tombstones end the old copy in all of them. */

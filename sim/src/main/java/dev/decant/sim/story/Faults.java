@@ -46,6 +46,10 @@ record Faults(StoryWorld stage, CallTraps traps) {
             case "copy-disks" -> store.copyDisks(stage.site(words.after("in")), storageOf(words.word(1)));
             case "put-back" -> store.putBackDisks();
             case "lose-replica" -> store.loseReplica(stage.site(words.after("in")), storageOf(words.word(1)));
+            case "silence-replica" -> store.silenceReplica(stage.site(words.after("in")), storageOf(words.word(1)));
+            case "catch-up" ->
+                store.catchUpReplica(
+                        storageOf(words.word(1)), stage.site(words.after("from")), stage.site(words.after("in")));
             case "empty-last-replica" ->
                 store.emptyLastReplica(stage.site(words.after("in")), storageOf(words.word(1)));
             case "stray" ->

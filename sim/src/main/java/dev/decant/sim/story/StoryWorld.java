@@ -40,7 +40,9 @@ record StoryWorld(
                 deploy.duration("round-rest", Limits.STANDARD.roundRest()),
                 deploy.number("small-table", (int) Limits.STANDARD.smallTableBytes()));
         Deployment deployment = new Deployment(
-                world, new Deployment.Shape(deploy.number("servers", 2), 1, Duration.ofSeconds(10), limits));
+                world,
+                new Deployment.Shape(
+                        deploy.number("servers", 2), deploy.number("movers", 1), Duration.ofSeconds(10), limits));
         InvariantChecker invariantChecker = new InvariantChecker(deployment);
         return new StoryWorld(
                 world, deployment, invariantChecker, new Client(invariantChecker), new PurgeChecker(deployment));
