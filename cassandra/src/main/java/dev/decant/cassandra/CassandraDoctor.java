@@ -116,7 +116,7 @@ public final class CassandraDoctor {
         }
         boolean rows =
                 config.placements().values().stream().anyMatch(it -> it.ring().equals(ring));
-        List<DoctorFinding> findings = new ArrayList<>(RequiredSetting.check(RequiredSetting.OF_NODES, ring, settings));
+        List<DoctorFinding> findings = new ArrayList<>(RequiredSetting.checkNode(ring, settings));
         findings.addAll(RequiredSetting.checkReadSizes(ring, settings, rows, ring.equals(config.catalogRing())));
         return findings;
     }

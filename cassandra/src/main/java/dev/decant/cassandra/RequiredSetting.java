@@ -19,10 +19,17 @@ record RequiredSetting(Severity severity, String setting, Predicate<String> isBa
     private static final Pattern QUANTITY = Pattern.compile("(-?[0-9.]+)([a-zA-Z]*)");
     private static final Map<String, Long> UNITS =
             Map.of("", 1L, "B", 1L, "KiB", 1L << 10, "MiB", MIB, "GiB", 1L << 30, "ms", 1L);
+    private static final String SHORT_WRITE =
+            "A write that a full disk takes only in part is acknowledged, and lost (P1). ";
 
     /** By their names in {@code system_views.settings}. */
     static final List<RequiredSetting> OF_NODES = List.of(
             breaks("commitlog_sync", is("periodic"), "Acknowledged writes are lost with the power (P1). Set batch"),
+            breaks("commitlog_compression.class_name", RequiredSetting::isSet, SHORT_WRITE + "Unset it"),
+            breaks(
+                    "transparent_data_encryption_options.enabled",
+                    is("true"),
+                    SHORT_WRITE + "Set false, and encrypt the disk"),
             breaks("commit_failure_policy", is("ignore"), "Writes go on without a commit log (P1). Set die"),
             breaks(
                     "disk_failure_policy",
@@ -67,6 +74,10 @@ record RequiredSetting(Severity severity, String setting, Predicate<String> isBa
                     below(128),
                     "Each write holds a thread until the commit log is synced, so few can be under way. Set 256"));
 
+    /** Decant's own nodes patch these faults. {@code auto} is shown as it was set, and mostly means {@code direct}. */
+    private static final List<RequiredSetting> OF_STOCK_NODES =
+            List.of(breaks("commitlog_disk_access_mode", is("direct", "auto"), SHORT_WRITE + "Set legacy"));
+
     /** By their names in {@code system_schema.keyspaces} and {@code system_schema.tables}. */
     static final List<RequiredSetting> OF_TABLES = List.of(
             breaks("durable_writes", is("false"), "Writes skip the commit log (P1). Set true"),
@@ -91,10 +102,18 @@ record RequiredSetting(Severity severity, String setting, Predicate<String> isBa
                 .toList();
     }
 
+    static List<DoctorFinding> checkNode(String where, Map<String, String> settings) {
+        List<RequiredSetting> rules = new ArrayList<>(OF_NODES);
+        if (isStock(settings)) {
+            rules.addAll(OF_STOCK_NODES);
+        }
+        return check(rules, where, settings);
+    }
+
     /** What the thresholds on a read's size must be depends on what the ring holds, and on who runs the node. */
     static List<DoctorFinding> checkReadSizes(
             String where, Map<String, String> settings, boolean rows, boolean catalog) {
-        boolean stock = !settings.getOrDefault("endpoint_snitch", "").contains("dev.decant.");
+        boolean stock = isStock(settings);
         boolean enabled = "true".equals(settings.get("read_thresholds_enabled"));
         List<RequiredSetting> rules = new ArrayList<>();
         Map<String, String> values = new HashMap<>(settings);
@@ -122,6 +141,10 @@ record RequiredSetting(Severity severity, String setting, Predicate<String> isBa
             }
         }
         return check(rules, where, values);
+    }
+
+    private static boolean isStock(Map<String, String> settings) {
+        return !settings.getOrDefault("endpoint_snitch", "").contains("dev.decant.");
     }
 
     private static RequiredSetting breaks(String setting, Predicate<String> isBad, String advice) {

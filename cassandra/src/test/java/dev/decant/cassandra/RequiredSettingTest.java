@@ -43,6 +43,29 @@ class RequiredSettingTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            commitlog_compression.class_name            | LZ4Compressor | true  | true
+            commitlog_compression.class_name            |               | false | false
+            transparent_data_encryption_options.enabled | true          | true  | true
+            transparent_data_encryption_options.enabled | false         | false | false
+            commitlog_disk_access_mode                  | direct        | true  | false
+            commitlog_disk_access_mode                  | auto          | true  | false
+            commitlog_disk_access_mode                  | legacy        | false | false
+            commitlog_disk_access_mode                  | mmap          | false | false
+            """)
+    void aCommitLogThatIgnoresAShortWriteBreaksAPromise(String setting, String value, boolean stock, boolean own) {
+        assertThat(breaksOn("SimpleSnitch", setting, value)).isEqualTo(stock);
+        assertThat(breaksOn("dev.decant.node.SteeringSnitch", setting, value)).isEqualTo(own);
+    }
+
+    private static boolean breaksOn(String snitch, String setting, String value) {
+        Map<String, String> settings = new HashMap<>(Map.of("endpoint_snitch", snitch));
+        settings.put(setting, value);
+        return RequiredSetting.checkNode("here", settings).stream()
+                .anyMatch(found -> found.severity() == DoctorFinding.Severity.BREAKS);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
             dev.decant.node.SteeringSnitch | false | 4MiB  |      | true  | true  | 0
             dev.decant.node.SteeringSnitch | false | 64MiB |      | true  | true  | 1
             dev.decant.node.SteeringSnitch | true  | 4MiB  |      | true  | true  | 1

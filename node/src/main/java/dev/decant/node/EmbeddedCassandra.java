@@ -104,7 +104,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
     @Override
     public void applyConfig() {
         super.applyConfig();
-        CommitLogInternals.preferDirectWrites();
+        CommitLogInternals.chooseWriter();
         GroupCommit.install();
     }
 

@@ -51,7 +51,7 @@ public final class StorageEngine {
         Path config = Files.writeString(dir.resolve("cassandra.yaml"), CONFIG);
         System.setProperty("cassandra.config", config.toUri().toString());
         DatabaseDescriptor.daemonInitialization();
-        CommitLogInternals.preferDirectWrites();
+        CommitLogInternals.chooseWriter();
         GroupCommit.install();
         CommitLog.instance.start();
         Keyspace.setInitialized();

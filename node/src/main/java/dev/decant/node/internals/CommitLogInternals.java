@@ -18,6 +18,7 @@ import org.apache.cassandra.db.commitlog.CommitLogArchiver;
 import org.apache.cassandra.db.commitlog.CommitLogPosition;
 import org.apache.cassandra.db.commitlog.CommitLogSegment;
 import org.apache.cassandra.db.commitlog.SharedSyncService;
+import org.apache.cassandra.exceptions.ConfigurationException;
 import org.apache.cassandra.utils.FBUtilities;
 
 /** What Cassandra keeps to itself about its commit log. */
@@ -33,8 +34,18 @@ public final class CommitLogInternals {
     /**
      * Has the commit log written past the page cache, if its file system can. Cassandra's own {@code auto} does not try
      * that first, and then cannot start. Call it before anything uses the commit log.
+     *
+     * @throws ConfigurationException if the log would be compressed or encrypted. Those writers ignore a short write, and
+     *     the check of the disk cannot read what they write.
      */
-    public static void preferDirectWrites() {
+    public static void chooseWriter() {
+        if (DatabaseDescriptor.getCommitLogCompression() != null
+                || DatabaseDescriptor.getRawConfig().transparent_data_encryption_options.enabled) {
+            throw new ConfigurationException(
+                    "A compressed or encrypted commit log can lose acknowledged writes: take commitlog_compression and"
+                            + " transparent_data_encryption_options out of cassandra.yaml",
+                    /* logStackTrace= */ false);
+        }
         if (takesDirectWrites(Path.of(DatabaseDescriptor.getCommitLogLocation()))) {
             DatabaseDescriptor.setCommitLogWriteDiskAccessMode(DiskAccessMode.direct);
         }
