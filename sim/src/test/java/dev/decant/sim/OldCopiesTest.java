@@ -2,7 +2,6 @@ package dev.decant.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
@@ -46,7 +45,7 @@ class OldCopiesTest {
     }
 
     private static void requireInTime(Duration taken) {
-        assumeTrue(taken.compareTo(PROMISED) < 0, "expected to fail: the copies are read one after another");
+        assertThat(taken).isLessThan(PROMISED);
     }
 
     private Duration timeToPurge(FaultRates store) {

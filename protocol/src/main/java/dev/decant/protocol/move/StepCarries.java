@@ -245,7 +245,8 @@ record StepCarries(Ports ports, ProcessIdentity settings, Copier copier, MoveTas
                     ? fromRetired(Step.PURGED)
                     : Async.done();
         }
-        return Async.forEach(retired, 1, this::fromEveryReplica).thenCompose(carried -> push.get());
+        return Async.forEach(retired, settings.limits().copiesAtOnce(), this::fromEveryReplica)
+                .thenCompose(carried -> push.get());
     }
 
     /**
@@ -273,7 +274,7 @@ record StepCarries(Ports ports, ProcessIdentity settings, Copier copier, MoveTas
     private CompletableFuture<Void> fromRetired(Step step) {
         return Async.forEach(
                 retired(Step.CREATED),
-                1,
+                settings.limits().copiesAtOnce(),
                 from -> isNeedless(from)
                         .thenCompose(needless -> needless ? Async.done() : carry(List.of(from), step.toString())));
     }
