@@ -212,9 +212,13 @@ public final class MoveReconciler {
         boolean needsSwitch = !task.order().isDeletion()
                 && task.facts().isDriven(task.order().rank())
                 && !task.incarnation().stillLiveIn(settings.site()).stream().allMatch(task.order()::targets);
+        // A confirmation would make void a cancel that its batch may have counted already.
+        boolean batchWaits = !task.order().isCancelByBatch();
         return task.incarnation().liveOrders().stream()
                 .findFirst()
-                .filter(it -> (needsSwitch || !it.order().terms().batch().isEmpty()) && it.step() == Step.PROMOTED)
+                .filter(it -> needsSwitch
+                        || (batchWaits && !it.order().terms().batch().isEmpty()))
+                .filter(it -> it.step() == Step.PROMOTED)
                 .filter(it -> task.order().rank().isAbove(it.rank())
                         && !it.awaited(settings.sites()).isEmpty());
     }

@@ -13,16 +13,18 @@ import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Pauses;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.support.Async;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** What a batch does about one of its items, by the same calls as an operator would. */
+/** What a batch does about one of its items. */
 final class BatchItemExecutor {
     /** An item after a look, and its move while that is under way. */
     record Seen(BatchItem item, Optional<MoveStatus> move) {}
@@ -44,7 +46,8 @@ final class BatchItemExecutor {
 
     /**
      * Orders the item's move unless it has been, and looks at it. The idempotency key makes one call do both. It orders
-     * even a move that it will cancel at once: the cancel then outranks an earlier driver's order that is still on its way.
+     * even a move that it will cancel at once: the cancel then outranks an earlier driver's order that is still on its way,
+     * unless that one's clock is ahead, and then it is cancelled in its turn.
      */
     CompletableFuture<Seen> attend(BatchItem item, DesiredState desired, boolean detailed) {
         return moves.start(item.move().table(), requestOf(item), header.origin().by(), detailed)
@@ -77,8 +80,10 @@ final class BatchItemExecutor {
             return ended(item.at(BatchItem.Stage.CANCELLED));
         }
         if (desired.isCancel()) {
-            return moves.cancel(move.table(), move.id(), true, header.origin().by())
-                    .thenCompose(back -> ended(item.at(BatchItem.Stage.CANCELLED)));
+            // Only a look after the write tells whether it came in time, so the next round counts it.
+            return moves.cancelForBatch(
+                            move.table(), move.order(), header.origin().by())
+                    .thenApply(written -> new Seen(item, Optional.of(move)));
         }
         if (told.getOrDefault(move.id(), DesiredState.FIRST).equals(desired)) {
             return CompletableFuture.completedFuture(new Seen(item, Optional.of(move)));
@@ -98,7 +103,7 @@ final class BatchItemExecutor {
         return switch (refusal.code()) {
             case "same-shape" -> promotedOnceEverywhere(item, Optional.empty());
             // It went on while the batch was steering it, and the next look will tell how.
-            case "move-superseded", "old-copy-expired" -> ended(item);
+            case "move-superseded" -> ended(item);
             default -> ended(item.refused(requireNonNull(refusal.getMessage())));
         };
     }
@@ -106,12 +111,30 @@ final class BatchItemExecutor {
     /** @param move absent if another order has put the table where the item wants it */
     private CompletableFuture<Seen> promotedOnceEverywhere(BatchItem item, Optional<MoveStatus> move) {
         return lookAtPromoted(item).thenApply(table -> {
+            List<OrderState> cancels =
+                    table.flatMap(it -> move.map(own -> cancelsOf(own, it))).orElse(List.of());
+            if (cancels.stream().anyMatch(it -> it.reached(Step.PROMOTED))) {
+                return new Seen(item.at(BatchItem.Stage.CANCELLED), Optional.empty());
+            }
+            if (table.filter(it -> cancels.contains(it.top())).isPresent()) {
+                // It will either take the table back, or be replaced.
+                return new Seen(item, move);
+            }
             boolean everywhere = table.map(it -> isInEverySite(
                             it,
                             move.map(own -> own.order().rank()).orElse(it.top().rank())))
                     .orElse(true);
             return everywhere ? new Seen(item.at(BatchItem.Stage.PROMOTED), Optional.empty()) : new Seen(item, move);
         });
+    }
+
+    /** The batch's own cancels that have crossed the move's promotion. */
+    private static List<OrderState> cancelsOf(MoveStatus move, TableIncarnation table) {
+        return table.orders().stream()
+                .filter(it -> it.order().isCancelByBatch() && it.order().targets(move.from()))
+                .filter(it -> it.rank().number() == move.order().rank().number()
+                        && it.rank().isAbove(move.order().rank()))
+                .toList();
     }
 
     /** A later order's sweep tells as much as every site's confirmation: every server has looked again. */

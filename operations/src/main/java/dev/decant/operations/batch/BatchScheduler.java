@@ -121,7 +121,7 @@ public final class BatchScheduler implements BatchGate {
     }
 
     private CompletableFuture<?> cancel(String table, Order order) {
-        return moves.cancel(table, order.moveId(), true, order.origin().by())
+        return moves.cancelForBatch(table, order, order.origin().by())
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         Async.cause(failure) instanceof RequestRefused refusal
                                 ? new Unavailable("its cancel, as its batch is over: " + refusal.getMessage())

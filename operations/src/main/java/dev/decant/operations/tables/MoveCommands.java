@@ -120,12 +120,14 @@ public final class MoveCommands {
      * @param onlyOnce refuses even if only rollbacks have followed an earlier undoing of the move
      */
     public CompletableFuture<MoveStatus> cancel(String table, String id, boolean onlyOnce, String by) {
+        // Before the look, as for a move.
+        String ownId = OrderRank.newId(ports.loop());
         return commandQueue.change(
                 table,
                 known -> withMove(known, id, (facts, move) -> {
                     Storage back = StatusReporter.from(facts, move).orElseThrow();
                     TableIncarnation incarnation = facts.current().orElseThrow(() -> RequestRefused.noTable(table));
-                    if (incarnation.top().order().targets(back)) {
+                    if (StatusReporter.undoes(incarnation.top(), move, back)) {
                         return statuses.ofMove(facts, incarnation.latestMove(settings.sites()));
                     }
                     if (!StatusReporter.isUndoable(facts, move, back)) {
@@ -141,7 +143,7 @@ public final class MoveCommands {
                     }
                     boolean rollback = !primaryOf(table, incarnation).equals(back);
                     Order order = new Order(
-                            incarnation.top().rank().next(ports.loop()),
+                            incarnation.top().rank().next(ownId),
                             rollback ? Order.Kind.ROLLBACK : Order.Kind.CANCEL,
                             incarnation.primary(),
                             Optional.of(back),
@@ -151,6 +153,30 @@ public final class MoveCommands {
                             incarnation.stillRetained(settings.sites()));
                     return place(facts, order, Step.CREATED);
                 }));
+    }
+
+    /**
+     * A batch's cancel, which may be written or land at any later time. It does nothing unless the move is the table's latest and
+     * is not promoted, it ranks below the orders that follow the move, and it is void if this site confirms a promotion first.
+     */
+    public CompletableFuture<Void> cancelForBatch(String table, Order move, String by) {
+        String id = OrderRank.newId(ports.loop());
+        return commandQueue.change(
+                table,
+                facts -> facts.current()
+                        .filter(it ->
+                                it.top().rank().equals(move.rank()) && !it.top().reached(Step.PROMOTED))
+                        .map(incarnation -> new Order(
+                                move.rank().rival(id, ports.loop()),
+                                Order.Kind.CANCEL,
+                                incarnation.primary(),
+                                Optional.of(primaryOf(table, incarnation)),
+                                Order.Terms.retaining(Duration.ZERO),
+                                commandQueue.origin(by, move.keyOfCancelByBatch()),
+                                incarnation.stillRetained(settings.sites())))
+                        .map(cancel ->
+                                commandQueue.place(facts, cancel, Step.CREATED).thenAccept(placed -> {}))
+                        .orElse(Async.done()));
     }
 
     /** Lets a held move go on, now or when it becomes consistent. */

@@ -128,9 +128,15 @@ final class StatusReporter {
     /** What {@link MoveCommands#cancel} would answer to a call with an idempotency key. */
     private static boolean isCancellable(TableFacts facts, OrderState move, Storage back) {
         return facts.current()
-                .filter(incarnation -> incarnation.top().order().targets(back)
+                .filter(incarnation -> undoes(incarnation.top(), move, back)
                         || (isUndoable(facts, move, back) && !mayBeLateRepeat(incarnation, move, back, true)))
                 .isPresent();
+    }
+
+    /** Not a batch's cancel of a move that has been promoted, unless every site has found that it is not void. */
+    static boolean undoes(OrderState later, OrderState move, Storage back) {
+        return later.order().targets(back)
+                && !(later.order().isCancelByBatch() && move.reached(Step.PROMOTED) && !later.reached(Step.MIRRORING));
     }
 
     /** A repeat that comes late must not undo a move that was ordered after the first cancel. */
@@ -141,7 +147,7 @@ final class StatusReporter {
         }
         boolean movedSince = false;
         for (OrderState later : incarnation.orders()) {
-            if (later.rank().isAbove(move.rank()) && later.order().targets(back)) {
+            if (later.rank().isAbove(move.rank()) && undoes(later, move, back)) {
                 return onlyOnce || movedSince;
             }
             movedSince |= later.rank().isAbove(move.rank()) && later.order().kind() == Order.Kind.MOVE;

@@ -26,6 +26,7 @@ public record Order(
         Origin origin,
         List<Spared> spared,
         long versionFloor) {
+    private static final String CANCEL_BY_BATCH = "batch-cancel-";
 
     /** An old copy, and the order whose {@code retain} it is kept for. */
     public record Spared(Storage storage, OrderRank by) {}
@@ -86,7 +87,7 @@ public record Order(
      * Where the order came from.
      *
      * @param site its home: the site that lets it out of the queue, purges first and tidies up
-     * @param idempotencyKey a digest of the request's key, or empty
+     * @param idempotencyKey a digest of the request's key, or a {@link #keyOfCancelByBatch}, or empty
      */
     public record Origin(String site, String by, long micros, String idempotencyKey) {}
 
@@ -100,6 +101,16 @@ public record Order(
 
     public boolean isDeletion() {
         return kind == Kind.DELETION;
+    }
+
+    /** Marks a batch's cancel of this move. No digest looks like it. */
+    public String keyOfCancelByBatch() {
+        return CANCEL_BY_BATCH + moveId();
+    }
+
+    /** Unlike an operator's cancel, it is meant only for a move that is not promoted. */
+    public boolean isCancelByBatch() {
+        return origin.idempotencyKey.startsWith(CANCEL_BY_BATCH);
     }
 
     public boolean targets(Storage storage) {

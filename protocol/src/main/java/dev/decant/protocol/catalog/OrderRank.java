@@ -64,7 +64,11 @@ public record OrderRank(String key) implements Comparable<OrderRank> {
 
     /** For an order whose writer knows of none higher than this. */
     public OrderRank next(ProtocolLoop loop) {
-        return of(incarnation(), number() + 1, newId(loop));
+        return next(newId(loop));
+    }
+
+    public OrderRank next(String id) {
+        return of(incarnation(), number() + 1, id);
     }
 
     /** Above this rank, and below any order that an operator gave later. */
@@ -76,6 +80,12 @@ public record OrderRank(String key) implements Comparable<OrderRank> {
     /** As of an order that raced this one, and was given a millisecond later. Unlike {@link #justAbove}, it can make a storage. */
     public OrderRank rival(ProtocolLoop loop) {
         return of(incarnation(), number(), idAt(HexFormat.fromHexDigitsToLong(key, ID_AT, ID_AT + 11) + 1, loop));
+    }
+
+    /** Above this rank and, whatever the clocks say, below every order whose writer knew of this one. */
+    public OrderRank rival(String id, ProtocolLoop loop) {
+        OrderRank drawn = of(incarnation(), number(), id);
+        return drawn.isAbove(this) ? drawn : rival(loop);
     }
 
     /** The operator's order that this one stands in for or follows up, or itself. */

@@ -64,6 +64,7 @@ class BatchTest {
     private static final int EAST = 0;
     private static final int WEST = 1;
     private static final int TABLES = 12;
+    private static final String ONE_HELD = "batch b\nt0 placement=cold hold=true retain=1h";
     private static final byte[] DOCUMENT = ("{\"text\":\"" + "x".repeat(1000) + "\"}").getBytes(UTF_8);
 
     private static final Limits NARROW = new Limits() {
@@ -451,6 +452,164 @@ class BatchTest {
         assertThat(pausedMoves()).isZero();
         assertThat(names().stream().filter(name -> table(name).storages().size() > 1))
                 .hasSize(cancel ? 0 : 3);
+    }
+
+    @ParameterizedTest
+    @MethodSource("callsOfACancel")
+    void aLateCancelLeavesAMoveThatItsBatchCountsAsPromoted(int call) {
+        Machine driver = promoteWhileTheCancelIsHeldUp(call);
+        driver.wake();
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(isOn("t0", "cold")).isTrue();
+        assertThat(status(EAST).progress().moves()).isEqualTo(new Counts(1, 0, 0, 1, 0, 0, 0));
+    }
+
+    @ParameterizedTest
+    @MethodSource("callsOfACancel")
+    void aLateCancelUndoesNoLaterMove(int call) {
+        Machine driver = promoteWhileTheCancelIsHeldUp(call);
+        move("t0", 8, Duration.ofHours(1));
+        if (call % 2 == 0) {
+            world.runFor(Duration.ofSeconds(30));
+        }
+        driver.wake();
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(table("t0").primary().orElseThrow()).matches(it -> it.hasShape("cold", 8));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateCancelLeavesTheRollbackToOperators(boolean isReplaced) {
+        start(1);
+        Machine driver = applyAndFindDriver(ONE_HELD);
+        String id = awaitHeld("t0");
+        pauseAt(driver, BatchTest::ordersACancel);
+        cancelAndPromote(driver);
+        IntSupplier facts =
+                () -> world.store().visible(EAST, Catalog.partitionOf("t0")).size();
+        int withoutIt = facts.getAsInt();
+        driver.wake();
+        world.runUntil(() -> facts.getAsInt() > withoutIt, Duration.ofMinutes(1));
+        if (isReplaced) {
+            world.runFor(Duration.ofMinutes(1));
+        } else {
+            deployment.movers().forEach(mover -> mover.machine().crash());
+            world.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(table("t0").move().orElseThrow().order().kind())
+                .isEqualTo(isReplaced ? Order.Kind.REPLACEMENT : Order.Kind.CANCEL);
+        assertThat(isOn("t0", "cold")).isTrue();
+
+        ask(EAST, server -> server.moves().cancel("t0", id, true, "test"));
+        if (!isReplaced) {
+            deployment.movers().forEach(SimulatedProcess::restart);
+        }
+        await(() -> isOn("t0", "hot"));
+    }
+
+    /** The promotion is before the cancel, after it, or across it, and the driver may die before it has counted. */
+    @ParameterizedTest
+    @MethodSource("calls")
+    void aCancelThatRacesAPromotionIsCountedAsItEnds(int call) {
+        start(call);
+        Machine driver = applyAndFindDriver(ONE_HELD);
+        String id = awaitHeld("t0");
+        world.runFor(Duration.ofSeconds(5));
+        pauseAt(driver, BatchTest::ordersACancel);
+        ask(EAST, server -> server.batches().cancel("b"));
+        world.runUntil(() -> !driver.isRunning(), Duration.ofMinutes(1));
+        ask(call % 2, server -> server.moves().promote("t0", id));
+        world.runFor(Duration.ofMillis((long) call * call));
+        driver.wake();
+        if (call % 3 == 0) {
+            driver.crash();
+        }
+        await(() -> status(EAST).hasEnded());
+        world.runFor(Duration.ofMinutes(2));
+
+        Counts counts = status(EAST).progress().moves();
+        assertThat(isOn("t0", "cold") ? counts.promoted() : counts.cancelled()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCancelEndsInACutAndItsCountStaysTrue(boolean promotedBeyondIt) {
+        start(1);
+        apply(EAST, ONE_HELD);
+        String id = awaitHeld("t0");
+        world.runFor(Duration.ofSeconds(5));
+        world.store().replication().cutOff(WEST, true, true);
+        if (promotedBeyondIt) {
+            ask(WEST, server -> server.moves().promote("t0", id));
+            world.runFor(Duration.ofSeconds(10));
+        }
+        ask(EAST, server -> server.batches().cancel("b"));
+        await(() -> status(EAST).hasEnded());
+        world.store().heal();
+        world.runFor(Duration.ofMinutes(3));
+
+        assertThat(status(EAST).progress().moves().cancelled()).isEqualTo(1);
+        assertThat(isOn("t0", "hot")).isTrue();
+    }
+
+    @Test
+    void anOperatorsCancelThatIsHeldUpInItsLookUndoesNoLaterMove() {
+        start(1);
+        apply(EAST, ONE_HELD);
+        String id = awaitHeld("t0");
+        world.runFor(Duration.ofSeconds(5));
+        SimulatedProcess<ServerRole> server = deployment.serversOf(WEST).get(0);
+        world.store().setFaultInjector(call -> {
+            if (call.caller() == server.machine() && call.target().toString().startsWith("facts#t0")) {
+                world.store().setFaultInjector(any -> Optional.empty());
+                server.machine().pause(Duration.ofHours(1).toNanos());
+            }
+            return Optional.empty();
+        });
+        server.ask(role -> role.moves().cancel("t0", id, true, "test"));
+        world.runUntil(() -> !server.machine().isRunning(), Duration.ofMinutes(1));
+        world.runFor(Duration.ofSeconds(1));
+        promoteByHand("t0");
+        await(() -> status(EAST).hasEnded());
+        move("t0", 8, Duration.ofHours(1));
+        server.machine().wake();
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(table("t0").primary().orElseThrow()).matches(it -> it.hasShape("cold", 8));
+    }
+
+    /** Which of its calls about the table a driver is paused at, once it has heard of the cancel. The last is the write. */
+    private static IntStream callsOfACancel() {
+        return IntStream.rangeClosed(1, 6);
+    }
+
+    /** The driver's clock is ahead, and it is still paused afterwards. */
+    private Machine promoteWhileTheCancelIsHeldUp(int call) {
+        start(call);
+        Machine driver = applyAndFindDriver(ONE_HELD);
+        awaitHeld("t0");
+        driver.clocks().stepWall(Duration.ofHours(1).toNanos());
+        int[] made = {0};
+        pauseAt(
+                driver,
+                it -> ordersACancel(it) || (it.target().toString().startsWith("facts#t0") && ++made[0] == call));
+        cancelAndPromote(driver);
+        return driver;
+    }
+
+    private void cancelAndPromote(Machine driver) {
+        String id = table("t0").move().orElseThrow().id();
+        deployment.serversOf(EAST).get(0).ask(server -> server.batches().cancel("b"));
+        world.runUntil(() -> !driver.isRunning(), Duration.ofMinutes(1));
+        ask(WEST, server -> server.moves().promote("t0", id));
+        await(() -> status(EAST).hasEnded());
+        assertThat(status(EAST).progress().moves().promoted()).isEqualTo(1);
+    }
+
+    private static boolean ordersACancel(Call call) {
+        return InvariantChecker.stepsIn(call).stream().anyMatch(it -> it.order().kind() == Order.Kind.CANCEL);
     }
 
     /** Its clock is ahead, so its order outranks that of its successor. */
