@@ -578,3 +578,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1300](1300-a-replica-lost-its-disk-after-its-site-had-vouched.md) A replica lost its disk after its site had vouched.
 - [1365](1365-a-short-write-on-stock-nodes.md) A short write on stock nodes.
 - [1360](1360-a-late-cancel-of-a-batch.md) A batch's late cancel rolled back promoted moves.
+- [1370](1370-single-rows-starved-beside-an-import.md) Single rows starved beside an import.

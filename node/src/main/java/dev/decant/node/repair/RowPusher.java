@@ -28,7 +28,7 @@ public final class RowPusher {
     static final int BYTES_AT_ONCE = 2 << 20;
 
     /** A larger message takes Cassandra's slow path, with a thread and a sync of its own on each replica. */
-    private static final int BYTES_PER_WRITE = 32 << 10;
+    static final int BYTES_PER_WRITE = 32 << 10;
 
     private final RowTable table;
     private final Keyspace keyspace;

@@ -8,6 +8,7 @@ import dev.decant.protocol.port.WorkPriority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** It demands only least times, and the thread's own work costs nothing here. So a machine's speed can neither fail it nor pass it. */
@@ -39,5 +40,36 @@ class PacedWritesTest {
                     .as("nanoseconds from write %d", first)
                     .isGreaterThanOrEqualTo(TimeUnit.SECONDS.toNanos(1));
         }
+    }
+
+    /** Beside an import, each turn waits for one of the import's large pieces. */
+    @Test
+    void singleRowsOfManyTablesShareTheirTurns() {
+        assertThat(turnsFor(1_600, 1, 100)).isEqualTo(100);
+    }
+
+    @Test
+    void noTurnSendsMoreThanAFullWrite() {
+        assertThat(turnsFor(100, 1, 20 << 10)).isEqualTo(100);
+        assertThat(turnsFor(100, 1, 1 << 20)).isEqualTo(100);
+        assertThat(turnsFor(100, 64, 6_400)).isEqualTo(100);
+    }
+
+    /** Or it would not wait out a hold. */
+    @Test
+    void evenOneSmallWriteTakesATurn() {
+        assertThat(turnsFor(1, 1, 100)).isEqualTo(1);
+    }
+
+    private static int turnsFor(int count, int rows, int bytes) {
+        // The budget reads the thread's CPU time once in each turn.
+        AtomicInteger turns = new AtomicInteger();
+        PacedWrites writes =
+                new PacedWrites(new BackgroundBudget(() -> 2, turns::incrementAndGet), WorkPriority.REPAIR);
+        for (int sent = 0; sent < count; sent++) {
+            writes.send(rows, bytes, () -> () -> {});
+        }
+        writes.awaitAll();
+        return turns.get();
     }
 }
