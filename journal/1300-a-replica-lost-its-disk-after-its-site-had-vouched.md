@@ -31,3 +31,6 @@ One site with two rings of three nodes cancelled a held move of 50 MB, once each
 For a table whose disks were kept, which is read no more than before, they took 1.6 s, 4 s and 20 s. The earlier code was not timed. A cancel with a node of the mirror dead ran out of time on that machine, and is shown only by stories.
 
 **What stays.** As in [1000](1000-a-site-vouches-for-its-writes.md), a copy that arrives after the carry has passed its place is not kept by it.
+
+**Afterwards.** An outside tester cancelled held moves on real nodes with a node dead in each storage, and with the destination dead. Scans were exact, and the first ended, in 270 to 350 s on an overloaded machine.
+By reading, the ranges of a large ring's nodes were compared each with each, on the mover's one thread. They are now searched (`HashRangeTest`). Each range is still a pass of its own, which was not run with thousands of shards.

@@ -579,3 +579,5 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1365](1365-a-short-write-on-stock-nodes.md) A short write on stock nodes.
 - [1360](1360-a-late-cancel-of-a-batch.md) A batch's late cancel rolled back promoted moves.
 - [1370](1370-single-rows-starved-beside-an-import.md) Single rows starved beside an import.
+- [1353](1353-a-retired-sites-server-took-writes-as-it-started.md) A retired site's server took writes as it started.
+- [1354](1354-what-a-batchs-own-cancel-broke.md) What a batch's own cancel broke.

@@ -197,7 +197,7 @@ class ExitCodesTest {
                 "200 {'tables':[{'name':'t','move':" + MOVE.replace("'m'", "'back'") + "'%s','kind':'cancel'}}]}";
         answers("GET /v1/batches/b", "200" + batch);
         answers("POST /v1/batches/b/cancel", "202" + batch);
-        answers("GET /v1/moves", "200 {'moves':[" + MOVE + "'superseded'}]}");
+        answers("GET /v1/moves", "200 {'moves':[" + MOVE + "'superseded','to':" + STORAGE + "}]}");
 
         answers("GET /v1/tables", table.formatted("consistent"));
         decant("batch cancel b -y --timeout 1s --json").exits(STILL_RUNNING);
@@ -205,6 +205,16 @@ class ExitCodesTest {
         decant("batch cancel b -y --wait --json").exits(OK);
         answers("GET /v1/tables", "200 {'tables':[]}");
         decant("batch cancel b -y --wait --json").exits(OK);
+        answers("GET /v1/tables", table.formatted("consistent").replace("'cancel'", "'move','from':" + STORAGE));
+        decant("batch cancel b -y --wait --json").exits(FAILED);
+    }
+
+    @Test
+    void aReplacementIsNotTakenForTheRollbackThatWasAskedFor() {
+        String stay = MOVE + "'purged','kind':'replacement','from':%s,'to':%s}".formatted(STORAGE, STORAGE);
+        answers("GET /v1/tables/t", "200 {'name':'t','move':" + stay + "}");
+
+        decant("move rollback t -y --json").exits(REFUSED);
     }
 
     @Test

@@ -68,7 +68,15 @@ class OldCopiesTest {
         for (int look = 0; look < 1000 && storages().size() > 1; look++) {
             world.runFor(Duration.ofSeconds(1));
         }
-        return Duration.ofNanos(world.timeline().now() - began);
+        Duration taken = Duration.ofNanos(world.timeline().now() - began);
+        world.store().setFaultRates(FaultRates.NONE);
+        for (int key = 0; key < KEYS; key++) {
+            Key written = Key.of("k" + key);
+            Optional<?> read = world.await(
+                    deployment.servers().get(0).ask(server -> server.documents().get(TABLE, written)));
+            assertThat(read).isPresent();
+        }
+        return taken;
     }
 
     private List<Storage> storages() {

@@ -69,19 +69,31 @@ public final class BatchVerbs {
     /** A batch ends once it has ordered its cancels. Its tables need their destination until every site has done those. */
     private static Batch followCancels(CommandSession session, ProgressWatcher watch, String name) {
         Batch batch = follow(session, watch, name);
-        if (batch.moves().cancelled() > 0) {
-            for (Move move : session.client().moves().listOfBatch(name)) {
-                if (!move.isPromotedEverywhere()) {
-                    watch.until(
-                            session.terminal(),
-                            latestMove(session, move.table()),
-                            latest -> latest.map(it -> hasEnded(move, it)).orElse(true),
-                            latest -> new Reading(
-                                    "cancelling", null, "until every site has done so for " + move.table()));
-                }
-            }
+        if (batch.moves().cancelled() == 0) {
+            return batch;
+        }
+        int promoted = 0;
+        for (Move move : session.client().moves().listOfBatch(name)) {
+            promoted += move.isPromotedEverywhere() || staysAfterAll(session, watch, move) ? 1 : 0;
+        }
+        if (promoted > batch.moves().promoted()) {
+            throw ExitCode.FAILED.because(
+                    Units.count(promoted - batch.moves().promoted(), "move")
+                            + " that the batch counts as cancelled took effect: a later order outranked the cancel. See: decant move list");
         }
         return batch;
+    }
+
+    /** Waits for the move's table. A site that had not heard of the cancel may have promoted the move, and ordered another. */
+    private static boolean staysAfterAll(CommandSession session, ProgressWatcher watch, Move move) {
+        return watch.until(
+                        session.terminal(),
+                        latestMove(session, move.table()),
+                        latest -> latest.map(it -> hasEnded(move, it)).orElse(true),
+                        latest -> new Reading("cancelling", null, "until every site has done so for " + move.table()))
+                .filter(latest -> move.to().equals(latest.isUndoing() ? latest.to() : latest.from())
+                        || latest.id().equals(move.id()))
+                .isPresent();
     }
 
     /** Empty if the table is gone. */

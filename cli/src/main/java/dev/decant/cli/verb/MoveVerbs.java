@@ -112,6 +112,11 @@ public final class MoveVerbs {
         Move move = which.find(change);
         // The latest move may be this very command's, from a run whose answer was lost.
         boolean mayBeRepeat = which.id == null && move.isUndoing();
+        if (mayBeRepeat && "replacement".equals(move.kind())) {
+            throw ExitCode.REFUSED.because(
+                    "the latest move of %s stands in for a cancel that came too late. Name the move to undo. See: decant move list"
+                            .formatted(move.table()));
+        }
         if (mayBeRepeat && !move.from().equals(move.to())) {
             throw ExitCode.REFUSED.because(
                     "the latest move of %s already takes it back to %s. To undo that, name it: decant move cancel %s %s"

@@ -133,10 +133,12 @@ final class StatusReporter {
                 .isPresent();
     }
 
-    /** Not a batch's cancel of a move that has been promoted, unless every site has found that it is not void. */
+    /** Not a batch's cancel, until every site has found that it is not void: the move may have been promoted elsewhere. */
     static boolean undoes(OrderState later, OrderState move, Storage back) {
         return later.order().targets(back)
-                && !(later.order().isCancelByBatch() && move.reached(Step.PROMOTED) && !later.reached(Step.MIRRORING));
+                && (!later.order().isCancelByBatch()
+                        || later.reached(Step.MIRRORING)
+                        || later.rank().equals(move.rank()));
     }
 
     /** A repeat that comes late must not undo a move that was ordered after the first cancel. */

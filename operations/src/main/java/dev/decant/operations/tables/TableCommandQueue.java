@@ -84,8 +84,10 @@ public final class TableCommandQueue {
         if (loop.nanos() - asked > settings.limits().orderWait().toNanos()) {
             throw new Unavailable("earlier requests about table " + table + " took too long");
         }
-        settings.siteRegistry().requireNotRetired();
-        return look(table);
+        return settings.siteRegistry()
+                .ensureLoaded()
+                .thenRun(settings.siteRegistry()::requireNotRetired)
+                .thenCompose(serves -> look(table));
     }
 
     CompletableFuture<TableFacts> place(TableFacts facts, Order order, Step first) {

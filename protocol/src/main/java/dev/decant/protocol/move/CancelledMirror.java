@@ -89,8 +89,8 @@ final class CancelledMirror {
                 .toList();
         List<Part> silent =
                 ofSource.stream().filter(it -> answering.of(it.node).isEmpty()).toList();
-        if (answering.byNode().isEmpty()
-                || inDoubt.stream().anyMatch(part -> silent.stream().anyMatch(it -> mayHaveLoaded(it, part)))) {
+        Set<String> silentNodes = new TreeSet<>(silent.stream().map(Part::node).toList());
+        if (answering.byNode().isEmpty() || silentNodes.stream().anyMatch(it -> mayHaveLoaded(it, silent, inDoubt))) {
             // A pass that failed on a sound node is worth another try, as a gathering would wait for the silent one.
             return kept.stream()
                     .sorted()
@@ -102,15 +102,14 @@ final class CancelledMirror {
         List<HashRange> ranges =
                 HashRange.union(inDoubt.stream().map(Part::range).toList());
         List<Part> rest = ofSource.stream()
-                .filter(it -> !silent.contains(it))
-                .flatMap(it -> ranges.stream().map(range -> new Part(source, it.node, it.range.within(range))))
-                .filter(it -> !it.range.isEmpty() && !carried.contains(it))
+                .filter(it -> !silentNodes.contains(it.node))
+                .flatMap(it -> it.range.withinAny(ranges).stream().map(range -> new Part(source, it.node, range)))
+                .filter(it -> !carried.contains(it))
                 .toList();
         if (rest.isEmpty()) {
             boolean isAway = inDoubt.stream()
                     .map(Part::node)
-                    .anyMatch(node -> !kept.contains(node)
-                            && (unread.containsKey(node) || silent.stream().anyMatch(it -> it.node.equals(node))));
+                    .anyMatch(node -> !kept.contains(node) && (unread.containsKey(node) || silentNodes.contains(node)));
             return CompletableFuture.completedFuture(isAway && sharesRing() ? Outcome.BUT_FOR_A_NODE : Outcome.CARRIED);
         }
         return Async.forEach(rest, MirrorSynchronizer.PASSES_AT_ONCE, this::salvage)
@@ -123,8 +122,15 @@ final class CancelledMirror {
     }
 
     /** From another node. So one node that is away holds up no cancel. */
-    private boolean mayHaveLoaded(Part from, Part to) {
-        return !from.range.within(to.range).isEmpty() && !(sharesRing() && from.node.equals(to.node));
+    private boolean mayHaveLoaded(String node, List<Part> ofSource, List<Part> ofMirror) {
+        boolean holdsBoth = sharesRing();
+        List<HashRange> elsewhere = HashRange.union(ofMirror.stream()
+                .filter(it -> !(holdsBoth && it.node.equals(node)))
+                .map(Part::range)
+                .toList());
+        return ofSource.stream()
+                .anyMatch(it ->
+                        it.node.equals(node) && !it.range.withinAny(elsewhere).isEmpty());
     }
 
     private boolean sharesRing() {

@@ -1,6 +1,7 @@
 package dev.decant.protocol.row;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -48,6 +49,16 @@ public record HashRange(long from, long to) {
             }
         }
         return union;
+    }
+
+    /** What this range has in common with a {@link #union}, which may be long. */
+    public List<HashRange> withinAny(List<HashRange> union) {
+        int found = Collections.binarySearch(union, this, Comparator.comparingLong(HashRange::from));
+        return union.subList(found >= 0 ? found : Math.max(0, -found - 2), union.size()).stream()
+                .takeWhile(it -> it.from < to)
+                .map(this::within)
+                .filter(it -> !it.isEmpty())
+                .toList();
     }
 
     public boolean contains(long hash) {

@@ -56,12 +56,20 @@ public final class SiteRegistry {
         return loaded;
     }
 
+    public CompletableFuture<Void> ensureLoaded() {
+        return loaded ? CompletableFuture.completedFuture(null) : refresh();
+    }
+
     /** Whether this site has heard that the others go on without it. */
     public boolean isRetiredHere() {
         return notice.isPresent();
     }
 
+    /** A process that has just started does not know yet. */
     public void requireNotRetired() {
+        if (!loaded) {
+            throw new Unavailable("the first read of the sites");
+        }
         if (isRetiredHere()) {
             throw new Unavailable("site " + known.site() + " is retired, and can only be exported: use another");
         }

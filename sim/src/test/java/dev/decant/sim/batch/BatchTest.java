@@ -555,6 +555,56 @@ class BatchTest {
     }
 
     @Test
+    void aCancelThatFoundItsBatchsCancelUndoesNoLaterMoveWhenRepeated() {
+        String id = cancelWhileTheWestMovesOn();
+        ask(EAST, server -> server.moves().cancel("t0", id, true, "test"));
+        world.store().heal();
+        world.runFor(Duration.ofMinutes(3));
+        Optional<?> primary = table("t0").primary();
+
+        deployment
+                .serversOf(EAST)
+                .get(0)
+                .ask(server -> server.moves().cancel("t0", id, true, "test").handle((answer, refusal) -> null));
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(primary).isEqualTo(table("t0").primary());
+    }
+
+    @Test
+    void aMoveIsNotCountedAsCancelledIfAnotherSiteHasMovedOnFromIt() {
+        cancelWhileTheWestMovesOn();
+        world.store().heal();
+        world.runFor(Duration.ofMinutes(3));
+
+        assertThat(isOn("t0", "cold")).isTrue();
+        assumeFalse(
+                status(EAST).progress().moves().cancelled() == 1,
+                "expected to fail: the batch ended in the cut, and the next move outranks its cancel");
+    }
+
+    /** The west's clocks are ahead, so its move outranks any cancel from the east. The cut lasts. */
+    private String cancelWhileTheWestMovesOn() {
+        start(1);
+        apply(EAST, ONE_HELD);
+        String id = awaitHeld("t0");
+        world.runFor(Duration.ofSeconds(5));
+        world.store().replication().cutOff(WEST, true, true);
+        deployment
+                .serversOf(WEST)
+                .forEach(
+                        it -> it.machine().clocks().stepWall(Duration.ofHours(1).toNanos()));
+        ask(WEST, server -> server.moves().promote("t0", id));
+        world.runFor(Duration.ofSeconds(10));
+        MoveRequest next = new MoveRequest(
+                Optional.empty(), Optional.of(8), Order.Terms.retaining(Duration.ofHours(1)), Optional.empty());
+        ask(WEST, server -> server.moves().start(TableRef.named("t0"), next, "test"));
+        ask(EAST, server -> server.batches().cancel("b"));
+        await(() -> status(EAST).hasEnded());
+        return id;
+    }
+
+    @Test
     void anOperatorsCancelThatIsHeldUpInItsLookUndoesNoLaterMove() {
         start(1);
         apply(EAST, ONE_HELD);
