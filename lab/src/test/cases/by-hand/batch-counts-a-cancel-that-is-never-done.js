@@ -2,7 +2,7 @@
 // P4. In a cut the west promotes a batch's move and orders a next one. The east then cancels the batch, and counts the move as cancelled.
 // The cancel ranks below the next move, so it is never done. The control has no next move.
 'use strict';
-const {east, west, table, call, until, say, sleep, spawnSync, dir, nameOf, decant, fresh, must, promise, probe} = require('./lib');
+const {east, west, table, call, until, say, sleep, spawnSync, dir, nameOf, decant, fresh, must, promise, probe} = require('../lib');
 const shown = async (it, server = east) => (await call(server, 'GET', it.path)).json;
 probe('batch-counts-a-cancel-that-is-never-done', async () => {
   const all = await Promise.all(['control', 'next'].map(async kind => {
