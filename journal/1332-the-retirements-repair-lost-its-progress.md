@@ -12,4 +12,5 @@ If 256 tables held more, a restart lost all that was older, and restarts could k
 **What stays, and costs only time.**
 
 - A table whose copies change while it is being read is begun again, since a write must be in the primary before the other copies are filled from that. So one table that never rests keeps the repair from ending, and from the tables of later pages. A move of any other costs nothing.
+  `RetirementRepairTest.itEndsThoughATableNeverStopsMoving` is expected to fail: the repair did not end in nine minutes of moves, and took 160 s after the last. No fix was tried.
 - One note serves all placements. A note for each would be wrong: a table can bring a write that is not yet spread to a placement that is done.

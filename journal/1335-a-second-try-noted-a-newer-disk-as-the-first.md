@@ -9,4 +9,8 @@ That is right for a site's own writes, as none rests on the mirror yet. But [a c
 
 **Cost.** One more read and row for each storage in each site. A cancel with a silent replica of the primary reads the mirror at every replica, if one of the mirror's missed the first try.
 
-**What stays.** A try that follows the loss of the site's catalog passes for the first.
+**What stays.** A try that follows the loss of the site's catalog passes for the first, and that can lose a write. `StoriesTest.aCancelDoubtsAMirrorsNewDisk…` is expected to fail: the last copy of a write
+is purged by a cancel, and the same story without the catalog's loss keeps it. The write had already been lost by its own site's quorum.
+
+**Tried.** The first try writes its list to a partition of every site, and settles it before the fill. A later try takes the list from there. That test then passed, and so did the stories, on one seed.
+But no fill would begin while any site's catalog is out of reach. The trial did not erase its rows, and met neither random seeds nor a real cluster, so it was not kept.

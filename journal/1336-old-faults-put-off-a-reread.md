@@ -4,6 +4,6 @@
 
 **Fix.** The count begins anew once the file has been no suspect for 512 s. Not at once, or a file that keeps failing reads and is whole would keep the disk busy.
 
-**Test.** `ChunkChecksumsTest.faultsOfLongAgo…`. It was not seen to fail without the fix: that run timed out on a loaded machine.
+**Test.** `ChunkChecksumsTest.faultsOfLongAgo…`. Without the fix it fails, as the damage is not reported.
 
 **Cost.** None.

@@ -581,3 +581,7 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1370](1370-single-rows-starved-beside-an-import.md) Single rows starved beside an import.
 - [1353](1353-a-retired-sites-server-took-writes-as-it-started.md) A retired site's server took writes as it started.
 - [1354](1354-what-a-batchs-own-cancel-broke.md) What a batch's own cancel broke.
+- [1375](1375-a-deleted-table-needs-its-dead-mirror.md) A deleted table needs its dead mirror.
+- [1376](1376-a-key-whose-call-changed-nothing.md) A key was forgotten if its call had changed nothing.
+- [1377](1377-a-pause-lost-to-a-resume-that-had-not-seen-it.md) A pause lost to a resume that had not seen it.
+- [1378](1378-a-short-write-to-a-stock-nodes-sstable.md) A short write to a stock node's SSTable.

@@ -224,7 +224,7 @@ paths:
       x-role: operator
       parameters:
         - {name: id, in: query, description: "With it, nothing is created: the call gets `404` unless that table is there. A restore asks so whether its key created the table.", schema: {$ref: "#/components/schemas/TableId"}}
-        - {name: Idempotency-Key, in: header, description: "Once the table that this key created has been deleted, a repeat gets `409`, and does not create it again.", schema: {type: string}}
+        - {name: Idempotency-Key, in: header, description: "Once the table that this key created or found has been deleted, a repeat gets `409`, and does not create it again.", schema: {type: string}}
       requestBody:
         required: true
         content:
@@ -250,7 +250,7 @@ paths:
       parameters:
         - {name: retain, in: query, description: How long its documents can still be exported., schema: {$ref: "#/components/schemas/Duration"}}
         - {name: id, in: query, description: "With it, no other table of that name is touched, however late the call arrives.", schema: {$ref: "#/components/schemas/TableId"}}
-        - {name: Idempotency-Key, in: header, description: "Once this key has deleted a table, a repeat gets `202` and deletes no other. With another `retain` or `id` it gets `409`.", schema: {type: string}}
+        - {name: Idempotency-Key, in: header, description: "Once this key has deleted a table, a repeat gets `202` and deletes no other. Once it has found none, a repeat without `id` gets `404`. With another `retain` or `id` it gets `409`.", schema: {type: string}}
       responses:
         "202":
           description: The deletion has begun.
@@ -1176,7 +1176,7 @@ components:
         - {const: version-taken, title: "409", description: A restore gave the key's present version with another text.}
         - {const: no-greater-version, title: "409", description: The table's `versionFloor` has left no room for a write.}
         - {const: table-not-ready, title: "409", description: It is still being created.}
-        - {const: table-deleted, title: "409", description: The table that this idempotency key created or moved has been deleted.}
+        - {const: table-deleted, title: "409", description: "The table that this idempotency key created, found or moved has been deleted."}
         - {const: idempotency-key-reused, title: "409", description: The key came with another request before.}
         - {const: already-cancelled, title: "409", description: "The move has been undone, and the table has been ordered elsewhere since."}
         - {const: move-in-progress, title: "409", description: Another move of the table is not promoted yet.}

@@ -2,6 +2,7 @@ package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.decant.sim.campaign.SafeguardRemover;
@@ -197,6 +198,95 @@ class StoriesTest {
                 await first purged
                 """, 1, null);
         assumeFalse(told.contains(Story.BROKEN), "expected to fail: the handshake does not know of the server");
+    }
+
+    @Test
+    void aDeletedTableIsExportedThoughItsMirrorIsDead() {
+        String told = SafeguardRemover.all().tell("""
+                deploy east,west bulk
+                create hot/1
+                await table
+                put k 1
+                move cold/4 as first held
+                await first consistent
+                drop retain 1h
+                kill cold in east
+                kill cold in west
+                wait 5m
+                export at east-s1
+                """, 1, null);
+        assertThat(told).contains("drop retain 1h\n  ok\n").doesNotContain(Story.BROKEN);
+        assumeTrue(told.contains("k=1"), "expected to fail: the export needs both storages");
+    }
+
+    /**
+     * One replica of east's primary has a lost write. A replica of its mirror loads it, passes it on to west's, and loses its
+     * disk. West cancels without that replica, so east must doubt its new disk, and read the primary's before that dies too.
+     */
+    @Test
+    void aCancelDoubtsAMirrorsNewDiskThoughTheCatalogHasLostItsNote() {
+        String story = """
+                deploy east,west bulk
+                create hot/1
+                await table
+                wait 5s
+                pause west-m1
+                doomed k in hot/1 from west
+                stray k in hot/1 from west to east
+                lose-disks hot/1 in west
+                recover west-m1
+                wait 1m
+                trap east-m1 load cold/4 lopsided always
+                trap *-m1 write baselines refused always
+                move cold/4 as first
+                wait 10s
+                crash east-m1
+                catch-up cold/4 in west from east
+                lose-disks cold/4 in east
+                lose-site-catalog in east
+                untrap
+                trap east-m1 load cold/4 refused always
+                trap *-m1 write baselines refused always
+                wait 1m
+                recover east-m1
+                wait 2m
+                silence-replica cold/4 in west
+                cancel first as back
+                wait 10s
+                untrap
+                trap *-m1 write purged refused always
+                wait 3m
+                lose-replica hot/1 in east
+                untrap
+                await back purged
+                surface hot
+                get k at *
+                """;
+        String kept = "4 servers: doomed-k";
+        String withNote = SafeguardRemover.all().tell(story.replace("lose-site-catalog in east\n", ""), 1, null);
+        String told = SafeguardRemover.all().tell(story, 1, null);
+        assertThat(withNote).contains(kept).doesNotContain(Story.BROKEN);
+        assumeTrue(told.contains(kept), "expected to fail: the try after the loss passes for the first");
+    }
+
+    @Test
+    void aCreationThatFoundItsTableInACutIsNotRepeatedInAnotherSite() {
+        String told = SafeguardRemover.all().tell("""
+                deploy east,west
+                create hot/1
+                await table
+                cut west
+                create hot/1 key found
+                wait 20m
+                lose-hints
+                heal
+                drop
+                wait 10m
+                create hot/1 key found at east-s2
+                create hot/1 key found at west-s1
+                """, 1, null);
+        assertThat(told).contains("at east-s2\n  refused: table-deleted");
+        assumeTrue(told.contains("at west-s1\n  refused"), "expected to fail: west has not heard of the key");
     }
 
     private static List<String> storiesThatCatch(String rule) throws IOException {

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 /** Orders once their facts have been pruned. They stay for good: a repeated call that found none would be obeyed again. */
 public final class OrderArchive {
     private static final String FILED = "filed";
+    private static final String IDLE = "idle";
 
     private final MetadataStore metadata;
 
@@ -47,6 +48,25 @@ public final class OrderArchive {
 
     public CompletableFuture<Optional<OrderState>> findInAnySite(String table, String idOrKey) {
         return metadata.settle(partitionOf(table, idOrKey), "", 1).thenApply(OrderArchive::read);
+    }
+
+    /** Remembers the key of a call that gave no order, and as the row's stamp the incarnation that it was about. */
+    public CompletableFuture<Void> fileIdle(String table, String key, int incarnation) {
+        return metadata.write(idlePartitionOf(table, key), List.of(idleRow(incarnation)));
+    }
+
+    private static MetadataRow idleRow(int incarnation) {
+        return new MetadataRow(IDLE, incarnation, RecordCodec.out().seal());
+    }
+
+    public CompletableFuture<Optional<Integer>> findIdle(String table, String key) {
+        return metadata.read(idlePartitionOf(table, key), "", 1)
+                .thenApply(found -> found.stream().findFirst().map(row -> (int) row.stamp()));
+    }
+
+    /** Apart from the orders, since earlier versions take any row there for one. */
+    private static MetadataPartition idlePartitionOf(String table, String key) {
+        return partitionOf(table, IDLE + " " + key);
     }
 
     private static Optional<OrderState> read(List<MetadataRow> found) {

@@ -88,9 +88,10 @@ public final class TableCommands {
                         }
                         // Only now, or a repeat would be refused once its placement has been removed.
                         String fullName = commandQueue.resolve(placement);
-                        return facts.current().isPresent()
-                                ? existing(facts, placement, shards)
-                                : begin(facts, fullName, shards, versionFloor, commandQueue.origin(by, key));
+                        return requireFoundTableStands(facts, key)
+                                .thenCompose(stands -> facts.current().isPresent()
+                                        ? existing(facts, placement, shards, key)
+                                        : begin(facts, fullName, shards, versionFloor, commandQueue.origin(by, key)));
                     });
         });
     }
@@ -128,7 +129,9 @@ public final class TableCommands {
                         .findRepeated(facts, key, isSame)
                         .thenCompose(earlier -> earlier.isPresent()
                                 ? Async.done()
-                                : end(facts, table, retain, commandQueue.origin(by, key))));
+                                : requireNeverMissed(facts, table, key)
+                                        .thenCompose(
+                                                found -> end(facts, table, retain, commandQueue.origin(by, key)))));
     }
 
     /** The deleted tables of this name that can still be read, the latest first. */
@@ -146,11 +149,55 @@ public final class TableCommands {
                         .toList());
     }
 
+    /** A creation that once found its table there must not make it anew. */
+    private CompletableFuture<Void> requireFoundTableStands(TableFacts facts, String key) {
+        return commandQueue.findIdle(facts.table(), key).thenAccept(found -> {
+            if (found.filter(number -> hasEnded(facts, number)).isPresent()) {
+                throw tableDeleted();
+            }
+        });
+    }
+
+    private static boolean hasEnded(TableFacts facts, int incarnation) {
+        return facts.incarnations().stream()
+                .anyMatch(it -> it.number() > incarnation || (it.number() == incarnation && it.isDeleted()));
+    }
+
+    private static RequestRefused tableDeleted() {
+        return new RequestRefused(
+                RequestRefused.Kind.CONFLICT,
+                "table-deleted",
+                "the table that this idempotency key created or found has been deleted; use a new key");
+    }
+
+    /** A deletion that once found no table must not delete the next. One that names its incarnation cannot. */
+    private CompletableFuture<Void> requireNeverMissed(TableFacts facts, TableRef table, String key) {
+        if (table.incarnation().isPresent()) {
+            return Async.done();
+        }
+        if (facts.current().isEmpty()) {
+            int next = nextIncarnation(facts);
+            return commandQueue.fileIdle(facts.table(), key, next).thenRun(() -> {
+                throw table.notFound();
+            });
+        }
+        return commandQueue.findIdle(facts.table(), key).thenAccept(missed -> {
+            if (missed.isPresent()) {
+                throw new RequestRefused(
+                        RequestRefused.Kind.NOT_FOUND,
+                        "table-not-found",
+                        "this idempotency key found no table " + table + " before; use a new key");
+            }
+        });
+    }
+
+    private static int nextIncarnation(TableFacts facts) {
+        return facts.incarnations().isEmpty() ? 1 : facts.incarnations().get(0).number() + 1;
+    }
+
     private CompletableFuture<Created> begin(
             TableFacts facts, String placement, int shards, long versionFloor, Order.Origin origin) {
-        int incarnation =
-                facts.incarnations().isEmpty() ? 1 : facts.incarnations().get(0).number() + 1;
-        OrderRank rank = OrderRank.of(incarnation, 1, OrderRank.newId(ports.loop()));
+        OrderRank rank = OrderRank.of(nextIncarnation(facts), 1, OrderRank.newId(ports.loop()));
         Order order = new Order(
                 rank,
                 Order.Kind.CREATION,
@@ -183,10 +230,7 @@ public final class TableCommands {
 
     private CompletableFuture<Created> repeated(TableFacts facts, OrderState creation) {
         if (TableRef.of(facts.table(), creation.rank().incarnation()).in(facts).isEmpty()) {
-            throw new RequestRefused(
-                    RequestRefused.Kind.CONFLICT,
-                    "table-deleted",
-                    "the table that this idempotency key created has been deleted; use a new key");
+            throw tableDeleted();
         }
         return statuses.ofTable(facts)
                 .thenApply(
@@ -220,7 +264,7 @@ public final class TableCommands {
                 : new TableStatus(table.table(), Optional.empty(), table.storages(), table.move(), false);
     }
 
-    private CompletableFuture<Created> existing(TableFacts facts, String placement, int shards) {
+    private CompletableFuture<Created> existing(TableFacts facts, String placement, int shards, String key) {
         TableIncarnation incarnation = facts.current().orElseThrow();
         Storage has =
                 incarnation.primary().or(incarnation.top().order()::target).orElseThrow();
@@ -231,7 +275,10 @@ public final class TableCommands {
                     "table %s is there as %s/%d; move it to change that"
                             .formatted(facts.table(), has.placement(), has.shards()));
         }
-        return statuses.ofTable(facts).thenApply(it -> new Created(it, false));
+        return commandQueue
+                .fileIdle(facts.table(), key, incarnation.number())
+                .thenCompose(filed -> statuses.ofTable(facts))
+                .thenApply(it -> new Created(it, false));
     }
 
     private CompletableFuture<Optional<TableStatus>> describeIfThere(String table) {
