@@ -417,6 +417,10 @@ class BulkOnNodesIT {
         @Test
         void aCopyWaitsForAFullReplicaThoughAQuorumHasRoom() {
             Storage to = onTheSmallDisk();
+            // Or the wait below could end on the gossip of an earlier test, with the news of its end still on the way.
+            for (RpcAddress replica : ring.bulkAddresses()) {
+                until(() -> node(replica).lackOfRoom(ref(to), HashRange.ALL, 1).isEmpty());
+            }
             disk.leaveFree(100 * MIB);
             for (RpcAddress replica : ring.bulkAddresses()) {
                 until(() -> !node(replica).lackOfRoom(ref(to), HashRange.ALL, 1).isEmpty());
