@@ -9,3 +9,5 @@
 **Test.** `OldCopiesTest`. Sixty copies took 388 s where each call is slow, and 155 s with two rows in a page. They now take 78 and 28 s.
 
 **Cost.** A row that the target has lost may be carried from up to eight copies, where the first used to do.
+
+A reviewer found `OldCopiesTest` stricter on time than the seed that it replaced, but narrower. It now also reads its documents back. It still has no cancelled mirrors.

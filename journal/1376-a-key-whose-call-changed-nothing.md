@@ -14,3 +14,4 @@ A deletion that got 404 only because its site had not yet heard of the table nee
 
 **What stays.** The note reaches other sites only by replication and hints. A site that has missed it obeys the repeat: `StoriesTest.aCreationThatFoundItsTableInACut…` is expected to fail.
 To give it to every site first would make these calls fail in a cut. That was not tried.
+An outside tester also showed that a creation which got `409 table-exists` leaves no note, so its repeat after a deletion makes the table. `StoriesTest.aCreationThatWasRefused…` is expected to fail. To note it too was not tried.

@@ -560,12 +560,14 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1284](1284-a-purge-of-very-many-old-copies.md) A purge of very many old copies.
 - [1291](1291-the-promises-checked-before-and-after.md) The promises, checked before and after the last fixes.
 - [1292](1292-the-runs-after-the-last-fixes.md) The runs after the last fixes.
-- [1320](1320-a-repeated-rollback-rolled-forward.md) A repeated rollback rolled forward.
-- [1321](1321-a-refused-writes-retry-undid-a-later-one.md) A refused write's retry undid a later one.
+
+## What the last testers found
+
+- [1300](1300-a-replica-lost-its-disk-after-its-site-had-vouched.md) A replica lost its disk after its site had vouched.
 - [1310](1310-a-carry-looked-up-what-it-would-never-write.md) A carry looked up keys that it would never write.
 - [1311](1311-replicas-that-differ-were-asked-again-one-by-one.md) Replicas that differ were asked again, one by one.
-- [1350](1350-a-racing-deletion-ended-a-retention.md) A racing deletion ended a retention.
-- [1351](1351-a-repeated-move-took-the-next-table.md) A repeated move took the next table of its name.
+- [1320](1320-a-repeated-rollback-rolled-forward.md) A repeated rollback rolled forward.
+- [1321](1321-a-refused-writes-retry-undid-a-later-one.md) A refused write's retry undid a later one.
 - [1330](1330-a-retired-sites-last-facts-stayed-on-one-replica.md) A retired site's last facts stayed on one replica.
 - [1331](1331-one-node-kept-two-sites-apart-after-a-retirement.md) One node kept two sites apart after a retirement.
 - [1332](1332-the-retirements-repair-lost-its-progress.md) The retirement's repair lost its progress.
@@ -574,14 +576,17 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1335](1335-a-second-try-noted-a-newer-disk-as-the-first.md) A second try noted a newer disk as the first.
 - [1336](1336-old-faults-put-off-a-reread.md) Old faults put off a reread.
 - [1337](1337-a-target-that-loses-two-disks-after-the-switch.md) A target that loses two disks after the switch.
+- [1350](1350-a-racing-deletion-ended-a-retention.md) A racing deletion ended a retention.
+- [1351](1351-a-repeated-move-took-the-next-table.md) A repeated move took the next table of its name.
 - [1352](1352-a-batchs-cancel-was-done-too-soon.md) A batch's cancel was said to be done too soon.
-- [1300](1300-a-replica-lost-its-disk-after-its-site-had-vouched.md) A replica lost its disk after its site had vouched.
-- [1365](1365-a-short-write-on-stock-nodes.md) A short write on stock nodes.
-- [1360](1360-a-late-cancel-of-a-batch.md) A batch's late cancel rolled back promoted moves.
-- [1370](1370-single-rows-starved-beside-an-import.md) Single rows starved beside an import.
 - [1353](1353-a-retired-sites-server-took-writes-as-it-started.md) A retired site's server took writes as it started.
 - [1354](1354-what-a-batchs-own-cancel-broke.md) What a batch's own cancel broke.
+- [1360](1360-a-late-cancel-of-a-batch.md) A batch's late cancel rolled back promoted moves.
+- [1365](1365-a-short-write-on-stock-nodes.md) A short write on stock nodes.
+- [1370](1370-single-rows-starved-beside-an-import.md) Single rows starved beside an import.
 - [1375](1375-a-deleted-table-needs-its-dead-mirror.md) A deleted table needs its dead mirror.
 - [1376](1376-a-key-whose-call-changed-nothing.md) A key was forgotten if its call had changed nothing.
 - [1377](1377-a-pause-lost-to-a-resume-that-had-not-seen-it.md) A pause lost to a resume that had not seen it.
 - [1378](1378-a-short-write-to-a-stock-nodes-sstable.md) A short write to a stock node's SSTable.
+- [1385](1385-a-test-trusted-stale-gossip.md) A test trusted stale gossip.
+- [1390](1390-what-all-the-fixes-cost.md) What all the fixes cost.

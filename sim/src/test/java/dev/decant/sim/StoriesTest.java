@@ -289,6 +289,20 @@ class StoriesTest {
         assumeTrue(told.contains("at west-s1\n  refused"), "expected to fail: west has not heard of the key");
     }
 
+    @Test
+    void aCreationThatWasRefusedIsNotObeyedWhenRepeated() {
+        String told = SafeguardRemover.all().tell("""
+                deploy east,west
+                create hot/1
+                await table
+                create hot/2 key late
+                drop
+                create hot/2 key late at east-s2
+                """, 1, null);
+        assertThat(told).contains("key late\n  refused: table-exists");
+        assumeTrue(told.contains("at east-s2\n  refused"), "expected to fail: a refused creation's key is not kept");
+    }
+
     private static List<String> storiesThatCatch(String rule) throws IOException {
         List<String> found = new ArrayList<>();
         for (Path file : stories()) {
