@@ -590,3 +590,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1378](1378-a-short-write-to-a-stock-nodes-sstable.md) A short write to a stock node's SSTable.
 - [1385](1385-a-test-trusted-stale-gossip.md) A test trusted stale gossip.
 - [1390](1390-what-all-the-fixes-cost.md) What all the fixes cost.
+- [1391](1391-the-last-runs.md) The last runs.
