@@ -36,14 +36,13 @@
     <tests.excludedTags>slow</tests.excludedTags>
     <argLine/>
 
-    <!-- Netty, Guava and Jackson are not managed here: node/ must keep the versions that Cassandra pins. -->
     <archunit.version>1.4.2</archunit.version>
     <cassandra.version>5.0.9</cassandra.version>
     <driver.version>4.19.4</driver.version>
-    <driver.netty.version>4.1.138.Final</driver.netty.version>
     <jackson.version>2.21.9</jackson.version>
     <logback.version>1.5.38</logback.version>
     <micrometer.version>1.16.9</micrometer.version>
+    <netty.version>4.1.138.Final</netty.version>
     <picocli.version>4.7.7</picocli.version>
     <slf4j.version>2.0.17</slf4j.version>
     <vertx.version>4.5.27</vertx.version>
@@ -51,6 +50,21 @@
 
   <dependencyManagement>
     <dependencies>
+      <!-- Without these two, the library that is nearest in the tree would choose each part of Jackson and Netty. -->
+      <dependency>
+        <groupId>com.fasterxml.jackson</groupId>
+        <artifactId>jackson-bom</artifactId>
+        <version>${jackson.version}</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.netty</groupId>
+        <artifactId>netty-bom</artifactId>
+        <version>${netty.version}</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
       <dependency>
         <groupId>org.junit</groupId>
         <artifactId>junit-bom</artifactId>

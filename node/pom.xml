@@ -12,6 +12,26 @@
   <artifactId>decant-node</artifactId>
   <description>Runs one Cassandra node and keeps it honest after a restart.</description>
 
+  <properties>
+    <!-- The versions that Cassandra pins. This module runs on a class path of its own. -->
+    <jackson.version>2.19.2</jackson.version>
+    <netty.version>4.1.130.Final</netty.version>
+    <tcnative.version>2.0.70.Final</tcnative.version>
+  </properties>
+
+  <dependencyManagement>
+    <dependencies>
+      <!-- Cassandra pins an older TLS library than its Netty names. -->
+      <dependency><groupId>io.netty</groupId><artifactId>netty-tcnative-classes</artifactId><version>${tcnative.version}</version></dependency>
+      <dependency><groupId>io.netty</groupId><artifactId>netty-tcnative-boringssl-static</artifactId><version>${tcnative.version}</version></dependency>
+      <dependency><groupId>io.netty</groupId><artifactId>netty-tcnative-boringssl-static</artifactId><version>${tcnative.version}</version><classifier>linux-aarch_64</classifier></dependency>
+      <dependency><groupId>io.netty</groupId><artifactId>netty-tcnative-boringssl-static</artifactId><version>${tcnative.version}</version><classifier>linux-x86_64</classifier></dependency>
+      <dependency><groupId>io.netty</groupId><artifactId>netty-tcnative-boringssl-static</artifactId><version>${tcnative.version}</version><classifier>osx-aarch_64</classifier></dependency>
+      <dependency><groupId>io.netty</groupId><artifactId>netty-tcnative-boringssl-static</artifactId><version>${tcnative.version}</version><classifier>osx-x86_64</classifier></dependency>
+      <dependency><groupId>io.netty</groupId><artifactId>netty-tcnative-boringssl-static</artifactId><version>${tcnative.version}</version><classifier>windows-x86_64</classifier></dependency>
+    </dependencies>
+  </dependencyManagement>
+
   <dependencies>
     <dependency>
       <groupId>dev.decant</groupId>

@@ -45,9 +45,10 @@ public record RawJson(byte[] source, int from, int to) {
 
     /** @throws IllegalArgumentException unless the bytes are exactly one JSON value, with a message that says where */
     public static <T> T parse(byte[] source, Reader<T> reader) {
-        try (JsonParser parser = source.length <= SHORT_BYTES
-                ? PARSERS.createParser(new String(source, ISO_8859_1))
-                : PARSERS.createParser(new InputStreamReader(new ByteArrayInputStream(source), ISO_8859_1))) {
+        byte[] shown = withoutEscapedSurrogates(source);
+        try (JsonParser parser = shown.length <= SHORT_BYTES
+                ? PARSERS.createParser(new String(shown, ISO_8859_1))
+                : PARSERS.createParser(new InputStreamReader(new ByteArrayInputStream(shown), ISO_8859_1))) {
             if (parser.nextToken() == null) {
                 throw new JsonParseException(parser, "the body is empty");
             }
@@ -64,6 +65,21 @@ public record RawJson(byte[] source, int from, int to) {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /**
+     * JSON lets a name spell half a surrogate pair, and stored documents have such names, but Jackson refuses them. So
+     * it is shown the escape of another character, which leaves every offset and every mistake where it was.
+     */
+    private static byte[] withoutEscapedSurrogates(byte[] source) {
+        byte[] shown = source;
+        for (int at = 0; at < source.length - 2; at++) {
+            if (source[at] == '\\' && source[at + 1] == 'u' && (source[at + 2] == 'd' || source[at + 2] == 'D')) {
+                shown = shown == source ? source.clone() : shown;
+                shown[at + 2] = 'e';
+            }
+        }
+        return shown;
     }
 
     /** Moves over the value that begins at the parser's token. */
