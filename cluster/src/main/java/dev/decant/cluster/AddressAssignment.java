@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Gives each process of a shape its name and its loopback address. */
 final class AddressAssignment {
@@ -32,6 +33,7 @@ final class AddressAssignment {
                 List.of(),
                 rings,
                 placements,
+                Set.of("cold"),
                 shape.ringOfCatalog(),
                 services,
                 shape.lease(),

@@ -2,8 +2,11 @@ package dev.decant.cluster;
 
 import dev.decant.cluster.faults.LoopbackAddresses;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** What a local cluster consists of. Begins as the default of {@code decant cluster up}; each setter returns this. */
@@ -86,8 +89,9 @@ public final class ClusterShape {
      */
     @Option(
             names = "--frugal",
-            description = "Less CPU in the first minutes, less speed after (default: on few cores).")
-    private boolean frugal;
+            description =
+                    "Less CPU in the first minutes, less speed after (default: on few cores, unless --frugal=false).")
+    private @Nullable Boolean frugal;
 
     private boolean hints = true;
 
@@ -160,7 +164,7 @@ public final class ClusterShape {
 
     /** As {@code decant cluster up} takes it, which cannot turn hints off. */
     public List<String> toArguments() {
-        return List.of(
+        List<String> arguments = new ArrayList<>(List.of(
                 "--sites=" + sites,
                 "--nodes=" + nodes,
                 "--servers=" + servers,
@@ -171,16 +175,18 @@ public final class ClusterShape {
                 "--catalog-ring=" + catalogRing,
                 "--secure=" + secure,
                 "--cql-only=" + cqlOnly,
-                "--node-heap=" + nodeHeapMiB,
-                "--frugal=" + frugal);
+                "--node-heap=" + nodeHeapMiB));
+        frugal().ifPresent(chosen -> arguments.add("--frugal=" + chosen));
+        return arguments;
     }
 
     boolean keepsHints() {
         return hints;
     }
 
-    boolean isFrugal() {
-        return frugal;
+    /** Empty if it is left to the machine's size. */
+    Optional<Boolean> frugal() {
+        return Optional.ofNullable(frugal);
     }
 
     public List<String> siteNames() {

@@ -25,9 +25,8 @@ record HeapSizing(ClusterShape shape, MachineResources machine) {
     }
 
     private boolean isFrugal() {
-        return shape.isFrugal()
-                || machine.cores() < 8
-                || 2 * machine.cores() < shape.storageNodes() + shape.serversAndMovers();
+        return shape.frugal()
+                .orElse(machine.cores() < 8 || 2 * machine.cores() < shape.storageNodes() + shape.serversAndMovers());
     }
 
     private static int clamp(long value, int least, int most) {

@@ -48,6 +48,10 @@ public final class DeployCommand {
             result.printf(
                     "%,d hosts, with %,d storage nodes and %,d API servers and movers%n",
                     hosts, nodes, topology.services().size());
+            topology.placements()
+                    .forEach((name, ring) -> result.printf(
+                            "  placement %s is on ring %s, with the %s profile%n",
+                            name, ring, topology.coldPlacements().contains(name) ? "cold" : "hot"));
             result.printf(
                     "  %s goes to %s on that host%n",
                     out.resolve("hosts/HOST"), file.paths().config());

@@ -20,6 +20,7 @@ final class HostRanges {
     }
 
     private static void expand(String pattern, List<String> hosts) {
+        TopologyFile.require(pattern != null, "a list of hosts has an empty entry");
         Matcher range = RANGE.matcher(pattern);
         if (!range.find()) {
             TopologyFile.require(HOST.matcher(pattern).matches(), pattern + " is not a host name or an IPv4 address");

@@ -2,9 +2,8 @@ package dev.decant.cluster.deploy;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import dev.decant.cassandra.PlacementConfig.Profile;
 import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.layout.JvmSize;
 import dev.decant.cluster.layout.Ring;
@@ -13,15 +12,18 @@ import dev.decant.cluster.layout.Topology;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.server.json.Json;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bouncycastle.util.IPAddress;
 import org.jspecify.annotations.NullUnmarked;
@@ -34,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  *     (not measured). Off, since whoever reaches a port could then read and write every table. Turn it on only on a
  *     network that is yours alone. Journal 0022 has what it turns off
  * @param firstToken whether processes admit the first operator's token; null for as they were last rendered
- * @param placements the ring of each placement
  * @param sizes by the name of a ring, or {@code server} or {@code mover}
  * @param retired those of the sites that are given up
  */
@@ -44,13 +45,14 @@ record TopologyFile(
         boolean plaintext,
         @Nullable Boolean firstToken,
         Paths paths,
-        Map<String, String> placements,
+        Map<String, Placement> placements,
         String catalogRing,
         Map<String, JvmSize> sizes,
         Map<String, Site> sites,
         List<String> retired) {
 
     private static final String NAME = "[a-z][a-z0-9-]{0,23}";
+    private static final String COLD_NAME = "(cold|archiv).*";
     private static final JvmSize NODE = new JvmSize(8192, 0, false);
     private static final JvmSize SERVER = new JvmSize(256, 2, false);
     private static final JvmSize MOVER = new JvmSize(768, 2, false);
@@ -73,6 +75,25 @@ record TopologyFile(
         }
     }
 
+    /** @param profile null to go by the names */
+    record Placement(String ring, @Nullable Profile profile) {
+        Placement {
+            require(ring != null, "a placement needs a ring");
+        }
+
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        static Placement on(String ring) {
+            return new Placement(ring, null);
+        }
+
+        /** Unless it is stated, the placement's name tells, or else its ring's. */
+        boolean isCold(String name) {
+            return profile != null
+                    ? profile == Profile.COLD
+                    : name.matches(COLD_NAME) || (!name.startsWith("hot") && ring.matches(COLD_NAME));
+        }
+    }
+
     record Site(Map<String, List<String>> rings, HostGroup servers, HostGroup movers) {
         Site {
             require(rings != null && servers != null && movers != null, "a site needs rings, servers and movers");
@@ -91,7 +112,9 @@ record TopologyFile(
 
     TopologyFile {
         require(name != null && catalogRing != null, "give a name and a catalogRing");
-        require(placements != null && !placements.isEmpty(), "give placements, each with its ring");
+        require(
+                placements != null && !placements.isEmpty() && !placements.containsValue(null),
+                "give placements, each with its ring");
         require(sites != null && !sites.isEmpty(), "give sites");
         lease = requireNonNullElse(lease, Duration.ofSeconds(10));
         paths = requireNonNullElse(paths, new Paths(null, null, null, null, null));
@@ -100,15 +123,10 @@ record TopologyFile(
     }
 
     static TopologyFile read(Path file) {
-        YAMLMapper yaml = YAMLMapper.builder()
-                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                .build();
-        try {
-            TopologyFile read = Json.read(Json.write(yaml.readTree(Files.readString(file))), TopologyFile.class);
+        try (InputStream yaml = Files.newInputStream(file)) {
+            TopologyFile read = Json.read(YamlToJson.convert(yaml), TopologyFile.class);
             read.check();
             return read;
-        } catch (JsonProcessingException e) {
-            throw new ClusterException(file + ": " + e.getOriginalMessage().strip());
         } catch (IllegalArgumentException e) {
             throw new ClusterException(file.toString(), e);
         } catch (IOException e) {
@@ -157,12 +175,18 @@ record TopologyFile(
             }
         });
         List<Ring> rings = ringNames().stream().map(this::ring).toList();
+        Map<String, String> ringOf = new LinkedHashMap<>();
+        placements.forEach((placement, it) -> ringOf.put(placement, it.ring()));
+        Set<String> cold = placements.entrySet().stream()
+                .filter(it -> it.getValue().isCold(it.getKey()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
         return new Topology(
-                name, List.copyOf(sites.keySet()), retired, rings, placements, catalogRing, services, lease, true);
+                name, List.copyOf(sites.keySet()), retired, rings, ringOf, cold, catalogRing, services, lease, true);
     }
 
     private List<String> ringNames() {
-        return Stream.concat(placements.values().stream(), Stream.of(catalogRing))
+        return Stream.concat(placements.values().stream().map(Placement::ring), Stream.of(catalogRing))
                 .distinct()
                 .toList();
     }

@@ -67,9 +67,9 @@ public record ServiceFiles(
         return new StoreConfig(service.site(), rings, topology.catalogRing(), placements);
     }
 
-    private static PlacementConfig placement(String name, String ring) {
+    private PlacementConfig placement(String name, String ring) {
         PlacementConfig.Profile profile =
-                name.startsWith("cold") ? PlacementConfig.Profile.COLD : PlacementConfig.Profile.HOT;
+                topology.coldPlacements().contains(name) ? PlacementConfig.Profile.COLD : PlacementConfig.Profile.HOT;
         return new PlacementConfig(ring, profile);
     }
 

@@ -60,4 +60,53 @@ class TopologyFileTest {
                 .isInstanceOf(ClusterException.class)
                 .hasMessageContaining(message);
     }
+
+    private static final String ALIASED = """
+            name: test
+            placements: {hot: main}
+            catalogRing: main
+            sites:
+              no:
+                rings: {main: [&range "10.0.0.{1..3}"]}
+                servers: &group {hosts: [*range], perHost: 2}
+                movers: {<<: *group, perHost: 1}
+            """;
+
+    @Test
+    void aliasesAndMergesStandForWhatTheyName(@TempDir Path dir) throws IOException {
+        String spelt = ALIASED.replace("<<: *group", "hosts: [*range]")
+                .replace("*range", "\"10.0.0.{1..3}\"")
+                .replaceAll("&\\w+ ", "");
+
+        assertThat(read(dir, ALIASED)).isEqualTo(read(dir, spelt));
+        assertThat(read(dir, "\ufeff" + ALIASED.replace("\n", "\r\n"))).isEqualTo(read(dir, spelt));
+        assertThat(read(dir, ALIASED).sites()).containsExactly("no");
+    }
+
+    @Test
+    void noPartOfTheYamlIsPassedOver(@TempDir Path dir) {
+        assertThatThrownBy(() -> read(dir, ALIASED.replace("*range", "*rnage")))
+                .hasMessageContaining("undefined alias rnage");
+        assertThatThrownBy(() -> read(dir, ALIASED + "---\nlease: 5s\n")).hasMessageContaining("another document");
+        assertThatThrownBy(() -> read(dir, ALIASED + "name: other\n")).hasMessageContaining("duplicate key name");
+        assertThatThrownBy(() -> read(dir, ALIASED.replace("*range", "!include hosts.txt")))
+                .hasMessageContaining("!include");
+        assertThatThrownBy(() -> read(dir, ALIASED.replace("*range", "*group"))).hasMessageContaining("inside");
+    }
+
+    @Test
+    void aProfileIsStatedOrGoesByTheNames(@TempDir Path dir) throws IOException {
+        String placements = "{hot: cold, big: main, archive: main, cold-2: main, old: cold,"
+                + " logs: {ring: main, profile: cold}, colder: {ring: cold, profile: hot}, wide: {ring: main}}";
+        String yaml = ALIASED.replace("{hot: main}", placements).replace("rings: {", "rings: {cold: [10.0.1.1], ");
+
+        assertThat(read(dir, yaml).coldPlacements()).containsExactlyInAnyOrder("archive", "cold-2", "old", "logs");
+        assertThatThrownBy(() -> read(dir, yaml.replace("profile: hot", "profile: warm")))
+                .hasMessageContaining("one of [hot, cold]");
+    }
+
+    private static Topology read(Path dir, String yaml) throws IOException {
+        return TopologyFile.read(Files.writeString(dir.resolve("topology.yaml"), yaml))
+                .topology();
+    }
 }

@@ -37,8 +37,10 @@ public enum ScenarioClusterShape {
                 .sites(form.of(2, 4))
                 .servers(2)
                 .movers(2)
-                .frugal(form == ScenarioLength.SHORT)
                 .nodeHeapMiB(form.of(384, 768));
+        if (form == ScenarioLength.SHORT) {
+            shape.frugal(true);
+        }
         if (form == ScenarioLength.SHORT && !ScenarioLength.SMALL_MACHINE) {
             shape.lease(Duration.ofSeconds(4));
         }
