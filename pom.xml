@@ -12,6 +12,7 @@
 
   <modules>
     <module>protocol</module>
+    <module>store</module>
     <module>mover</module>
     <module>operations</module>
     <module>os</module>

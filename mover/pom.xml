@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.decant</groupId>
-      <artifactId>decant-protocol</artifactId>
+      <artifactId>decant-store</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

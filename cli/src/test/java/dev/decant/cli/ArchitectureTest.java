@@ -29,17 +29,18 @@ class ArchitectureTest {
     @ParameterizedTest(name = "{0} uses only {1}")
     @CsvSource(delimiter = '|', textBlock = """
             protocol     | protocol
-            mover        | mover protocol
-            operations   | operations mover protocol
+            store        | store protocol
+            mover        | mover store protocol
+            operations   | operations mover store protocol
             client       | client
             os           | os
             bulk         | bulk protocol
             cassandra    | cassandra bulk protocol
-            server       | server cassandra bulk os operations mover protocol
-            sim          | sim operations mover protocol
-            cluster      | cluster client server cassandra bulk os mover protocol
-            lab          | lab cluster sim client server cassandra bulk os operations mover protocol
-            cli.verb     | cli.verb cli.terminal client server cassandra mover protocol
+            server       | server cassandra bulk os operations mover store protocol
+            sim          | sim operations mover store protocol
+            cluster      | cluster client server cassandra bulk os mover store protocol
+            lab          | lab cluster sim client server cassandra bulk os operations mover store protocol
+            cli.verb     | cli.verb cli.terminal client server cassandra mover store protocol
             cli.terminal | cli.terminal client
             """)
     void aLayerUsesOnlyThoseBelowIt(String layer, String allowed) {
@@ -59,6 +60,7 @@ class ArchitectureTest {
     @ParameterizedTest(name = "in {0}: {1}")
     @CsvSource(delimiter = '|', textBlock = """
             protocol   | row port support catchup catalog sites changes lease documents move
+            store      | format port call quorum replica catalog transfer host
             mover      | config capacity catalog membership pacing copy purge repair schedule
             operations | plan tables batch role
             server     | json port access monitoring http api

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class DeterminismTest {
     private static final JavaClasses SIMULATED = new ClassFileImporter()
             .withImportOption(DO_NOT_INCLUDE_TESTS)
-            .importPackages("dev.decant.protocol", "dev.decant.mover", "dev.decant.operations");
+            .importPackages("dev.decant.protocol", "dev.decant.store", "dev.decant.mover", "dev.decant.operations");
 
     /** Each is a pattern of full signatures, with a class that breaks it to show that it can fail. */
     enum Ban {
@@ -82,7 +82,12 @@ class DeterminismTest {
         classes()
                 .should()
                 .onlyDependOnClassesThat()
-                .resideInAnyPackage("java..", "dev.decant.protocol..", "dev.decant.mover..", "dev.decant.operations..")
+                .resideInAnyPackage(
+                        "java..",
+                        "dev.decant.protocol..",
+                        "dev.decant.store..",
+                        "dev.decant.mover..",
+                        "dev.decant.operations..")
                 .check(SIMULATED);
         noClasses()
                 .should()

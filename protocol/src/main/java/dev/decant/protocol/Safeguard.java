@@ -9,6 +9,10 @@ package dev.decant.protocol;
 public enum Safeguard {
     /** A write goes above the key's present version, whatever its server's clock says. {@code Documents} */
     VERSION_READ,
+    /** Two answers are a quorum only if neither knows a later term for the other. {@code Voice} */
+    TERMS,
+    /** A read gives a quorum what only one of its two replicas had, before it answers. {@code QuorumRows} */
+    WRITE_BACK,
     /** A mirroring order's target stays live under a higher order, as it may have been promoted. {@code TableIncarnation} */
     KEEP_SUPERSEDED_LIVE,
     /** A write goes to every live storage. {@code LiveSet} */

@@ -14,9 +14,18 @@ public record Key(long hash, String text) implements Comparable<Key> {
 
     /** The hash is the top of SHA-256: it is a stored format, and no client can aim many keys at one value. */
     public static Key of(String text) {
+        return new Key(digest(text.getBytes(UTF_8)) >>> (Long.SIZE - HASH_BITS), text);
+    }
+
+    /** Sorts before every key that has this hash. */
+    public static Key first(long hash) {
+        return new Key(hash, "");
+    }
+
+    static long digest(byte[] bytes) {
         try {
-            byte[] digest = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
-            return new Key(ByteBuffer.wrap(digest).getLong() >>> (Long.SIZE - HASH_BITS), text);
+            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes))
+                    .getLong();
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError("every JDK has SHA-256", e);
         }

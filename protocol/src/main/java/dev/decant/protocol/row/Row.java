@@ -13,8 +13,11 @@ import java.util.zip.CRC32C;
  * {@link Version}. A deletion is a value and not a tombstone, because a copy could not carry a tombstone. The server
  * that takes a write makes the checksum, over the key and timestamp too, and nothing ever makes it again.
  * The kind is also the format's version: any other layout of what follows it gets a new kind.
+ *
+ * @param claim 0, or a timestamp above {@code micros} that a write has chosen and may yet store. Later writes go above it,
+ *     and no client sees it
  */
-public record Row(Key key, long micros, byte[] cell) {
+public record Row(Key key, long micros, byte[] cell, long claim) {
     public static final int HEADER_BYTES = 13;
 
     private static final int CHECKSUM_AT = 8;
@@ -22,6 +25,41 @@ public record Row(Key key, long micros, byte[] cell) {
     private static final byte DELETION = 0;
     private static final byte DOCUMENT = 1;
     private static final byte SALTED_DOCUMENT = 3;
+    private static final byte AMENDED = 4;
+    private static final byte CATALOG_LINE = 5;
+
+    /** Below every version that a write or a restore can have. */
+    private static final Version UNWRITTEN = new Version(-1, 0);
+
+    public Row {
+        claim = claim > micros ? claim : 0;
+    }
+
+    public Row(Key key, long micros, byte[] cell) {
+        this(key, micros, cell, 0);
+    }
+
+    /** Merged into a key's row, it changes only the claim. By itself it reads as no document. */
+    public static Row claiming(Key key, long micros) {
+        return deletion(key, UNWRITTEN).withClaim(micros);
+    }
+
+    /** An entry of the catalog. Of two with one version, the greater value wins, and then the later end. */
+    public static Row line(Key key, Version version, byte[] value, long endMicros) {
+        return seal(
+                key,
+                version,
+                CATALOG_LINE,
+                ByteBuffer.allocate(value.length + Long.BYTES)
+                        .put(value)
+                        .putLong(endMicros)
+                        .array());
+    }
+
+    /** A row that conditional writes, patches or a deadline have added to. Its checksum is made anew when two are merged. */
+    public static Row amended(Key key, Version root, Amendments amendments) {
+        return seal(key, root, AMENDED, amendments.toBytes());
+    }
 
     public static Row document(Key key, Version version, byte[] document) {
         return seal(key, version, DOCUMENT, document);
@@ -80,10 +118,78 @@ public record Row(Key key, long micros, byte[] cell) {
                 micros, cell.length < Long.BYTES ? 0 : ByteBuffer.wrap(cell).getLong());
     }
 
+    /**
+     * The least row that has all that both have. It is commutative, associative and idempotent, so rows may arrive late,
+     * twice or in any order. It is this very object if the other adds nothing.
+     */
+    public Row merge(Row other) {
+        return mergeCells(other).withClaim(Math.max(claim, other.claim));
+    }
+
+    private Row mergeCells(Row other) {
+        int order = version().compareTo(other.version());
+        if (order != 0 || Arrays.equals(cell, other.cell)) {
+            return order < 0 ? other : this;
+        }
+        if (!isIntact() || !other.isIntact()) {
+            return other.isIntact() ? other : this;
+        }
+        if (is(AMENDED) || other.is(AMENDED)) {
+            Row merged = amended(key, version(), amendments().merge(other.amendments()));
+            return Arrays.equals(merged.cell, cell) ? this : merged;
+        }
+        if (is(CATALOG_LINE) && other.is(CATALOG_LINE)) {
+            order = Arrays.compareUnsigned(lineValue(), other.lineValue());
+            return order < 0 || (order == 0 && lineEndMicros() < other.lineEndMicros()) ? other : this;
+        }
+        return Arrays.compareUnsigned(cell, other.cell) < 0 ? other : this;
+    }
+
+    private Row withClaim(long greatest) {
+        return greatest == claim || greatest <= micros ? this : new Row(key, micros, cell, greatest);
+    }
+
+    private boolean is(byte kind) {
+        return cell.length > KIND_AT && cell[KIND_AT] == kind;
+    }
+
+    public Amendments amendments() {
+        return is(AMENDED) ? Amendments.of(document()) : Amendments.none(cell);
+    }
+
+    public byte[] lineValue() {
+        return Arrays.copyOfRange(cell, HEADER_BYTES, cell.length - Long.BYTES);
+    }
+
+    public long lineEndMicros() {
+        return ByteBuffer.wrap(cell).getLong(cell.length - Long.BYTES);
+    }
+
+    /** What replicas compare in place of the row. */
+    public RowHead head() {
+        return new RowHead(key, version(), claim, fingerprint(), is(DELETION));
+    }
+
+    /**
+     * A plain write's tag is its own, and a restore is salted, so their checksums tell them apart at no cost. The other
+     * kinds often have many cells of one version, for which 32 bits would not do.
+     */
+    private long fingerprint() {
+        return is(DELETION) || is(DOCUMENT) || is(SALTED_DOCUMENT)
+                ? ((long) cell.length << Integer.SIZE)
+                        | Integer.toUnsignedLong(ByteBuffer.wrap(cell).getInt(CHECKSUM_AT))
+                : Key.digest(cell);
+    }
+
     /** Restores can give two texts one version. Then the store keeps the greater bytes, and so must every copy. */
     public boolean isNewerThan(Row other) {
         int order = version().compareTo(other.version());
         return order > 0 || (order == 0 && Arrays.compareUnsigned(cell, other.cell) > 0 && isIntact());
+    }
+
+    /** Whether merging the other into this one changes nothing. */
+    public boolean covers(Row other) {
+        return merge(other).equals(this);
     }
 
     /** Those of the wanted rows that are missing from the others, or older there. Both lists are in key order. */
@@ -94,7 +200,9 @@ public record Row(Key key, long micros, byte[] cell) {
             while (next < had.size() && had.get(next).key.compareTo(row.key) < 0) {
                 next++;
             }
-            if (next == had.size() || !had.get(next).key.equals(row.key) || row.isNewerThan(had.get(next))) {
+            if (next == had.size()
+                    || !had.get(next).key.equals(row.key)
+                    || !had.get(next).covers(row)) {
                 lacking.add(row);
             }
         }
@@ -122,7 +230,11 @@ public record Row(Key key, long micros, byte[] cell) {
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof Row row && key.equals(row.key) && micros == row.micros && Arrays.equals(cell, row.cell);
+        return other instanceof Row row
+                && key.equals(row.key)
+                && micros == row.micros
+                && claim == row.claim
+                && Arrays.equals(cell, row.cell);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package dev.decant.protocol.support;
 
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.CorruptRow;
 import java.time.Duration;
@@ -10,7 +12,8 @@ import java.util.function.Supplier;
 
 /** Work that a process does again and again, one round at a time, whether or not the last round failed. */
 public final class PeriodicTask {
-    private final Ports ports;
+    private final ProtocolLoop loop;
+    private final EventListener events;
     private final Supplier<Duration> rest;
     private final Supplier<CompletableFuture<?>> round;
     private long rounds;
@@ -19,7 +22,13 @@ public final class PeriodicTask {
     private boolean hurried;
 
     public PeriodicTask(Ports ports, Supplier<Duration> rest, Supplier<CompletableFuture<?>> round) {
-        this.ports = ports;
+        this(ports.loop(), ports.events(), rest, round);
+    }
+
+    public PeriodicTask(
+            ProtocolLoop loop, EventListener events, Supplier<Duration> rest, Supplier<CompletableFuture<?>> round) {
+        this.loop = loop;
+        this.events = events;
         this.rest = rest;
         this.round = round;
     }
@@ -52,9 +61,9 @@ public final class PeriodicTask {
         Async.call(() -> round.get().thenApply(ignored -> null)).whenComplete((ignored, failure) -> {
             running = false;
             if (failure != null) {
-                reportIfBug(ports, "", failure);
+                reportIfBug(events, "", failure);
             }
-            ports.loop().after(hurried && failure == null ? Duration.ZERO : rest.get(), () -> {
+            loop.after(hurried && failure == null ? Duration.ZERO : rest.get(), () -> {
                 if (started && rounds == thisRound) {
                     run();
                 }
@@ -64,11 +73,14 @@ public final class PeriodicTask {
 
     /** Stores fail and rows rot. Anything else is our own mistake, and must not pass in silence. */
     public static void reportIfBug(Ports ports, String subject, Throwable failure) {
+        reportIfBug(ports.events(), subject, failure);
+    }
+
+    public static void reportIfBug(EventListener events, String subject, Throwable failure) {
         Throwable cause = Async.cause(failure);
         if (!(cause instanceof Unavailable || cause instanceof CorruptRow)) {
             StackTraceElement[] stack = cause.getStackTrace();
-            ports.events()
-                    .record(Event.INVARIANT_BROKEN, subject, cause + (stack.length == 0 ? "" : " at " + stack[0]));
+            events.record(Event.INVARIANT_BROKEN, subject, cause + (stack.length == 0 ? "" : " at " + stack[0]));
         }
     }
 }

@@ -99,8 +99,16 @@ public final class RecordCodec {
             return bytes(value.getBytes(UTF_8));
         }
 
+        /** No storage has 0 shards, so a 0 in their place says that runs come first. */
         public Out storage(Storage value) {
-            return text(value.id()).text(value.placement()).number(value.shards());
+            text(value.id()).text(value.placement());
+            if (!value.runs().isEmpty()) {
+                number(0)
+                        .list(
+                                value.runs(),
+                                (each, run) -> each.number(run.firstShard()).number(run.group()));
+            }
+            return number(value.shards());
         }
 
         public <T> Out list(Collection<T> values, BiConsumer<Out, T> each) {
@@ -168,7 +176,14 @@ public final class RecordCodec {
         }
 
         public Storage storage() {
-            return new Storage(text(), text(), integer());
+            String id = text();
+            String placement = text();
+            int shards = integer();
+            if (shards != 0) {
+                return new Storage(id, placement, shards);
+            }
+            List<Storage.Run> runs = list(each -> new Storage.Run(each.integer(), each.number()));
+            return new Storage(id, placement, integer(), runs);
         }
 
         public <T> List<T> list(Function<In, T> each) {

@@ -1,0 +1,103 @@
+package dev.decant.protocol.row;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+
+/**
+ * What has become of a row since its <em>root</em>, the last plain write. No call makes such a row yet. Its layout and its
+ * merge are fixed already, so that nodes which hold data need no new format for conditions, patches and expiry.
+ *
+ * <p>Sites go by their permanent numbers.
+ *
+ * @param turn of the last conditional put or delete, or zero
+ * @param base the plain cell of that write, or of the root's
+ * @param seen for each site, the timestamp of its last patch of this base
+ * @param fields each top-level name that has been patched
+ */
+public record Amendments(
+        Version turn, byte[] base, Deadline deadline, SortedMap<Integer, Long> seen, SortedMap<String, Field> fields) {
+    private static final Comparator<Amendments> BY_BASE = Comparator.comparing(Amendments::turn)
+            .thenComparing(Amendments::base, Arrays::compareUnsigned)
+            .thenComparingLong(it -> it.deadline.count)
+            .thenComparingInt(it -> it.deadline.site);
+
+    /** The reading of that site's count of seconds at which the document expires. */
+    public record Deadline(int site, long count) {
+        public static final Deadline NONE = new Deadline(0, 0);
+    }
+
+    /** @param value JSON text, or empty if the name was removed */
+    public record Field(long micros, int site, byte[] value) {
+        private static final Comparator<Field> ORDER = Comparator.comparingLong(Field::micros)
+                .thenComparingInt(Field::site)
+                .thenComparing(Field::value, Arrays::compareUnsigned);
+    }
+
+    static Amendments none(byte[] plainCell) {
+        return new Amendments(new Version(0, 0), plainCell, Deadline.NONE, new TreeMap<>(), new TreeMap<>());
+    }
+
+    /** Patches die with their base. Those of one base are all kept, and of one name the later. */
+    Amendments merge(Amendments other) {
+        int order = BY_BASE.compare(this, other);
+        if (order != 0 && !turn.equals(other.turn)) {
+            return order > 0 ? this : other;
+        }
+        SortedMap<Integer, Long> allSeen = new TreeMap<>(seen);
+        other.seen.forEach((site, micros) -> allSeen.merge(site, micros, Math::max));
+        SortedMap<String, Field> allFields = new TreeMap<>(fields);
+        other.fields.forEach((name, field) -> allFields.merge(name, field, BinaryOperator.maxBy(Field.ORDER)));
+        Amendments greater = order >= 0 ? this : other;
+        return new Amendments(turn, greater.base, greater.deadline, allSeen, allFields);
+    }
+
+    byte[] toBytes() {
+        int size = 40 + base.length + 12 * seen.size();
+        for (Map.Entry<String, Field> field : fields.entrySet()) {
+            size += 20 + field.getKey().getBytes(UTF_8).length + field.getValue().value.length;
+        }
+        ByteBuffer out = ByteBuffer.allocate(size).putLong(turn.micros()).putLong(turn.tag());
+        out.putInt(deadline.site).putLong(deadline.count).putInt(seen.size());
+        seen.forEach((site, micros) -> out.putInt(site).putLong(micros));
+        put(out, base).putInt(fields.size());
+        fields.forEach((name, field) ->
+                put(put(out, name.getBytes(UTF_8)).putLong(field.micros).putInt(field.site), field.value));
+        return out.array();
+    }
+
+    static Amendments of(ByteBuffer in) {
+        Version turn = new Version(in.getLong(), in.getLong());
+        Deadline deadline = new Deadline(in.getInt(), in.getLong());
+        SortedMap<Integer, Long> seen = new TreeMap<>();
+        for (int left = in.getInt(); left > 0; left--) {
+            seen.put(in.getInt(), in.getLong());
+        }
+        byte[] base = bytes(in);
+        SortedMap<String, Field> fields = new TreeMap<>();
+        for (int left = in.getInt(); left > 0; left--) {
+            fields.put(new String(bytes(in), UTF_8), new Field(in.getLong(), in.getInt(), bytes(in)));
+        }
+        return new Amendments(turn, base, deadline, seen, fields);
+    }
+
+    private static ByteBuffer put(ByteBuffer out, byte[] bytes) {
+        return out.putInt(bytes.length).put(bytes);
+    }
+
+    private static byte[] bytes(ByteBuffer in) {
+        int length = in.getInt();
+        if (length < 0 || length > in.remaining()) {
+            throw new IllegalArgumentException("a length of " + length);
+        }
+        byte[] bytes = new byte[length];
+        in.get(bytes);
+        return bytes;
+    }
+}

@@ -1,0 +1,7 @@
+package dev.decant.store.call;
+
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.Voice;
+
+/** What one replica said. Its voice was taken after its work was done. */
+public record Answer<A>(Holder from, Voice voice, A body) {}

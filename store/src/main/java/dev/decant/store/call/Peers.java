@@ -1,0 +1,81 @@
+package dev.decant.store.call;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.format.Charter;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.format.ReplicaId;
+import dev.decant.store.format.Tagged;
+import dev.decant.store.port.Network;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/** Makes one call to one node. Every failure is an {@link Unavailable} that names the node. */
+public final class Peers {
+    private final Network network;
+    private final String site;
+    private final Supplier<Optional<Charter>> charter;
+
+    public Peers(Network network, String site, Supplier<Optional<Charter>> charter) {
+        this.network = network;
+        this.site = site;
+        this.charter = charter;
+    }
+
+    /** The caller's own. */
+    public String site() {
+        return site;
+    }
+
+    public <Q extends Record, A extends Record> CompletableFuture<Answer<A>> call(
+            Holder to, Call<Q, A> call, Q request, Duration timeout) {
+        return send(
+                to.node(),
+                Optional.of(to.id()),
+                call,
+                request,
+                timeout,
+                (head, body) -> new Answer<>(to, head.voice().orElseThrow(), body));
+    }
+
+    public <Q extends Record, A extends Record> CompletableFuture<A> call(
+            NodeRef to, Call<Q, A> call, Q request, Duration timeout) {
+        return send(to, Optional.empty(), call, request, timeout, (head, body) -> body);
+    }
+
+    /** For a node of which only the address is known. */
+    public CompletableFuture<NodeCalls.Greeting> greet(String address, Duration timeout) {
+        return call(new NodeRef(address, site, "", "", address), NodeCalls.GREET, Call.NOTHING, timeout);
+    }
+
+    private <Q extends Record, A extends Record, R> CompletableFuture<R> send(
+            NodeRef to,
+            Optional<ReplicaId> replica,
+            Call<Q, A> call,
+            Q request,
+            Duration timeout,
+            BiFunction<AnswerHead, A, R> result) {
+        long cluster = charter.get().map(Charter::cluster).orElse(0L);
+        byte[] bytes = Tagged.encode(new RequestHead(call.code(), cluster, site, replica), request);
+        return network.call(to.address(), !to.site().equals(site), call.lane(), bytes, timeout)
+                .handle((answer, failure) -> {
+                    if (failure != null) {
+                        throw new Unavailable(
+                                "node " + to.name() + ": "
+                                        + Async.cause(failure).getMessage(),
+                                Async.cause(failure));
+                    }
+                    ByteBuffer in = ByteBuffer.wrap(answer);
+                    AnswerHead head = Tagged.decodeHead(AnswerHead.class, in);
+                    if (!head.refusal().isEmpty()) {
+                        throw new Unavailable("node " + to.name() + ": " + head.refusal());
+                    }
+                    return result.apply(head, Tagged.decode(call.answer(), in));
+                });
+    }
+}

@@ -1,0 +1,77 @@
+package dev.decant.store.call;
+
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
+import dev.decant.store.call.Call.Callee;
+import dev.decant.store.call.Call.Nothing;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.Tag;
+import dev.decant.store.port.Network.Lane;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** What a coordinator asks of a replica. The first three are refused, as "not here", unless the shard is filled. */
+public final class ReplicaCalls {
+    public static final Call<Read, Found> READ =
+            new Call<>(1, "read", Callee.VOTER, Lane.CLIENT, Read.class, Found.class);
+    public static final Call<Scan, Found> SCAN =
+            new Call<>(2, "scan", Callee.VOTER, Lane.CLIENT, Scan.class, Found.class);
+
+    /** Merges and logs the rows, and answers once they are synced. It refuses a row that is not intact. */
+    public static final Call<Write, Nothing> WRITE =
+            new Call<>(3, "write", Callee.VOTER, Lane.CLIENT, Write.class, Nothing.class);
+
+    /** The shards need not be filled. */
+    public static final Call<AskMarks, Marks> MARKS =
+            new Call<>(4, "marks", Callee.VOTER, Lane.CLIENT, AskMarks.class, Marks.class);
+
+    /** Answers once the replica's vector covers the one given, and refuses once its patience has run out. */
+    public static final Call<Cover, Marks> COVER =
+            new Call<>(5, "cover", Callee.VOTER, Lane.STREAM, Cover.class, Marks.class);
+
+    private ReplicaCalls() {}
+
+    /** @param keys in order. A page's worth of bytes is answered */
+    public record Read(
+            @Tag(1) Shard shard,
+            @Tag(2) List<Key> keys,
+            @Tag(3) boolean headsOnly) {}
+
+    /** At most {@code limit} rows, from the key {@code from} up to, and without, the hash {@code to}. */
+    public record Scan(
+            @Tag(1) Shard shard,
+            @Tag(2) Key from,
+            @Tag(3) long to,
+            @Tag(4) int limit,
+            @Tag(5) boolean headsOnly) {}
+
+    /**
+     * Either rows or heads, in key order, deletion markers included.
+     *
+     * @param next the first key that it says nothing of, if it ended early. That is beyond the first that was asked for
+     */
+    public record Found(
+            @Tag(1) List<Row> rows,
+            @Tag(2) List<RowHead> heads,
+            @Tag(3) Optional<Key> next) {}
+
+    /** @param original a client's write, which no other site has yet, so that its entry crosses with its document */
+    public record Write(
+            @Tag(1) Shard shard,
+            @Tag(2) List<Row> rows,
+            @Tag(3) boolean original) {}
+
+    public record AskMarks(@Tag(1) List<Shard> shards) {}
+
+    public record Cover(
+            @Tag(1) LogVector vector,
+            @Tag(2) List<Shard> shards,
+            @Tag(3) Duration patience) {}
+
+    /** The replica's whole vector, and the records of the shards that were asked for, in their order, all at one moment. */
+    public record Marks(@Tag(1) LogVector vector, @Tag(2) List<ShardRecord> shards) {}
+}

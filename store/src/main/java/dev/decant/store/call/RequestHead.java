@@ -1,0 +1,18 @@
+package dev.decant.store.call;
+
+import dev.decant.store.format.ReplicaId;
+import dev.decant.store.format.Tag;
+import java.util.Optional;
+
+/**
+ * What goes before every request.
+ *
+ * @param cluster 0 from a caller that knows of none yet
+ * @param site the caller's
+ * @param replica absent in a call to the node itself
+ */
+public record RequestHead(
+        @Tag(1) int code,
+        @Tag(2) long cluster,
+        @Tag(3) String site,
+        @Tag(4) Optional<ReplicaId> replica) {}

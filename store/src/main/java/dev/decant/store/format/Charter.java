@@ -1,0 +1,52 @@
+package dev.decant.store.format;
+
+import dev.decant.protocol.port.Unavailable;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a process must know before it can read the catalog. Every node keeps it on its disk, and tells it to any who ask.
+ *
+ * @param cluster random, not 0, and made once, by {@code decant init}
+ * @param sites all that there have ever been. A site's index is its permanent number
+ * @param catalogs the group that all sites share, and each site's own
+ */
+public record Charter(
+        @Tag(1) long cluster,
+        @Tag(2) List<String> sites,
+        @Tag(3) List<Group> catalogs,
+        @Tag(4) List<Fence> fences) {
+    /** The number of the format of a node's folder, its calls and its catalog. It only rises. */
+    public static final int FORMAT = 3;
+
+    /**
+     * Sites that all others have given up together. It means nothing to a site that it names, or one of two sites that were
+     * retired together could come to shut out the other.
+     */
+    public record Fence(@Tag(1) List<String> sites) {}
+
+    public long catalogOf(String site) {
+        int number = sites.indexOf(site);
+        if (number < 0) {
+            throw new Unavailable("the cluster has no site " + site + ", only " + String.join(", ", sites));
+        }
+        return Group.catalogOfSite(number);
+    }
+
+    public boolean isFenced(String site, String seenFrom) {
+        for (Fence fence : fences) {
+            if (fence.sites.contains(site) && !fence.sites.contains(seenFrom)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public Charter with(List<Fence> more) {
+        return new Charter(
+                cluster,
+                sites,
+                catalogs,
+                Stream.concat(fences.stream(), more.stream()).distinct().toList());
+    }
+}

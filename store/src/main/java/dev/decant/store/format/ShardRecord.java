@@ -1,0 +1,23 @@
+package dev.decant.store.format;
+
+/**
+ * What a replica keeps about a shard, beside its rows and synced with them.
+ *
+ * @param table whose copy it is. Empty while only streams have told of it. The storage's id tells the order that made it
+ * @param trimmed the last positions of this shard's entries that the log has dropped
+ */
+public record ShardRecord(
+        @Tag(1) Shard shard,
+        @Tag(2) ShardState state,
+        @Tag(3) String table,
+        @Tag(4) Lineage lineage,
+        @Tag(5) LogVector trimmed) {
+    public static ShardRecord unknown(Shard shard) {
+        return new ShardRecord(shard, ShardState.UNFILLED, "", Lineage.NONE, LogVector.EMPTY);
+    }
+
+    /** All that the shard has on a replica with this vector. It means nothing once the shard is sealed. */
+    public Lineage mark(LogVector vector) {
+        return lineage.raise(shard.storage(), vector);
+    }
+}

@@ -1,0 +1,33 @@
+package dev.decant.store.format;
+
+import dev.decant.protocol.Safeguard;
+import java.util.List;
+
+/**
+ * Who gave an answer, as of when it left.
+ *
+ * @param terms for each seat of its site the latest term that it knows, and for its own seat its own
+ * @param run random, and drawn anew whenever the replica opens its disk. It forgets nothing within one run
+ * @param clockMicros its wall clock
+ */
+public record Voice(
+        @Tag(1) int seat,
+        @Tag(2) List<Term> terms,
+        @Tag(3) boolean voting,
+        @Tag(4) long run,
+        @Tag(5) long clockMicros) {
+    public Term term() {
+        return terms.get(seat);
+    }
+
+    /**
+     * Two answers are a quorum only if neither knows a later term for the other. Otherwise one replica could acknowledge a
+     * write, lose its disk and catch up, and only then the write would reach the second.
+     */
+    public boolean agreesWith(Voice other) {
+        return seat != other.seat
+                && (!Safeguard.TERMS.holds()
+                        || !(terms.get(other.seat).isAfter(other.term())
+                                || other.terms.get(seat).isAfter(term())));
+    }
+}

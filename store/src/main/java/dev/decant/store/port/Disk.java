@@ -1,0 +1,60 @@
+package dev.decant.store.port;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One replica's folder: sorted maps of bytes, whose keys compare unsigned.
+ *
+ * <p>No read or snapshot shows a write before it is synced and counted in the {@linkplain #proof proof}. Each shows every
+ * write that has completed, and perhaps those under way, each whole or not at all. A disk never gives wrong bytes, nor
+ * omits any within one opening: it fails with {@link DiskFailure}, after which it must be closed.
+ */
+public interface Disk {
+    enum Column {
+        ROWS,
+        LOG,
+        /** Terms, the vector and the shards' records: small, and read whole at each start. */
+        STATE
+    }
+
+    record Entry(byte[] key, byte[] value) {}
+
+    /** A file of rows that is not part of the disk yet. A restart discards it. */
+    interface StagedFile {
+        void discard();
+    }
+
+    /** In the keys' order. What is in memory is answered before this returns, and the rest without holding up the loop. */
+    CompletableFuture<List<Optional<byte[]>>> get(Column column, List<byte[]> keys);
+
+    /** Atomic, and done once it is synced. Writes and ingests take effect in the order of their calls. */
+    CompletableFuture<Void> write(DiskBatch batch);
+
+    DiskSnapshot snapshot();
+
+    /** Builds a file for {@link Column#ROWS} of entries in ascending order. It blocks, so it belongs inside {@link Workers}. */
+    StagedFile stage(List<Entry> entries);
+
+    /** Like a write that puts all of the files' entries: <em>they replace what their keys had</em>. The files do not overlap. */
+    CompletableFuture<Void> ingest(List<StagedFile> files);
+
+    /** Gives back, soon and within the budget, the space of a range whose deletion has completed. */
+    void reclaim(Column column, byte[] from, byte[] to);
+
+    /** About how many bytes the range holds, before compression, at a cost that does not grow with them. */
+    long sizeOf(Column column, byte[] from, byte[] to);
+
+    /**
+     * Keeps a note of at most 128 bytes in the machine's memory, where it outlives this process but not a reboot, in place
+     * of any earlier one. Beside it the disk counts every sync, those of ingests too.
+     */
+    void vouch(byte[] note);
+
+    /** The last note from before this opening, if it is from this boot and the disk still has every write that it counted. */
+    Optional<byte[]> proof();
+
+    /** Waits for what is under way. Snapshots that are still open fail from then on. */
+    CompletableFuture<Void> close();
+}

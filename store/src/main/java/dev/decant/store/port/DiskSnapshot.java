@@ -1,0 +1,15 @@
+package dev.decant.store.port;
+
+import java.util.Optional;
+import java.util.function.BiPredicate;
+
+/** A disk at one moment. Reading it blocks, so that belongs inside {@link Workers}. Any thread may close it, also twice. */
+public interface DiskSnapshot extends AutoCloseable {
+    Optional<byte[]> get(Disk.Column column, byte[] key);
+
+    /** Shows the visitor each key and value from {@code from} up to, and without, {@code to}, while it returns true. */
+    void scan(Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor);
+
+    @Override
+    void close();
+}

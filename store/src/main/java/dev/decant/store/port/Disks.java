@@ -1,0 +1,33 @@
+package dev.decant.store.port;
+
+import dev.decant.store.format.ReplicaId;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A node's data folder: one {@link Disk} for each replica, and one small note. Its calls fail with {@link DiskFailure}. */
+public interface Disks {
+    record Space(long usedBytes, long freeBytes) {}
+
+    /**
+     * Opens the replica's folder, or makes an empty one. It locks the folder and its proof first of all.
+     *
+     * @param onFailure hears, on the loop, of a failure that no call met, such as a compaction's, or a file that is gone
+     */
+    CompletableFuture<Disk> open(long cluster, ReplicaId replica, boolean cold, Consumer<DiskFailure> onFailure);
+
+    /** Renames a closed folder, and drops its proof, so that the next opening is empty. Its files are kept. */
+    CompletableFuture<Void> setAside(ReplicaId replica);
+
+    /** Deletes a closed folder, for good. */
+    CompletableFuture<Void> delete(ReplicaId replica);
+
+    /** The node's note as it was at the start, unless there was none or it was damaged. It may be an old one. */
+    Optional<byte[]> note();
+
+    /** Replaces the note, atomically and in the order of the calls. Done once that is synced. */
+    CompletableFuture<Void> keepNote(byte[] note);
+
+    /** As of a few seconds ago. */
+    Space space();
+}

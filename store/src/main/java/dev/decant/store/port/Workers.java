@@ -1,0 +1,22 @@
+package dev.decant.store.port;
+
+import dev.decant.protocol.port.BackgroundPolicy;
+import dev.decant.protocol.port.NodeLoad;
+import dev.decant.protocol.port.WorkPriority;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * A node's threads beside its loop, and its budget for background work. Work that runs here may use snapshots, {@link
+ * Disk#stage} and values that never change, and nothing else. What it throws fails its future.
+ */
+public interface Workers {
+    /** For what a client, a stream or a join waits for. It is not paced, and goes on during a hold. */
+    <T> CompletableFuture<T> now(Supplier<T> work);
+
+    /** Runs a short piece of work once the budget and any hold allow, however long that takes, and charges for it. */
+    <T> CompletableFuture<T> paced(WorkPriority priority, Supplier<T> work);
+
+    /** Takes what operators have said of background work, and tells how the cores are spent. */
+    NodeLoad follow(BackgroundPolicy policy);
+}

@@ -1,0 +1,164 @@
+package dev.decant.store.quorum;
+
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.Peers;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.port.StoreLimits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Asks one site's replicas of a group, until some of their answers make a quorum. Those answers are the result. */
+public final class Quorums {
+    private final Peers peers;
+    private final GroupViews groups;
+    private final StoreLimits limits;
+    private final SlowNodes slow;
+
+    public Quorums(ProtocolLoop loop, Peers peers, GroupViews groups, StoreLimits limits) {
+        this.peers = peers;
+        this.groups = groups;
+        this.limits = limits;
+        this.slow = new SlowNodes(loop, limits.hedgeAfter());
+    }
+
+    public Peers peers() {
+        return peers;
+    }
+
+    public GroupViews groups() {
+        return groups;
+    }
+
+    /** Asks all at once. The call to the third goes on after the first two have answered. */
+    public <Q extends Record, A extends Record> CompletableFuture<List<Answer<A>>> askAll(
+            long group, String site, Call<Q, A> call, Q request) {
+        return askAll(group, site, holder -> peers.call(holder, call, request, limits.callTimeout()));
+    }
+
+    /** The same, for a caller that chooses its timeout, or fails the answers that will not do. */
+    public <A> CompletableFuture<List<Answer<A>>> askAll(
+            long group, String site, Function<Holder, CompletableFuture<Answer<A>>> ask) {
+        return groups.group(group).thenCompose(view -> {
+            Poll<A> poll = new Poll<>(view, site, view.candidatesIn(site), (holder, turn) -> ask.apply(holder));
+            poll.askRest();
+            return poll.quorum;
+        });
+    }
+
+    /**
+     * Asks just a quorum of this site, and the rest only if one of those fails or is slow.
+     *
+     * @param affinity chooses the first, so that one key is mostly read from one replica's cache
+     * @param brief what the second is asked, which need only confirm the first
+     */
+    public <Q extends Record, A extends Record> CompletableFuture<List<Answer<A>>> askFew(
+            long group, long affinity, Call<Q, A> call, Q request, Q brief) {
+        return groups.group(group).thenCompose(view -> {
+            List<Holder> order = slow.fastestFirst(view.candidatesIn(peers.site()), affinity);
+            Poll<A> poll = new Poll<>(
+                    view,
+                    peers.site(),
+                    order,
+                    (holder, turn) -> peers.call(holder, call, turn == 1 ? brief : request, limits.callTimeout()));
+            poll.askUpTo(view.quorum());
+            if (order.size() > view.quorum()) {
+                slow.watch(poll.quorum, poll::hedge);
+            }
+            return poll.quorum;
+        });
+    }
+
+    private final class Poll<A> {
+        final CompletableFuture<List<Answer<A>>> quorum = new CompletableFuture<>();
+        final Group group;
+        final String site;
+        final List<Holder> holders;
+        final BiFunction<Holder, Integer, CompletableFuture<Answer<A>>> ask;
+        final List<Answer<A>> answers = new ArrayList<>(Group.FULL_SEATS);
+        final List<String> reasons = new ArrayList<>();
+        int asked;
+
+        Poll(
+                Group group,
+                String site,
+                List<Holder> holders,
+                BiFunction<Holder, Integer, CompletableFuture<Answer<A>>> ask) {
+            this.group = group;
+            this.site = site;
+            this.holders = holders;
+            this.ask = ask;
+        }
+
+        void askUpTo(int count) {
+            while (asked < Math.min(count, holders.size())) {
+                int turn = asked++;
+                Holder holder = holders.get(turn);
+                Async.call(() -> ask.apply(holder, turn))
+                        .whenComplete((answer, failure) -> heard(holder, answer, failure));
+            }
+            if (!quorum.isDone() && answers.size() + reasons.size() == holders.size()) {
+                String why = reasons.isEmpty() ? "a replica has started anew" : String.join("; ", reasons);
+                String ring = holders.isEmpty()
+                        ? ""
+                        : " of ring " + holders.get(0).node().ring();
+                quorum.completeExceptionally(new Unavailable("a quorum" + ring + " in " + site + " (" + why + ")"));
+            }
+        }
+
+        void askRest() {
+            askUpTo(holders.size());
+        }
+
+        void hedge() {
+            // If none has answered, it is likelier this process that was held up.
+            for (Holder holder : holders.subList(0, answers.isEmpty() ? 0 : asked)) {
+                if (answers.stream().noneMatch(it -> it.from().equals(holder))) {
+                    slow.passOver(holder);
+                }
+            }
+            askRest();
+        }
+
+        void heard(Holder holder, Answer<A> answer, @Nullable Throwable failure) {
+            if (failure != null && !(Async.cause(failure) instanceof Unavailable)) {
+                quorum.completeExceptionally(Async.cause(failure));
+                return;
+            }
+            if (failure != null || !answer.voice().voting()) {
+                reasons.add(
+                        failure == null
+                                ? holder + " does not vote"
+                                : String.valueOf(Async.cause(failure).getMessage()));
+                slow.passOver(holder);
+                groups.doubt(group.id());
+            } else if (!quorum.isDone()) {
+                answers.add(answer);
+                count(answer);
+            }
+            if (!quorum.isDone() && (!reasons.isEmpty() || answers.size() == asked)) {
+                askRest();
+            }
+        }
+
+        void count(Answer<A> answer) {
+            if (group.quorum() == 1) {
+                quorum.complete(List.of(answer));
+            }
+            for (Answer<A> earlier : answers) {
+                if (earlier.voice().agreesWith(answer.voice())) {
+                    quorum.complete(List.of(earlier, answer));
+                    return;
+                }
+            }
+        }
+    }
+}

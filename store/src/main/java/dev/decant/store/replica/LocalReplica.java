@@ -1,0 +1,75 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
+import dev.decant.store.call.Handlers;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.Lineage;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.Voice;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One run of a replica, from the opening of its disk to the closing, as the other parts of its node see it. All that it
+ * shows is synced. Once the run has ended, its calls fail with {@link Unavailable}, as they do when its disk fails.
+ */
+public interface LocalReplica {
+    /** Rows of one shard, in key order. */
+    record Piece(Shard shard, List<Row> rows) {}
+
+    Holder self();
+
+    Handlers handlers();
+
+    boolean isOpen();
+
+    Voice voice();
+
+    LogVector vector();
+
+    ShardRecord shard(Shard shard);
+
+    /** All that it has heard of and not purged, in order. */
+    List<ShardRecord> shards();
+
+    /** The positions of the shard's last entries, trimmed or not. Nothing is logged for it beyond a vector that covers them. */
+    LogVector lastLogged(Shard shard);
+
+    /** Done once its vector covers that one. It hurries its streams, and fails once its patience has run out. */
+    CompletableFuture<Void> cover(LogVector wanted, Duration patience);
+
+    /** Done once its vector covers what the other's was at some moment after this call. */
+    CompletableFuture<Void> follow(Holder other);
+
+    /** The caller closes it. */
+    CompletableFuture<ReplicaSnapshot> snapshot();
+
+    /** Merges the rows, and logs those that change anything or meet an unlogged row. Refused only if the shard is sealed. */
+    CompletableFuture<Void> write(Shard shard, List<Row> rows, boolean original);
+
+    /**
+     * Merges the rows without logging them, through one file if they are many. It hides no newer row. A row that it changes
+     * is unlogged from then on. The pieces of sealed shards are dropped.
+     */
+    CompletableFuture<Void> load(List<Piece> pieces, Optional<WorkPriority> pace);
+
+    /** Raises the shard's lineage and marks it filled. The rows must be there first. Refused if the shard is sealed. */
+    CompletableFuture<Void> markFilled(Shard shard, String table, Lineage lineage);
+
+    CompletableFuture<Void> seal(Shard shard);
+
+    /** Deletes a sealed shard's rows, and gives their space back. The seal stays. */
+    CompletableFuture<Void> purge(Shard shard);
+
+    /** For the catalog: deletes, without logging it, those of these rows that have not changed since. */
+    CompletableFuture<Void> forget(Shard shard, List<RowHead> rows);
+
+    /** Done once every change that was queued before is synced, or has failed. */
+    CompletableFuture<Void> drain();
+}

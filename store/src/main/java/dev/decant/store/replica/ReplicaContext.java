@@ -1,0 +1,21 @@
+package dev.decant.store.replica;
+
+import dev.decant.store.format.Holder;
+import dev.decant.store.port.NodePorts;
+import dev.decant.store.port.StoreLimits;
+import dev.decant.store.quorum.Quorums;
+import java.util.function.Consumer;
+
+/**
+ * What a node gives each of its replicas.
+ *
+ * @param onRun is given each new run before that answers any call, so that other parts can add their handlers
+ */
+public record ReplicaContext(
+        Holder self,
+        NodePorts ports,
+        StoreLimits limits,
+        Quorums quorums,
+        Roster roster,
+        ShardCopier copier,
+        Consumer<LocalReplica> onRun) {}

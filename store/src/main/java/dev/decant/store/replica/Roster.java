@@ -1,0 +1,39 @@
+package dev.decant.store.replica;
+
+import dev.decant.store.format.Group;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What a replica's node knows of the cluster. A group of the catalog goes by the node's charter, and any other by the catalog. */
+public interface Roster {
+    long cluster();
+
+    /** The replica's group, as last heard. */
+    Group group();
+
+    /** The same, by a read that begins after this call. */
+    CompletableFuture<Group> readGroup();
+
+    /** Done once the catalog has the fact that this holder is admitted. */
+    CompletableFuture<Void> admit();
+
+    /** The group's other sites that are not known to be retired. */
+    List<String> otherSites();
+
+    /**
+     * Whether what has come from that site may be applied now. It must be asked in the same turn of the loop in which the
+     * write is queued, since a fence waits only for the writes that are queued. It is false for a retired site, and for all
+     * other sites while the node cannot be sure who is retired.
+     */
+    boolean hears(String site);
+
+    /** Whether an operator has said, during this join, that no disk of this site was put back. It then needs no other site. */
+    boolean isToldToGoOn();
+
+    /**
+     * How long a replica waits before it votes, after a join beside one that did not vote: a lease for a site's own catalog,
+     * which may have lost a server's registration, and otherwise zero.
+     */
+    Duration shutAfterDoubt();
+}

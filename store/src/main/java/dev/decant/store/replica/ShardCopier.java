@@ -1,0 +1,17 @@
+package dev.decant.store.replica;
+
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.Shard;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Gives a replica what fills have brought to another. */
+public interface ShardCopier {
+    /**
+     * Done once each shard is filled here, with a lineage that covers what the sender's was at the call, or is sealed on
+     * either side.
+     *
+     * @param isUrgent for a join, which is not paced and goes on during a hold
+     */
+    CompletableFuture<Void> copy(LocalReplica to, Holder from, List<Shard> shards, boolean isUrgent);
+}
