@@ -21,11 +21,6 @@ record EarlierRelease(String commit) {
             exec "$1/decant" "${@:2}"
             """;
 
-    /** By name, so that no later release inherits the excuse. */
-    boolean resetsAsItStops() {
-        return List.of("e7a84db", "555dafc").contains(commit);
-    }
-
     boolean isInHistory() {
         try {
             return succeeds(new ProcessBuilder("git", "cat-file", "-e", commit + "^{commit}")

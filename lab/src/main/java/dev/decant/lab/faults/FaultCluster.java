@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 
 /** A local cluster that scenarios take turns on, and that remembers what was done to it so that it can be undone. */
 public final class FaultCluster implements AutoCloseable {
@@ -81,10 +80,6 @@ public final class FaultCluster implements AutoCloseable {
 
     /** With SIGTERM, one process of each site at a time. */
     public void restartInTurn(Role role, Runnable afterEachTurn) {
-        restartInTurn(role, member -> cluster.terminate(member.name()), afterEachTurn);
-    }
-
-    public void restartInTurn(Role role, Consumer<ClusterProcess> stop, Runnable afterEachTurn) {
         List<List<ClusterProcess>> bySite = cluster.sites().stream()
                 .map(site -> cluster.processes(role, site))
                 .toList();
@@ -92,7 +87,7 @@ public final class FaultCluster implements AutoCloseable {
             int index = turn;
             List<ClusterProcess> members =
                     bySite.stream().map(site -> site.get(index)).toList();
-            members.parallelStream().forEach(stop);
+            members.parallelStream().forEach(member -> cluster.terminate(member.name()));
             revive(members);
             afterEachTurn.run();
         }

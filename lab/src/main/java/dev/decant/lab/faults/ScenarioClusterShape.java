@@ -18,18 +18,12 @@ public enum ScenarioClusterShape {
     SECURE,
     /** One ring, and a last site that the usual clients and checks leave out, so that it can be retired. */
     SPARE_SITE,
-    /** Like {@link #REPLICAS}, but brought up by a release with another bulk protocol, whose movers wait during an upgrade. */
-    EARLIER_RELEASE,
-    /** The same, by the release before this one, whose movers go on beside this one's. */
+    /** Like {@link #REPLICAS}, but brought up by the release before this one. */
     LAST_RELEASE;
 
     /** Empty if this release brings the cluster up. */
     Optional<EarlierRelease> release() {
-        return switch (this) {
-            case EARLIER_RELEASE -> Optional.of(new EarlierRelease("e7a84db"));
-            case LAST_RELEASE -> Optional.of(new EarlierRelease("555dafc"));
-            default -> Optional.empty();
-        };
+        return this == LAST_RELEASE ? Optional.of(new EarlierRelease("8daf97dd")) : Optional.empty();
     }
 
     ClusterShape shape(ScenarioLength form) {
@@ -45,7 +39,7 @@ public enum ScenarioClusterShape {
             shape.lease(Duration.ofSeconds(4));
         }
         return switch (this) {
-            case REPLICAS, SECURE, EARLIER_RELEASE, LAST_RELEASE ->
+            case REPLICAS, SECURE, LAST_RELEASE ->
                 shape.nodes(3).sharedRing(true).secure(this == SECURE);
             case RINGS, RINGS_WITHOUT_HINTS -> shape.nodes(1).catalogRing(true).hints(this == RINGS);
             case SPARE_SITE ->

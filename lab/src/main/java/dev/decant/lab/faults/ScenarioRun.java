@@ -6,7 +6,6 @@ import dev.decant.lab.check.Verdict;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Load;
 import dev.decant.lab.load.Move;
-import dev.decant.lab.load.OldServerStop;
 import dev.decant.lab.load.Operators;
 import dev.decant.lab.load.RequestMix;
 import dev.decant.lab.load.RetryingCalls;
@@ -14,7 +13,6 @@ import dev.decant.lab.load.Stats;
 import dev.decant.lab.load.TargetServers;
 import dev.decant.lab.load.Traffic;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -223,15 +221,6 @@ public final class ScenarioRun {
         Load made = new Load(servers, tables, folder.resolve(record + ".bin"));
         loads.add(made);
         return made;
-    }
-
-    /** Whether the release that brought the cluster up has the defect of {@link OldServerStop}. */
-    public boolean beganWithServersThatReset() {
-        return scenario.layout.release().filter(EarlierRelease::resetsAsItStops).isPresent();
-    }
-
-    public void setOldServerStopping(URI server, boolean isStopping) {
-        loads.forEach(each -> each.clients().forEach(client -> client.site().setOldServerStopping(server, isStopping)));
     }
 
     /** Holds such a record to every promise, and gives the verdict's first line. */

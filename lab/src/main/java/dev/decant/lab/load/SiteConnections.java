@@ -54,7 +54,6 @@ public final class SiteConnections implements AutoCloseable {
         final HttpClient http;
         final AtomicInteger unanswered = new AtomicInteger();
         volatile long shunnedUntil = System.nanoTime();
-        volatile Optional<OldServerStop> stop = Optional.empty();
 
         Server(URI url, HttpClient http) {
             this.url = url;
@@ -119,13 +118,6 @@ public final class SiteConnections implements AutoCloseable {
         return servers.stream().map(server -> server.url).toList();
     }
 
-    /** See {@link OldServerStop}. The server is chosen for requests just as before. */
-    public void setOldServerStopping(URI url, boolean isStopping) {
-        servers.stream()
-                .filter(server -> server.url.equals(url))
-                .forEach(server -> server.stop = isStopping ? Optional.of(new OldServerStop()) : Optional.empty());
-    }
-
     /** Asks any server. The future never fails, and completes on this site's loop. */
     public CompletableFuture<HttpAnswer> call(String method, String path, String body) {
         return call(Optional.empty(), HttpMethod.valueOf(method), path, body.getBytes(UTF_8));
@@ -170,7 +162,7 @@ public final class SiteConnections implements AutoCloseable {
         server.http
                 .request(options)
                 .onComplete(
-                        request -> send(call, request, server.stop)
+                        request -> send(call, request)
                                 .otherwise(HttpAnswer::none)
                                 .onSuccess(answer -> {
                                     server.unanswered.decrementAndGet();
@@ -187,15 +179,14 @@ public final class SiteConnections implements AutoCloseable {
                         });
     }
 
-    private Future<HttpAnswer> send(Call call, HttpClientRequest request, Optional<OldServerStop> stop) {
+    private Future<HttpAnswer> send(Call call, HttpClientRequest request) {
         request.idleTimeout(PATIENCE_MILLIS).putHeader(HttpHeaders.AUTHORIZATION, authorization);
         var response = call.body().length == 0
                 ? request.send()
                 : request.putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
                         .send(Buffer.buffer(call.body()));
-        var watched = stop.map(it -> it.watch(response)).orElse(response);
         // The idle timeout ends with the head, and a server that loses its power after that closes no connection.
-        return watched.compose(head -> head.body()
+        return response.compose(head -> head.body()
                 .timeout(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
                 .map(body -> new HttpAnswer(
                         head.statusCode(),
