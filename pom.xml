@@ -21,6 +21,7 @@
     <module>cassandra</module>
     <module>client</module>
     <module>server</module>
+    <module>storage</module>
     <module>cluster</module>
     <module>sim</module>
     <module>lab</module>

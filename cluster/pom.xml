@@ -20,6 +20,11 @@
     </dependency>
     <dependency>
       <groupId>dev.decant</groupId>
+      <artifactId>decant-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.decant</groupId>
       <artifactId>decant-client</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -37,9 +37,10 @@ class ArchitectureTest {
             bulk         | bulk protocol
             cassandra    | cassandra bulk protocol
             server       | server cassandra bulk os operations mover store protocol
+            storage      | storage server wire os store protocol
             sim          | sim operations mover store protocol
-            cluster      | cluster client server cassandra bulk os mover store protocol
-            lab          | lab cluster sim client server cassandra bulk os operations mover store protocol
+            cluster      | cluster storage client server cassandra bulk os mover store protocol
+            lab          | lab cluster storage sim client server cassandra bulk os operations mover store protocol
             cli.verb     | cli.verb cli.terminal client server cassandra mover store protocol
             cli.terminal | cli.terminal client
             """)

@@ -1,0 +1,95 @@
+package dev.decant.storage;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.decant.server.json.Json;
+import dev.decant.store.format.NodeRef;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration file of a storage node. docs/store.md describes each field.
+ *
+ * @param rack empty if none is given
+ * @param address {@code HOST:PORT} at which it listens for calls, and at which all other processes reach it
+ * @param http {@code HOST:PORT} of {@code /healthz}, {@code /readyz} and {@code /metrics}
+ * @param seeds the addresses of a few nodes of its site, which tell it where the catalog is
+ * @param cluster the id that {@code decant init} printed, in hex. With it, the node takes no other cluster for its own
+ * @param secret what every caller must know
+ * @param cacheMiB memory outside the heap, for the blocks and the write buffers of all its replicas together
+ */
+public record StorageConfig(
+        String name,
+        String site,
+        String ring,
+        String rack,
+        String address,
+        String http,
+        List<String> seeds,
+        @Nullable String cluster,
+        String data,
+        Duration lease,
+        @Nullable Tls tls,
+        @Nullable String secret,
+        Integer cacheMiB) {
+    private static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,127}";
+    private static final String ADDRESS = ".+:[0-9]{1,5}";
+    private static final int LEAST_CACHE_MIB = 32;
+
+    /** Paths of PEM files. The certificate must name the host of the node's address. */
+    public record Tls(String trustedCertificates, String certificate, String key) {
+        public Tls {
+            require(
+                    trustedCertificates != null && certificate != null && key != null,
+                    "tls needs trustedCertificates, a certificate and a key");
+        }
+    }
+
+    public StorageConfig {
+        rack = requireNonNullElse(rack, "");
+        seeds = requireNonNullElse(seeds, List.of());
+        lease = requireNonNullElse(lease, Duration.ofSeconds(10));
+        cacheMiB = requireNonNullElse(cacheMiB, 256);
+        require(name != null && name.matches(NAME), "give a name that matches " + NAME);
+        require(site != null && site.matches(NAME), "give a site that matches " + NAME);
+        require(ring != null, "give the ring");
+        require(address != null && address.matches(ADDRESS), "give address as HOST:PORT");
+        require(http != null && http.matches(ADDRESS), "give http as HOST:PORT");
+        require(seeds.stream().allMatch(it -> it != null && it.matches(ADDRESS)), "give each seed as HOST:PORT");
+        require(cluster == null || cluster.matches("[0-9a-fA-F]{1,16}"), "cluster must be at most 16 hex digits");
+        require(data != null && !data.isEmpty(), "give data, the folder of the node's replicas");
+        require(lease.compareTo(Duration.ofSeconds(1)) >= 0, "lease must be at least 1s");
+        require(cacheMiB >= LEAST_CACHE_MIB, "cacheMiB must be at least " + LEAST_CACHE_MIB);
+    }
+
+    /** @throws IllegalArgumentException with a message that names the file and what to change */
+    public static StorageConfig read(Path file) {
+        try {
+            return Json.read(Files.readAllBytes(file), StorageConfig.class);
+        } catch (IOException e) {
+            throw new IllegalArgumentException("cannot read " + file + ": " + e, e);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    public NodeRef node() {
+        return new NodeRef(name, site, ring, rack, address);
+    }
+
+    /** Leaves the secret out, so that it reaches no log. */
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new IllegalArgumentException(otherwise);
+        }
+    }
+}
