@@ -2,6 +2,7 @@ package dev.decant.mover.config;
 
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.support.RecordCodec;
+import java.util.List;
 
 /**
  * Where storages can be kept.
@@ -9,8 +10,13 @@ import dev.decant.protocol.support.RecordCodec;
  * @param name the {@linkplain PlacementName full name}, as storages hold it
  * @param cold whether it trades the speed of reads for disk space
  * @param closed it takes no new storages. It is never forgotten, as an order that raced its closing may still name it
+ * @param groups those that new storages are spread over. None on Cassandra
  */
-public record Placement(String name, boolean cold, boolean closed) {
+public record Placement(String name, boolean cold, boolean closed, List<Long> groups) {
+    public Placement(String name, boolean cold, boolean closed) {
+        this(name, cold, closed, List.of());
+    }
+
     /** Nobody keeps the builders' disks safe, so a placement on their ring is closed, whatever any record says. */
     public Placement {
         closed |= isOnBuilders(name);
@@ -33,11 +39,16 @@ public record Placement(String name, boolean cold, boolean closed) {
     }
 
     public Placement close() {
-        return new Placement(name, cold, true);
+        return new Placement(name, cold, true, groups);
     }
 
-    byte[] toBytes() {
-        return RecordCodec.out().flag(cold).flag(closed).seal();
+    public Placement withGroups(List<Long> made) {
+        return new Placement(name, cold, closed, made);
+    }
+
+    public byte[] toBytes() {
+        RecordCodec.Out out = RecordCodec.out().flag(cold).flag(closed);
+        return (groups.isEmpty() ? out : out.list(groups, RecordCodec.Out::number)).seal();
     }
 
     /** One of which only the name is left. This is how a topology gives the profile. */
@@ -46,6 +57,9 @@ public record Placement(String name, boolean cold, boolean closed) {
     }
 
     public static Placement of(String name, byte[] bytes) {
-        return RecordCodec.read(bytes, in -> new Placement(name, in.flag(), in.flag()));
+        return RecordCodec.read(
+                bytes,
+                in -> new Placement(
+                        name, in.flag(), in.flag(), in.hasMore() ? in.list(RecordCodec.In::number) : List.of()));
     }
 }

@@ -3,9 +3,11 @@ package dev.decant.mover.config;
 import static java.util.stream.Collectors.joining;
 
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
@@ -79,6 +81,12 @@ public final class PlacementRegistry {
     /** The full name of the open placement that an operator means. */
     public Optional<String> resolve(String given) {
         return opened().filter(it -> it.isCalled(given)).map(Placement::name).findFirst();
+    }
+
+    /** The storage that the order of that rank makes, with the group of each of its shards. */
+    public Storage newStorage(OrderRank rank, String placement, int shards) {
+        Placement home = known.get(placement);
+        return rank.newStorage(placement, shards).spreadOver(home == null ? List.of() : home.groups());
     }
 
     /** One that has been in use may hold tables, so it counts as closed if nothing else names it. */

@@ -69,7 +69,7 @@ record PlacementGate(ProtocolLoop loop, Settings settings, CatalogAccess catalog
                 rank,
                 Order.Kind.CREATION,
                 Optional.empty(),
-                Optional.of(rank.newStorage(placement, wanted.shards())),
+                Optional.of(settings.placements().newStorage(rank, placement, wanted.shards())),
                 late.terms(),
                 new Order.Origin(settings.site(), settings.name(), loop.wallMicros(), ""),
                 late.spared(),

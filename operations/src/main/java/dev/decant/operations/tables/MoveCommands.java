@@ -256,7 +256,7 @@ public final class MoveCommands {
         }
         OrderRank rank =
                 OrderRank.of(incarnation.number(), incarnation.top().rank().number() + 1, id);
-        Optional<Storage> target = Optional.of(rank.newStorage(placement, shards));
+        Optional<Storage> target = Optional.of(settings.placements().newStorage(rank, placement, shards));
         return new Order(
                 rank,
                 Order.Kind.MOVE,

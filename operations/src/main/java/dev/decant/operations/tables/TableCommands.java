@@ -202,7 +202,7 @@ public final class TableCommands {
                 rank,
                 Order.Kind.CREATION,
                 Optional.empty(),
-                Optional.of(rank.newStorage(placement, shards)),
+                Optional.of(settings.placements().newStorage(rank, placement, shards)),
                 Order.Terms.retaining(Duration.ZERO),
                 origin);
         // There is nothing to copy, but MIRRORING must be confirmed: a racing creation may already hold writes.

@@ -42,6 +42,18 @@ public record Charter(
         return false;
     }
 
+    /** Whether a fence lies between the two, whichever of them it retires. */
+    public boolean areParted(String one, String other) {
+        return isFenced(one, other) || isFenced(other, one);
+    }
+
+    public Group catalog(long id) {
+        return catalogs.stream()
+                .filter(it -> it.id() == id)
+                .findFirst()
+                .orElseThrow(() -> new Unavailable("the charter has no group " + id));
+    }
+
     public Charter with(List<Fence> more) {
         return new Charter(
                 cluster,

@@ -1,0 +1,274 @@
+package dev.decant.store.catalog;
+
+import dev.decant.protocol.port.LatestVersion;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.store.call.Answer;
+import dev.decant.store.call.Peers;
+import dev.decant.store.call.ReplicaCalls;
+import dev.decant.store.format.Charter;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.Tagged;
+import dev.decant.store.port.StoreLimits;
+import dev.decant.store.quorum.QuorumRows;
+import dev.decant.store.quorum.Quorums;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The catalog's port, on the group that all sites share and on this site's own. */
+final class CatalogStore implements MetadataStore {
+    private static final MetadataPartition FENCES = MetadataPartition.everywhere("fences");
+    private static final int PAGE_LINES = 1000;
+
+    private final ProtocolLoop loop;
+    private final Quorums quorums;
+    private final QuorumRows rows;
+    private final CharterSource charters;
+    private final StoreLimits limits;
+    private final String site;
+    private long lastMicros;
+    private long lastNanos;
+
+    /** Replicas whose answers count together, and how to give them what they lack. */
+    private record Side(
+            String site,
+            CompletableFuture<List<Answer<Lines.Page>>> answers,
+            Function<List<Row>, CompletableFuture<?>> give) {}
+
+    CatalogStore(ProtocolLoop loop, Quorums quorums, QuorumRows rows, CharterSource charters, StoreLimits limits) {
+        this.loop = loop;
+        this.quorums = quorums;
+        this.rows = rows;
+        this.charters = charters;
+        this.limits = limits;
+        this.site = quorums.peers().site();
+        this.lastMicros = loop.wallMicros();
+        this.lastNanos = loop.nanos();
+    }
+
+    @Override
+    public CompletableFuture<Void> write(MetadataPartition partition, List<MetadataRow> lines) {
+        return writeIn(site, partition, lines);
+    }
+
+    CompletableFuture<Void> writeIn(String where, MetadataPartition partition, List<MetadataRow> lines) {
+        Key start = Lines.start(partition.name());
+        long end = partition.keep().isZero() ? Lines.FOR_EVER : endAfter(partition.keep());
+        return store(
+                where,
+                partition,
+                lines.stream().map(it -> Lines.value(start, it, end)).toList());
+    }
+
+    @Override
+    public CompletableFuture<Void> erase(MetadataPartition partition, String first, String last, long stamp) {
+        return store(
+                site,
+                partition,
+                List.of(Lines.erasure(
+                        Lines.start(partition.name()), first, last, stamp, endAfter(limits.erasuresLast()))));
+    }
+
+    private CompletableFuture<Void> store(String where, MetadataPartition partition, List<Row> lines) {
+        return charters.get()
+                .thenCompose(charter -> rows.write(where, shardOf(charter, where, partition), lines, true));
+    }
+
+    @Override
+    public CompletableFuture<List<MetadataRow>> read(MetadataPartition partition, String from, int limit) {
+        return read(partition, from, limit, (charter, read) -> List.of(quorumOf(site, read)));
+    }
+
+    @Override
+    public CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit) {
+        return read(
+                partition,
+                from,
+                limit,
+                (charter, read) -> holdersOf(charter, read)
+                        .map(Holder::site)
+                        .distinct()
+                        .map(it -> quorumOf(it, read))
+                        .toList());
+    }
+
+    @Override
+    public CompletableFuture<List<MetadataRow>> gather(MetadataPartition partition, String from, int limit) {
+        return read(
+                partition,
+                from,
+                limit,
+                (charter, read) -> Stream.concat(
+                                Stream.of(quorumOf(site, read)),
+                                holdersOf(charter, read).map(it -> alone(it, read)))
+                        .toList());
+    }
+
+    /** Reads the fences from this site's quorum, and adds them to the charter. */
+    CompletableFuture<Charter> readFences() {
+        return MetadataReads.all((from, limit) -> read(FENCES, from, limit), PAGE_LINES)
+                .thenApply(lines -> charters.learn(lines.stream()
+                        .map(it -> Tagged.decode(Charter.Fence.class, it.value()))
+                        .toList()));
+    }
+
+    CompletableFuture<Void> writeFence(Charter.Fence fence) {
+        return write(FENCES, List.of(new MetadataRow(String.join(",", fence.sites()), 1, Tagged.encode(fence))));
+    }
+
+    /** The time by the replicas that answered last and this process, as for a version. */
+    long micros() {
+        return lastMicros + (loop.nanos() - lastNanos) / 1000;
+    }
+
+    private long endAfter(Duration keep) {
+        return micros() + Math.min(keep.toMillis(), Long.MAX_VALUE / 4000) * 1000;
+    }
+
+    private CompletableFuture<List<MetadataRow>> read(
+            MetadataPartition partition, String from, int limit, BiFunction<Charter, Lines.Read, List<Side>> ask) {
+        List<MetadataRow> found = new ArrayList<>();
+        int nameAt = Lines.key(Lines.start(partition.name()), "").text().length();
+        var rest = new Object() {
+            Optional<String> next = Optional.of(from);
+        };
+        return Async.repeatWhile(
+                        () -> rest.next.isPresent() && found.size() < limit,
+                        () -> charters.get()
+                                .thenCompose(charter -> hear(ask.apply(
+                                        charter,
+                                        new Lines.Read(
+                                                shardOf(charter, site, partition),
+                                                partition.name(),
+                                                rest.next.orElseThrow(),
+                                                limit - found.size()))))
+                                .thenCompose(this::reconcile)
+                                .thenAccept(page -> {
+                                    page.rows().stream()
+                                            .filter(Lines::isValue)
+                                            .limit(limit - found.size())
+                                            .map(Lines::toMetadata)
+                                            .forEach(found::add);
+                                    rest.next =
+                                            page.next().map(key -> key.text().substring(nameAt));
+                                }))
+                .thenApply(ended -> found);
+    }
+
+    /**
+     * Gives the sides that count, once all have answered or failed. The fences are read after that, so nothing is passed
+     * between this site and a retired one that either wrote after the fence.
+     */
+    private CompletableFuture<List<Side>> hear(List<Side> sides) {
+        if (sides.stream().allMatch(it -> it.site.equals(site))) {
+            return Async.map(sides, Side::answers).thenApply(answered -> sides);
+        }
+        return Async.bestEffort(Async.map(sides, Side::answers))
+                .thenCompose(ended -> readFences())
+                .thenApply(charter -> sides.stream()
+                        .filter(it -> !charter.isFenced(it.site, site))
+                        .toList());
+    }
+
+    /** Merges the pages up to where the shortest ends, and gives each side what any of its replicas lacks. */
+    private CompletableFuture<Lines.Page> reconcile(List<Side> sides) {
+        List<Lines.Page> pages = sides.stream()
+                .flatMap(it -> it.answers.join().stream())
+                .map(Answer::body)
+                .toList();
+        Optional<Key> next = pages.stream().flatMap(it -> it.next().stream()).min(Comparator.naturalOrder());
+        Map<Key, Row> merged = new TreeMap<>();
+        pages.stream()
+                .flatMap(it -> it.rows().stream())
+                .filter(row -> next.isEmpty() || row.key().compareTo(next.get()) < 0)
+                .forEach(row -> merged.merge(row.key(), intact(row), Row::merge));
+        List<Lines.Extent> erased = merged.values().stream()
+                .map(Lines.Extent::of)
+                .takeWhile(Lines.Extent::isRange)
+                .toList();
+        List<Row> living = merged.values().stream()
+                .filter(row -> erased.stream().noneMatch(it -> it.hides(Lines.Extent.of(row))))
+                .toList();
+        return Async.map(sides, side -> {
+                    List<Row> lacking = lacking(side.answers.join(), living);
+                    return lacking.isEmpty()
+                            ? Async.done()
+                            : side.give.apply(lacking).thenAccept(given -> {});
+                })
+                .thenApply(given -> new Lines.Page(living, next));
+    }
+
+    private static Row intact(Row row) {
+        if (!row.isIntact()) {
+            throw new Unavailable("a row of the catalog's partition " + Lines.partitionOf(row.key()) + " is damaged");
+        }
+        return row;
+    }
+
+    /** A replica by whose clock a row has ended would only forget it again. */
+    private static List<Row> lacking(List<Answer<Lines.Page>> answers, List<Row> living) {
+        return answers.stream()
+                .flatMap(answer -> Row.lackingIn(answer.body().rows(), living).stream()
+                        .filter(row -> row.lineEndMicros() > answer.voice().clockMicros()))
+                .distinct()
+                .toList();
+    }
+
+    private Side quorumOf(String where, Lines.Read read) {
+        long group = read.shard().group();
+        CompletableFuture<List<Answer<Lines.Page>>> answers = where.equals(site)
+                ? quorums.askFew(group, read.partition().hashCode(), Lines.READ, read, read)
+                        .thenApply(this::noteTime)
+                : quorums.askAll(group, where, Lines.READ, read);
+        return new Side(where, answers, lacking -> rows.write(where, read.shard(), lacking, false));
+    }
+
+    private Side alone(Holder holder, Lines.Read read) {
+        Peers peers = quorums.peers();
+        return new Side(
+                holder.site(),
+                peers.call(holder, Lines.READ, read, limits.callTimeout()).thenApply(List::of),
+                lacking -> peers.call(
+                        holder,
+                        ReplicaCalls.WRITE,
+                        new ReplicaCalls.Write(read.shard(), lacking, false),
+                        limits.callTimeout()));
+    }
+
+    private List<Answer<Lines.Page>> noteTime(List<Answer<Lines.Page>> quorum) {
+        lastMicros = LatestVersion.time(
+                quorum.stream().map(it -> it.voice().clockMicros()).toList(), loop.wallMicros());
+        lastNanos = loop.nanos();
+        return quorum;
+    }
+
+    private Stream<Holder> holdersOf(Charter charter, Lines.Read read) {
+        Group group = charter.catalog(read.shard().group());
+        return group.sites().stream()
+                .filter(it -> !charter.isFenced(it, site))
+                .flatMap(it -> group.candidatesIn(it).stream());
+    }
+
+    private static Shard shardOf(Charter charter, String where, MetadataPartition partition) {
+        return Shard.ofCatalog(
+                partition.scope() == MetadataPartition.Scope.SITE ? charter.catalogOf(where) : Group.CATALOG);
+    }
+}

@@ -1,0 +1,77 @@
+package dev.decant.store.catalog;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Peers;
+import dev.decant.store.format.Charter;
+import dev.decant.store.port.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One process's copy of the charter, which it gets from a seed. It never changes to another cluster's. */
+public final class CharterSource {
+    private final StoreAccess access;
+    private final Duration timeout;
+    private final Peers peers;
+    private Optional<Charter> known = Optional.empty();
+    private @Nullable CompletableFuture<Charter> asking;
+
+    CharterSource(Network network, StoreAccess access, Duration timeout) {
+        this.access = access;
+        this.timeout = timeout;
+        this.peers = new Peers(network, access.site(), () -> known);
+    }
+
+    Peers peers() {
+        return peers;
+    }
+
+    public Optional<Charter> known() {
+        return known;
+    }
+
+    public CompletableFuture<Charter> get() {
+        if (known.isPresent()) {
+            return CompletableFuture.completedFuture(known.get());
+        }
+        if (asking == null || asking.isDone()) {
+            asking = askSeeds();
+        }
+        return asking;
+    }
+
+    private CompletableFuture<Charter> askSeeds() {
+        CompletableFuture<Charter> first = new CompletableFuture<>();
+        Async.map(
+                        access.seeds(),
+                        seed -> peers.greet(seed, timeout)
+                                .thenApply(greeting -> first.complete(adopt(greeting.charter()
+                                        .orElseThrow(() -> new Unavailable(
+                                                "node " + greeting.node().name()
+                                                        + " belongs to no cluster: run decant init"))))))
+                .whenComplete((all, failure) -> first.completeExceptionally(
+                        failure != null ? Async.cause(failure) : new Unavailable("the configuration names no node")));
+        return first;
+    }
+
+    /** Takes a first charter, or the fences of a later one. It refuses another cluster's. */
+    public Charter adopt(Charter charter) {
+        long expected = known.map(Charter::cluster).orElse(access.cluster());
+        if (expected != 0 && expected != charter.cluster()) {
+            throw new Unavailable(
+                    "it has met cluster %016x, but belongs to %016x".formatted(charter.cluster(), expected));
+        }
+        known = known.or(() -> Optional.of(charter));
+        return learn(charter.fences());
+    }
+
+    public Charter learn(List<Charter.Fence> fences) {
+        if (!known.orElseThrow().fences().containsAll(fences)) {
+            known = known.map(it -> it.with(fences));
+        }
+        return known.orElseThrow();
+    }
+}

@@ -1,0 +1,171 @@
+package dev.decant.store.catalog;
+
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.format.Tagged;
+import dev.decant.store.quorum.GroupViews;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The facts about nodes and groups, which lie in the catalog that all sites share, and one process's cache of the groups. */
+public final class Directory implements GroupViews {
+    private static final MetadataPartition NODES = MetadataPartition.everywhere("nodes");
+    private static final MetadataPartition GROUPS = MetadataPartition.everywhere("groups");
+    private static final String FOUNDING = "-";
+    private static final int PAGE_LINES = 1000;
+    private static final int WRITES_AT_ONCE = 32;
+    private static final long DOUBT_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private final ProtocolLoop loop;
+    private final CharterSource charters;
+    private final Supplier<MetadataStore> metadata;
+    private final Map<Long, Group> groups = new HashMap<>();
+    private final Map<Long, CompletableFuture<Group>> loading = new HashMap<>();
+    private final Map<Long, Long> lastDoubted = new HashMap<>();
+
+    /** @param metadata asks this directory where the catalog's own groups are, which the charter tells */
+    Directory(ProtocolLoop loop, CharterSource charters, Supplier<MetadataStore> metadata) {
+        this.loop = loop;
+        this.charters = charters;
+        this.metadata = metadata;
+    }
+
+    @Override
+    public CompletableFuture<Group> group(long id) {
+        Group known = groups.get(id);
+        if (known != null) {
+            return CompletableFuture.completedFuture(known);
+        }
+        CompletableFuture<Group> load = loading.get(id);
+        if (load == null) {
+            load = readGroup(id);
+            loading.put(id, load);
+            load.whenComplete((group, failure) -> loading.remove(id));
+        }
+        return load;
+    }
+
+    @Override
+    public void doubt(long id) {
+        Long last = lastDoubted.get(id);
+        if (last == null || loop.nanos() - last > DOUBT_NANOS) {
+            lastDoubted.put(id, loop.nanos());
+            Async.bestEffort(readGroup(id));
+        }
+    }
+
+    /** By a read of this site's quorum that begins after this call. */
+    public CompletableFuture<Group> readGroup(long id) {
+        if (Group.isCatalog(id)) {
+            return charters.get().thenApply(charter -> remember(charter.catalog(id)));
+        }
+        return all(holdersOf(id)).thenApply(lines -> {
+            Group group = groups.get(id);
+            List<Holder> holders = new ArrayList<>();
+            for (MetadataRow line : lines) {
+                if (line.key().equals(FOUNDING)) {
+                    group = Tagged.decode(Group.class, line.value());
+                } else {
+                    holders.add(Tagged.decode(Holder.class, line.value()));
+                }
+            }
+            if (group == null) {
+                throw new Unavailable("this site's catalog to hear of group " + Group.nameOf(id));
+            }
+            return remember(group.merge(holders));
+        });
+    }
+
+    /** Adds to the cache, and gives all that it now has of the group. */
+    public Group remember(Group group) {
+        return groups.merge(
+                group.id(), group, (known, heard) -> known.equals(heard) ? known : known.merge(heard.holders()));
+    }
+
+    /** Of all placements, and none of the catalog's. A few may belong to a placement whose adding failed. */
+    public CompletableFuture<List<Long>> groupIds() {
+        return ids(GROUPS);
+    }
+
+    /** Those in which the node has ever been named, and none of the catalog's. */
+    public CompletableFuture<List<Long>> groupIdsOf(String node) {
+        return ids(replicasOf(node));
+    }
+
+    /** Those of every site, in the order of their names. */
+    public CompletableFuture<List<NodeRef>> nodes() {
+        return all(NODES)
+                .thenApply(lines -> lines.stream()
+                        .map(it -> Tagged.decode(NodeRef.class, it.value()))
+                        .toList());
+    }
+
+    /** Writes that a successor is named or, if it says so, admitted. */
+    public CompletableFuture<Void> record(Holder holder) {
+        long id = holder.id().group();
+        MetadataRow line = new MetadataRow(holder.id().toString(), holder.admitted() ? 2 : 1, Tagged.encode(holder));
+        return index(replicasOf(holder.node().name()), id)
+                .thenCompose(indexed -> metadata.get().write(holdersOf(id), List.of(line)))
+                .thenRun(() -> groups.computeIfPresent(id, (same, known) -> known.merge(List.of(holder))));
+    }
+
+    CompletableFuture<Void> recordNodes(List<NodeRef> nodes) {
+        return metadata.get()
+                .write(
+                        NODES,
+                        nodes.stream()
+                                .map(it -> new MetadataRow(it.name(), 1, Tagged.encode(it)))
+                                .toList())
+                .thenCompose(written ->
+                        MetadataReads.all((from, limit) -> metadata.get().settle(NODES, from, limit), PAGE_LINES))
+                .thenAccept(settled -> {});
+    }
+
+    /** The group comes before the indexes, so whoever finds it in one can read it. */
+    CompletableFuture<Void> recordGroup(Group group) {
+        return metadata.get()
+                .write(holdersOf(group.id()), List.of(new MetadataRow(FOUNDING, 1, Tagged.encode(group))))
+                .thenCompose(written -> index(GROUPS, group.id()))
+                .thenCompose(listed -> Async.forEach(
+                        group.holders(),
+                        WRITES_AT_ONCE,
+                        it -> index(replicasOf(it.node().name()), group.id())));
+    }
+
+    private CompletableFuture<Void> index(MetadataPartition index, long group) {
+        return metadata.get().write(index, List.of(new MetadataRow(Group.nameOf(group), 1, new byte[0])));
+    }
+
+    private CompletableFuture<List<Long>> ids(MetadataPartition index) {
+        return all(index)
+                .thenApply(lines -> lines.stream()
+                        .map(it -> HexFormat.fromHexDigitsToLong(it.key()))
+                        .toList());
+    }
+
+    private CompletableFuture<List<MetadataRow>> all(MetadataPartition partition) {
+        return MetadataReads.all((from, limit) -> metadata.get().read(partition, from, limit), PAGE_LINES);
+    }
+
+    private static MetadataPartition holdersOf(long group) {
+        return MetadataPartition.inGroup("holders", Group.nameOf(group));
+    }
+
+    private static MetadataPartition replicasOf(String node) {
+        return MetadataPartition.inGroup("replicas", node);
+    }
+}

@@ -1,0 +1,167 @@
+package dev.decant.store.catalog;
+
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.PlacementName;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.NodeCalls;
+import dev.decant.store.call.Peers;
+import dev.decant.store.call.ReplicaCalls;
+import dev.decant.store.format.Charter;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.NodeRef;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Makes a cluster, and the groups of its placements. Both need every node that they name, and may be repeated. */
+public final class Founder {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final int CALLS_AT_ONCE = 64;
+
+    private final StoreClient store;
+    private final Peers peers;
+    private final Duration timeout;
+
+    public Founder(StoreClient store) {
+        this.store = store;
+        this.peers = store.quorums().peers();
+        this.timeout = store.limits().callTimeout();
+    }
+
+    /**
+     * Makes a cluster id only if every node answers and none has one: otherwise a catalog that has lost its disks would pass
+     * for a new one. A founding that was interrupted is finished.
+     *
+     * @param sites in the order of their permanent numbers
+     */
+    public CompletableFuture<Charter> found(List<String> sites, List<NodeRef> nodes, String catalogRing) {
+        return Async.map(nodes, this::greet)
+                .thenApply(greetings -> existing(greetings).orElseGet(() -> draft(sites, nodes, catalogRing)))
+                .thenCompose(charter -> {
+                    List<NodeRef> holders = charter.catalogs().stream()
+                            .flatMap(it -> it.holders().stream())
+                            .map(Holder::node)
+                            .distinct()
+                            .filter(nodes::contains)
+                            .toList();
+                    // One at a time, so that of two racing foundings the first node lets only one go on.
+                    return Async.forEach(holders, 1, node -> peers.call(node, NodeCalls.FOUND, charter, timeout))
+                            .thenApply(told -> store.charters().adopt(charter));
+                })
+                .thenCompose(charter ->
+                        untilDone(() -> store.directory().recordNodes(nodes)).thenApply(recorded -> charter));
+    }
+
+    /** Gives the ids of a new placement's groups, once all of their replicas vote. */
+    public CompletableFuture<List<Long>> makeGroups(String placement, boolean cold) {
+        String ring = PlacementName.parse(placement).ring();
+        return store.sites()
+                .thenCompose(sites -> store.directory().nodes().thenCompose(nodes -> {
+                    GroupPlanner planner = new GroupPlanner(nodes, ring, sites);
+                    List<Group> groups = Stream.generate(() -> planner.plan(
+                                    store.loop().random().nextLong(Group.FIRST_DRAWN, 1L << 56),
+                                    placement,
+                                    cold,
+                                    sites))
+                            .limit(planner.groupsWanted())
+                            .toList();
+                    List<Holder> holders =
+                            groups.stream().flatMap(it -> it.holders().stream()).toList();
+                    return Async.map(
+                                    holders.stream()
+                                            .map(Holder::node)
+                                            .distinct()
+                                            .toList(),
+                                    this::greet)
+                            .thenCompose(answered -> Async.forEach(
+                                    groups,
+                                    CALLS_AT_ONCE,
+                                    group -> untilDone(() -> store.directory().recordGroup(group))))
+                            .thenCompose(recorded -> Async.forEach(
+                                    holders,
+                                    CALLS_AT_ONCE,
+                                    holder -> untilDone(() -> peers.call(
+                                            holder,
+                                            ReplicaCalls.MARKS,
+                                            new ReplicaCalls.AskMarks(List.of()),
+                                            timeout))))
+                            .thenApply(voting -> groups.stream().map(Group::id).toList());
+                }));
+    }
+
+    private CompletableFuture<NodeCalls.Greeting> greet(NodeRef node) {
+        return peers.call(node, NodeCalls.GREET, Call.NOTHING, timeout).thenApply(greeting -> {
+            if (!greeting.node().name().equals(node.name())) {
+                throw refusal("the node at %s is %s, and not %s"
+                        .formatted(node.address(), greeting.node().name(), node.name()));
+            }
+            return greeting;
+        });
+    }
+
+    private Optional<Charter> existing(List<NodeCalls.Greeting> greetings) {
+        List<NodeCalls.Greeting> members =
+                greetings.stream().filter(it -> it.charter().isPresent()).toList();
+        if (members.isEmpty()) {
+            if (store.access().cluster() != 0) {
+                throw refusal("the configuration names cluster %016x, but no node has its data"
+                        .formatted(store.access().cluster()));
+            }
+            return Optional.empty();
+        }
+        Charter charter = members.get(0).charter().orElseThrow();
+        for (NodeCalls.Greeting member : members) {
+            long cluster = member.charter().orElseThrow().cluster();
+            if (cluster != charter.cluster()
+                    || (store.access().cluster() != 0
+                            && cluster != store.access().cluster())) {
+                throw refusal("node %s belongs to another cluster, %016x"
+                        .formatted(member.node().name(), cluster));
+            }
+        }
+        List<String> catalog = charter.catalog(Group.CATALOG).holders().stream()
+                .map(it -> it.node().name())
+                .toList();
+        if (members.stream().noneMatch(it -> catalog.contains(it.node().name()))) {
+            throw refusal(
+                    "node %s belongs to cluster %016x, whose catalog is on none of its nodes: put back their disks"
+                            .formatted(members.get(0).node().name(), charter.cluster()));
+        }
+        return Optional.of(charter);
+    }
+
+    private Charter draft(List<String> sites, List<NodeRef> nodes, String catalogRing) {
+        GroupPlanner planner = new GroupPlanner(nodes, catalogRing, sites);
+        List<Group> catalogs = new ArrayList<>(List.of(planner.plan(Group.CATALOG, "", false, sites)));
+        for (int number = 0; number < sites.size(); number++) {
+            catalogs.add(planner.plan(Group.catalogOfSite(number), "", false, List.of(sites.get(number))));
+        }
+        return new Charter(store.loop().random().nextLong(1, Long.MAX_VALUE), sites, catalogs, List.of());
+    }
+
+    /** Replicas that have just been named refuse all calls until they have joined. */
+    private CompletableFuture<Void> untilDone(Supplier<CompletableFuture<?>> step) {
+        return untilDone(step, store.loop().nanos());
+    }
+
+    private CompletableFuture<Void> untilDone(Supplier<CompletableFuture<?>> step, long began) {
+        return step.get()
+                .thenAccept(done -> {})
+                .exceptionallyCompose(failure -> Async.cause(failure) instanceof Unavailable
+                                && store.loop().nanos() - began < PATIENCE.toNanos()
+                        ? Async.sleep(store.loop(), store.limits().retryAfter())
+                                .thenCompose(rested -> untilDone(step, began))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static RequestRefused refusal(String why) {
+        return new RequestRefused(RequestRefused.Kind.CONFLICT, "wrong-cluster", why);
+    }
+}

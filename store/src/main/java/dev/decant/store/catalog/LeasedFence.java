@@ -1,0 +1,75 @@
+package dev.decant.store.catalog;
+
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.SiteFence;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.NodeCalls;
+import dev.decant.store.format.Charter;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.NodeRef;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * A fence is a fact in the catalog. A node applies another site's rows only under a lease, which it renews by reading those
+ * facts, so a fence needs no node that is dead: it waits out that one's lease.
+ */
+record LeasedFence(StoreClient store, CatalogStore catalog) implements SiteFence {
+    @Override
+    public CompletableFuture<Void> fence(Collection<String> sites) {
+        Charter.Fence fence = new Charter.Fence(sites.stream().sorted().toList());
+        return catalog.writeFence(fence)
+                .thenCompose(written -> store.directory().nodes())
+                .thenCompose(nodes -> tell(
+                        store.charters().learn(List.of(fence)),
+                        fence,
+                        nodes.stream()
+                                .filter(it -> it.site().equals(store.access().site()))
+                                .toList()));
+    }
+
+    private CompletableFuture<Void> tell(Charter charter, Charter.Fence fence, List<NodeRef> nodes) {
+        Duration lease = store.access().lease();
+        CompletableFuture<Void> leasesOver = Async.sleep(store.loop(), lease.plus(lease.dividedBy(5)));
+        Set<String> told = new HashSet<>();
+        return Async.map(
+                        nodes,
+                        node -> Async.bestEffort(store.quorums()
+                                .peers()
+                                .call(
+                                        node,
+                                        NodeCalls.FENCE,
+                                        fence,
+                                        store.limits().callTimeout())
+                                .thenRun(() -> told.add(node.name()))))
+                .thenCompose(ended -> {
+                    // When the site has lost its power, these nodes' own notes are all that says whom not to wait for.
+                    Group group = charter.catalog(Group.CATALOG);
+                    if (group.candidatesIn(store.access().site()).stream()
+                                    .filter(it -> told.contains(it.node().name()))
+                                    .count()
+                            < group.quorum()) {
+                        throw new Unavailable("a quorum of the catalog's nodes to note the fence");
+                    }
+                    return told.size() == nodes.size() ? Async.done() : leasesOver;
+                });
+    }
+
+    /** Nodes ask the catalog themselves, and never wait to be told. */
+    @Override
+    public CompletableFuture<Void> vouch(Supplier<CompletableFuture<List<String>>> retired) {
+        return Async.done();
+    }
+
+    @Override
+    public CompletableFuture<Void> writeTo(String site, MetadataPartition partition, MetadataRow row) {
+        return catalog.writeIn(site, partition, List.of(row));
+    }
+}

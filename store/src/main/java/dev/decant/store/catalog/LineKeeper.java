@@ -1,0 +1,167 @@
+package dev.decant.store.catalog;
+
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.format.Shard;
+import dev.decant.store.port.NodePorts;
+import dev.decant.store.port.StoreLimits;
+import dev.decant.store.replica.LocalReplica;
+import dev.decant.store.replica.ReplicaSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** A catalog replica's side of {@link CatalogStore}: it reads partitions, and forgets the rows that have ended or been erased. */
+public final class LineKeeper {
+    private static final int MOST_FORGOTTEN = 1024;
+    private static final int ROWS_PER_SWEEP = 4096;
+    private static final int ROW_OVERHEAD_BYTES = 32;
+
+    private final LocalReplica replica;
+    private final NodePorts ports;
+    private final StoreLimits limits;
+    private final Shard shard;
+    private Key swept;
+    private boolean isForgetting;
+
+    private record Reading(Lines.Page page, List<RowHead> dead) {}
+
+    private LineKeeper(LocalReplica replica, NodePorts ports, StoreLimits limits) {
+        this.replica = replica;
+        this.ports = ports;
+        this.limits = limits;
+        this.shard = Shard.ofCatalog(replica.self().id().group());
+        // A node that restarts often would otherwise never sweep the end.
+        this.swept = Key.first(ports.loop().random().nextLong(HashRange.ALL.to()));
+    }
+
+    public static void serve(LocalReplica replica, NodePorts ports, StoreLimits limits) {
+        LineKeeper keeper = new LineKeeper(replica, ports, limits);
+        replica.handlers()
+                .on(Lines.READ, (site, read) -> keeper.look((snapshot, now) -> keeper.read(snapshot, read, now)));
+        keeper.sweepLater();
+    }
+
+    private CompletableFuture<Lines.Page> look(BiFunction<ReplicaSnapshot, Long, Reading> reader) {
+        long now = ports.loop().wallMicros();
+        return replica.snapshot()
+                .thenCompose(snapshot -> ports.workers()
+                        .now(() -> reader.apply(snapshot, now))
+                        .whenComplete((read, failure) -> snapshot.close()))
+                .thenApply(reading -> {
+                    forget(reading.dead);
+                    return reading.page;
+                });
+    }
+
+    private Reading read(ReplicaSnapshot snapshot, Lines.Read read, long now) {
+        Key start = Lines.start(read.partition());
+        Sieve sieve = new Sieve(now);
+        List<Row> rows = sieve.erasures(snapshot, start);
+        var page = new Object() {
+            int values;
+            long bytes;
+            Optional<Key> next = Optional.empty();
+        };
+        snapshot.scan(shard, Lines.key(start, read.from()), start.hash() + 1, row -> {
+            if (!row.key().text().startsWith(start.text())) {
+                return false;
+            }
+            if (page.bytes > 0 && (page.values >= read.limit() || page.bytes >= limits.pageBytes())) {
+                page.next = Optional.of(row.key());
+                return false;
+            }
+            page.bytes += row.bytes() + ROW_OVERHEAD_BYTES;
+            if (sieve.keeps(row)) {
+                rows.add(row);
+                page.values += Lines.isValue(row) ? 1 : 0;
+            }
+            return true;
+        });
+        return new Reading(new Lines.Page(rows, page.next), sieve.dead);
+    }
+
+    /** Reads find most dead rows. This finds those of the partitions that nobody reads any more. */
+    private void sweepLater() {
+        ports.loop().after(limits.erasuresLast().dividedBy(30), () -> {
+            if (replica.isOpen()) {
+                Async.bestEffort(look(this::sweep)
+                                .thenAccept(page -> swept = page.next().orElse(Key.first(0))))
+                        .thenRun(this::sweepLater);
+            }
+        });
+    }
+
+    private Reading sweep(ReplicaSnapshot snapshot, long now) {
+        List<Row> rows = new ArrayList<>();
+        long[] bytes = {0};
+        snapshot.scan(shard, swept, HashRange.ALL.to(), row -> {
+            rows.add(row);
+            bytes[0] += row.bytes();
+            return rows.size() < 2 || (rows.size() < ROWS_PER_SWEEP && bytes[0] < limits.pageBytes());
+        });
+        Sieve sieve = new Sieve(now);
+        String partition = null;
+        for (Row row : rows) {
+            if (!Lines.partitionOf(row.key()).equals(partition)) {
+                partition = Lines.partitionOf(row.key());
+                sieve.erasures(snapshot, Lines.start(partition));
+            }
+            if (!Lines.Extent.of(row).isRange()) {
+                sieve.keeps(row);
+            }
+        }
+        Optional<Key> next = rows.size() < 2
+                ? Optional.empty()
+                : Optional.of(rows.get(rows.size() - 1).key());
+        return new Reading(new Lines.Page(List.of(), next), sieve.dead);
+    }
+
+    private void forget(List<RowHead> dead) {
+        if (!dead.isEmpty() && !isForgetting) {
+            isForgetting = true;
+            replica.forget(shard, dead).whenComplete((forgotten, failure) -> isForgetting = false);
+        }
+    }
+
+    /** Sorts the rows of one partition at a time into the living and the dead. */
+    private final class Sieve {
+        final List<RowHead> dead = new ArrayList<>();
+        final long now;
+        List<Lines.Extent> erased = List.of();
+
+        Sieve(long now) {
+            this.now = now;
+        }
+
+        /** Turns to a partition, and gives those of its erasures of ranges that no other makes needless. */
+        List<Row> erasures(ReplicaSnapshot snapshot, Key start) {
+            List<Row> found = new ArrayList<>();
+            Key end = Lines.key(start, "");
+            snapshot.scan(shard, start, start.hash() + 1, row -> row.key().compareTo(end) < 0 && found.add(row));
+            erased = found.stream()
+                    .filter(row -> row.lineEndMicros() > now)
+                    .map(Lines.Extent::of)
+                    .toList();
+            found.removeIf(row -> !keeps(row));
+            return found;
+        }
+
+        boolean keeps(Row row) {
+            boolean isDead = row.lineEndMicros() <= now || (!erased.isEmpty() && isHidden(Lines.Extent.of(row)));
+            if (isDead && dead.size() < MOST_FORGOTTEN) {
+                dead.add(row.head());
+            }
+            return !isDead;
+        }
+
+        private boolean isHidden(Lines.Extent extent) {
+            return erased.stream().anyMatch(it -> it.hides(extent));
+        }
+    }
+}

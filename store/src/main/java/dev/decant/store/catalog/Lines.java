@@ -1,0 +1,98 @@
+package dev.decant.store.catalog;
+
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Version;
+import dev.decant.store.call.Call;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.Tag;
+import dev.decant.store.port.Network;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How the catalog's partitions lie in a shard. All rows of a partition share a hash, and so lie together in the order of their
+ * keys, after the partition's erasures of ranges. A row's stamp is its timestamp. An erasure of one key is a row of that key,
+ * which outranks a value of the same stamp. Every row says when it ends, and each replica forgets it then.
+ */
+final class Lines {
+    static final Call<Read, Page> READ =
+            new Call<>(40, "read-lines", Call.Callee.VOTER, Network.Lane.CLIENT, Read.class, Page.class);
+    static final long FOR_EVER = Long.MAX_VALUE;
+
+    private static final long VALUE_TAG = 1;
+    private static final long ERASURE_TAG = 2;
+
+    /** @param limit of values. Erasures do not count */
+    record Read(
+            @Tag(1) Shard shard,
+            @Tag(2) String partition,
+            @Tag(3) String from,
+            @Tag(4) int limit) {}
+
+    /**
+     * @param rows all of the partition's erasures of ranges, and then the other rows that were asked for
+     * @param next the first key that it says nothing of, if it ended early
+     */
+    record Page(@Tag(1) List<Row> rows, @Tag(2) Optional<Key> next) {}
+
+    private Lines() {}
+
+    static Key start(String partition) {
+        return new Key(Key.of(partition).hash(), partition + '\0');
+    }
+
+    static Key key(Key start, String key) {
+        return new Key(start.hash(), start.text() + 'r' + key);
+    }
+
+    static Row value(Key start, MetadataRow row, long endMicros) {
+        return Row.line(key(start, row.key()), new Version(row.stamp(), VALUE_TAG), row.value(), endMicros);
+    }
+
+    static Row erasure(Key start, String first, String last, long stamp, long endMicros) {
+        Key key = first.equals(last)
+                ? key(start, first)
+                : new Key(start.hash(), start.text() + 'e' + first.length() + ':' + first + last);
+        return Row.line(key, new Version(stamp, ERASURE_TAG), new byte[0], endMicros);
+    }
+
+    static boolean isValue(Row row) {
+        return row.version().tag() == VALUE_TAG;
+    }
+
+    static String partitionOf(Key key) {
+        return key.text().substring(0, key.text().indexOf('\0'));
+    }
+
+    static MetadataRow toMetadata(Row row) {
+        return new MetadataRow(nameOf(row), row.micros(), row.lineValue());
+    }
+
+    private static String nameOf(Row row) {
+        return row.key().text().substring(row.key().text().indexOf('\0') + 2);
+    }
+
+    /** The keys and stamps that a row stands for: one key, unless it erases a range. */
+    record Extent(String first, String last, long stamp, boolean isRange) {
+        static Extent of(Row row) {
+            String name = nameOf(row);
+            String text = row.key().text();
+            if (text.charAt(text.indexOf('\0') + 1) != 'e') {
+                return new Extent(name, name, row.micros(), false);
+            }
+            int first = name.indexOf(':') + 1;
+            int last = first + Integer.parseInt(name, 0, first - 1, 10);
+            return new Extent(name.substring(first, last), name.substring(last), row.micros(), true);
+        }
+
+        boolean hides(Extent other) {
+            return isRange
+                    && !equals(other)
+                    && stamp >= other.stamp
+                    && first.compareTo(other.first) <= 0
+                    && last.compareTo(other.last) >= 0;
+        }
+    }
+}

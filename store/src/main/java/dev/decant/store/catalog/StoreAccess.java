@@ -1,0 +1,15 @@
+package dev.decant.store.catalog;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What a process's configuration says of the store.
+ *
+ * @param site its own
+ * @param seeds the addresses of some nodes, any of which tells where the catalog is. A node should have the catalog's nodes
+ *     of every site, so that a site that has lost all of its disks finds its cluster again
+ * @param cluster the id that {@code decant init} made, or 0 to take that of the first seed which has one
+ * @param lease the longest of this site's servers and nodes
+ */
+public record StoreAccess(String site, List<String> seeds, long cluster, Duration lease) {}

@@ -1,0 +1,97 @@
+package dev.decant.store.catalog;
+
+import dev.decant.protocol.port.EventListener;
+import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.SiteFence;
+import dev.decant.store.format.Charter;
+import dev.decant.store.port.Network;
+import dev.decant.store.port.StoreLimits;
+import dev.decant.store.quorum.QuorumRows;
+import dev.decant.store.quorum.Quorums;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The store, as one process uses it: a server, a mover, or a node. It asks nothing until it is used, and has nothing to stop. */
+public final class StoreClient {
+    private final ProtocolLoop loop;
+    private final EventListener events;
+    private final StoreAccess access;
+    private final StoreLimits limits;
+    private final CharterSource charters;
+    private final Directory directory;
+    private final Quorums quorums;
+    private final QuorumRows rows;
+    private final CatalogStore catalog;
+
+    public StoreClient(
+            ProtocolLoop loop, Network network, EventListener events, StoreAccess access, StoreLimits limits) {
+        this.loop = loop;
+        this.events = events;
+        this.access = access;
+        this.limits = limits;
+        this.charters = new CharterSource(network, access, limits.callTimeout());
+        this.directory = new Directory(loop, charters, this::metadata);
+        this.quorums = new Quorums(loop, charters.peers(), directory, limits);
+        this.rows = new QuorumRows(quorums, limits);
+        this.catalog = new CatalogStore(loop, quorums, rows, charters, limits);
+    }
+
+    public ProtocolLoop loop() {
+        return loop;
+    }
+
+    public EventListener events() {
+        return events;
+    }
+
+    public StoreAccess access() {
+        return access;
+    }
+
+    public StoreLimits limits() {
+        return limits;
+    }
+
+    public CharterSource charters() {
+        return charters;
+    }
+
+    public Directory directory() {
+        return directory;
+    }
+
+    public Quorums quorums() {
+        return quorums;
+    }
+
+    public QuorumRows rows() {
+        return rows;
+    }
+
+    public MetadataStore metadata() {
+        return catalog;
+    }
+
+    public SiteFence fence() {
+        return new LeasedFence(this, catalog);
+    }
+
+    /** The charter, with the fences that this site's catalog has at some moment after this call. */
+    public CompletableFuture<Charter> readCharter() {
+        return catalog.readFences();
+    }
+
+    /** Those that are not fenced, read anew. */
+    public CompletableFuture<List<String>> sites() {
+        return readCharter()
+                .thenApply(charter -> charter.sites().stream()
+                        .filter(it -> !charter.isFenced(it, access.site()))
+                        .toList());
+    }
+
+    /** The median of this process's clock and those of the two catalog replicas that it read last. */
+    public long micros() {
+        return catalog.micros();
+    }
+}

@@ -1,0 +1,96 @@
+package dev.decant.store.host;
+
+import dev.decant.protocol.port.EventListener;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.call.AnswerHead;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.Handlers;
+import dev.decant.store.call.NodeCalls;
+import dev.decant.store.call.RequestHead;
+import dev.decant.store.catalog.CharterSource;
+import dev.decant.store.format.Charter;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.format.ReplicaId;
+import dev.decant.store.format.Tagged;
+import dev.decant.store.format.Term;
+import dev.decant.store.format.Voice;
+import dev.decant.store.port.DiskFailure;
+import dev.decant.store.port.Network;
+import dev.decant.store.replica.LocalReplica;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Passes each request to the node or one of its replicas, and vouches for the answer with that replica's voice. */
+record Dispatcher(
+        NodeRef self,
+        CharterSource charters,
+        Handlers own,
+        Function<ReplicaId, LocalReplica> replicas,
+        EventListener events)
+        implements Network.Service {
+    private static final AnswerHead FROM_NODE = new AnswerHead("", Optional.empty());
+
+    @Override
+    public CompletableFuture<byte[]> serve(byte[] request) {
+        return Async.call(() -> answer(ByteBuffer.wrap(request))).exceptionally(this::refusal);
+    }
+
+    private CompletableFuture<byte[]> answer(ByteBuffer in) {
+        RequestHead head = Tagged.decodeHead(RequestHead.class, in);
+        if (head.replica().isEmpty()) {
+            if (head.code() != NodeCalls.GREET.code() && head.code() != NodeCalls.FOUND.code()) {
+                requireMember(head);
+            }
+            return own.find(head.code()).handle(head.site(), in).thenApply(body -> Tagged.encode(FROM_NODE, body));
+        }
+        requireMember(head);
+        LocalReplica run = replicas.apply(head.replica().get());
+        Handlers.Bound<?, ?> bound = run.handlers().find(head.code());
+        boolean mustVote = bound.call().callee() == Call.Callee.VOTER;
+        Term term = voiceOf(run, mustVote).term();
+        return bound.handle(head.site(), in).thenApply(body -> {
+            // After the work, so that the answer tells of every join whose marks may lack that work.
+            Voice voice = voiceOf(run, mustVote);
+            if (mustVote && !voice.term().equals(term)) {
+                throw new Unavailable("its replica has joined again meanwhile");
+            }
+            requireMember(head);
+            return Tagged.encode(new AnswerHead("", Optional.of(voice)), body);
+        });
+    }
+
+    private static Voice voiceOf(LocalReplica run, boolean mustVote) {
+        if (!run.isOpen()) {
+            throw new Unavailable("its replica has closed its disk");
+        }
+        Voice voice = run.voice();
+        if (mustVote && !voice.voting()) {
+            throw new Unavailable("it is catching up");
+        }
+        return voice;
+    }
+
+    private void requireMember(RequestHead head) {
+        Charter charter = charters.known().orElseThrow(() -> new Unavailable("it has not found its cluster yet"));
+        if (head.cluster() != charter.cluster()) {
+            throw new Unavailable("it belongs to another cluster");
+        }
+        if (charter.isFenced(head.site(), self.site())) {
+            throw new Unavailable("site " + head.site() + " is retired");
+        }
+    }
+
+    private byte[] refusal(Throwable failure) {
+        Throwable cause = Async.cause(failure);
+        if (!(cause instanceof DiskFailure)) {
+            PeriodicTask.reportIfBug(events, self.name(), cause);
+        }
+        String why = cause.getMessage();
+        return Tagged.encode(
+                new AnswerHead(why == null || why.isEmpty() ? cause.toString() : why, Optional.empty()), Call.NOTHING);
+    }
+}

@@ -1,0 +1,102 @@
+package dev.decant.store.host;
+
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Charter;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.Voice;
+import dev.decant.store.replica.LocalReplica;
+import dev.decant.store.replica.Replica;
+import dev.decant.store.replica.Roster;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One of a node's replicas, and what the node tells it of the cluster. */
+final class HostedReplica implements Roster {
+    private final Holder self;
+    private final StoreClient store;
+    private final SiteLease lease;
+    private final Replica replica;
+    private Group group;
+    private OptionalLong runToldToGoOn = OptionalLong.empty();
+
+    HostedReplica(Holder self, Group group, StoreClient store, SiteLease lease, Function<Roster, Replica> make) {
+        this.self = self;
+        this.group = group;
+        this.store = store;
+        this.lease = lease;
+        this.replica = make.apply(this);
+    }
+
+    Replica replica() {
+        return replica;
+    }
+
+    void goOn() {
+        runToldToGoOn = joiningRun();
+    }
+
+    /** The word was about one join, and must not excuse a later one. */
+    void forgetWordOnceJoined() {
+        if (!isToldToGoOn()) {
+            runToldToGoOn = OptionalLong.empty();
+        }
+    }
+
+    private OptionalLong joiningRun() {
+        return replica.current().map(LocalReplica::voice).filter(it -> !it.voting()).stream()
+                .mapToLong(Voice::run)
+                .findFirst();
+    }
+
+    @Override
+    public long cluster() {
+        return charter().cluster();
+    }
+
+    @Override
+    public Group group() {
+        group = store.directory().remember(group);
+        return group;
+    }
+
+    @Override
+    public CompletableFuture<Group> readGroup() {
+        return store.directory().readGroup(group.id());
+    }
+
+    @Override
+    public CompletableFuture<Void> admit() {
+        return store.directory().record(self.admit());
+    }
+
+    @Override
+    public List<String> otherSites() {
+        return group().sites().stream()
+                .filter(it -> !it.equals(self.site()) && !charter().areParted(it, self.site()))
+                .toList();
+    }
+
+    @Override
+    public boolean hears(String site) {
+        return site.equals(self.site()) || (lease.holds() && !charter().isFenced(site, self.site()));
+    }
+
+    @Override
+    public boolean isToldToGoOn() {
+        return runToldToGoOn.isPresent() && runToldToGoOn.equals(joiningRun());
+    }
+
+    @Override
+    public Duration shutAfterDoubt() {
+        Duration longest = store.access().lease();
+        return group.id() == charter().catalogOf(self.site()) ? longest.plus(longest.dividedBy(5)) : Duration.ZERO;
+    }
+
+    private Charter charter() {
+        return store.charters().known().orElseThrow();
+    }
+}

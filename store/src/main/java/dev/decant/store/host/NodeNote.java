@@ -1,0 +1,12 @@
+package dev.decant.store.host;
+
+import dev.decant.store.format.Charter;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Tag;
+import java.util.List;
+
+/** What a node keeps beside its replicas, so that after a restart they vote without waiting for the catalog. */
+record NodeNote(
+        @Tag(1) String node,
+        @Tag(2) Charter charter,
+        @Tag(3) List<Group> groups) {}

@@ -1,0 +1,109 @@
+package dev.decant.store.host;
+
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.NodeCalls;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Charter;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * A node's right to apply the rows of other sites. It lasts for a lease from just before the node read the fences, so a fence
+ * that has been in the catalog for longer than that holds on every node.
+ */
+final class SiteLease {
+    private final StoreClient store;
+    private final ProtocolLoop loop;
+    private final String site;
+    private boolean isSure;
+    private boolean wasGranted;
+    private long sinceNanos;
+    private long sinceMicros;
+
+    SiteLease(StoreClient store) {
+        this.store = store;
+        this.loop = store.loop();
+        this.site = store.access().site();
+    }
+
+    /** A suspended machine's monotonic clock may stand still, so either clock can end it. */
+    boolean holds() {
+        long lease = store.access().lease().toNanos();
+        return wasGranted && loop.nanos() - sinceNanos < lease && loop.wallMicros() - sinceMicros < lease / 1000;
+    }
+
+    boolean isSure() {
+        return isSure;
+    }
+
+    CompletableFuture<Void> renew() {
+        return grantAfter(() -> store.readCharter().thenRun(() -> isSure = true))
+                .exceptionallyCompose(
+                        failure -> grantAfter(() -> store.charters().get().thenCompose(this::askNodes)));
+    }
+
+    private CompletableFuture<Void> grantAfter(Supplier<CompletableFuture<Void>> read) {
+        long nanos = loop.nanos();
+        long micros = loop.wallMicros();
+        return read.get().thenRun(() -> {
+            wasGranted = true;
+            sinceNanos = nanos;
+            sinceMicros = micros;
+        });
+    }
+
+    /**
+     * A catalog that has lost its power must hear other sites before it can be read, and would wait for itself. Its nodes'
+     * notes have the fences too. If all of those notes may be old, the other sites know better.
+     */
+    private CompletableFuture<Void> askNodes(Charter charter) {
+        Group catalog = charter.catalog(Group.CATALOG);
+        return Async.map(catalog.candidatesIn(site), this::greet)
+                .thenCompose(here -> here.contains(true)
+                        ? Async.done()
+                        : Async.map(
+                                        catalog.sites().stream()
+                                                .filter(this::isAwaited)
+                                                .toList(),
+                                        other -> ask(catalog.candidatesIn(other))
+                                                .thenApply(heard -> heard ? site : other))
+                                .thenAccept(silent -> silent.stream()
+                                        .filter(this::isAwaited)
+                                        .findFirst()
+                                        .ifPresent(other -> {
+                                            throw new Unavailable("site " + other + " to say who is retired");
+                                        })));
+    }
+
+    private boolean isAwaited(String other) {
+        return !other.equals(site) && !store.charters().known().orElseThrow().areParted(other, site);
+    }
+
+    /** Whether one that is sure has answered, or else all. */
+    private CompletableFuture<Boolean> ask(List<Holder> holders) {
+        CompletableFuture<Boolean> heard = new CompletableFuture<>();
+        Async.map(holders, holder -> greet(holder).thenApply(sure -> sure && heard.complete(true)))
+                .whenComplete((all, failure) -> heard.complete(failure == null));
+        return heard;
+    }
+
+    private CompletableFuture<Boolean> greet(Holder holder) {
+        return store.quorums()
+                .peers()
+                .call(
+                        holder.node(),
+                        NodeCalls.GREET,
+                        Call.NOTHING,
+                        store.limits().callTimeout())
+                .thenApply(greeting -> {
+                    greeting.charter().ifPresent(store.charters()::adopt);
+                    return greeting.isSure();
+                });
+    }
+}

@@ -1,0 +1,220 @@
+package dev.decant.store.quorum;
+
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.LatestVersion;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
+import dev.decant.protocol.row.RowPage;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
+import dev.decant.store.call.ReplicaCalls;
+import dev.decant.store.call.ReplicaCalls.Found;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.Shard;
+import dev.decant.store.port.StoreLimits;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A storage's rows, at this site's quorum. A read returns all that was written or read at that quorum before it was called.
+ * It may return more, and then it has put that on a quorum before it answers.
+ */
+public final class QuorumRows {
+    private static final int CALLS_AT_ONCE = 8;
+
+    private final Quorums quorums;
+    private final StoreLimits limits;
+
+    public QuorumRows(Quorums quorums, StoreLimits limits) {
+        this.quorums = quorums;
+        this.limits = limits;
+    }
+
+    public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
+        Shard shard = Shard.of(storage, key.hash());
+        List<Key> keys = List.of(key);
+        return quorums.askFew(
+                        shard.group(),
+                        key.hash(),
+                        ReplicaCalls.READ,
+                        new ReplicaCalls.Read(shard, keys, false),
+                        new ReplicaCalls.Read(shard, keys, true))
+                .thenCompose(quorum -> reconcile(shard, quorum))
+                .thenApply(found -> found.rows().isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(found.rows().get(0)));
+    }
+
+    /** Loads no document, and writes nothing back: what it finds is shown to nobody. */
+    public CompletableFuture<LatestVersion> latest(Storage storage, Key key) {
+        ReplicaCalls.Read read = new ReplicaCalls.Read(Shard.of(storage, key.hash()), List.of(key), true);
+        return quorums.askFew(read.shard().group(), key.hash(), ReplicaCalls.READ, read, read)
+                .thenApply(quorum -> {
+                    long micros = 0;
+                    List<Long> clocks = new ArrayList<>(quorum.size());
+                    for (Answer<Found> answer : quorum) {
+                        clocks.add(answer.voice().clockMicros());
+                        for (RowHead head : answer.body().heads()) {
+                            micros = Math.max(micros, head.greatestMicros());
+                        }
+                    }
+                    return new LatestVersion(micros, clocks);
+                });
+    }
+
+    /**
+     * Done when a quorum has every row on disk. Not atomic.
+     *
+     * @param original see {@link ReplicaCalls.Write}
+     */
+    public CompletableFuture<Void> write(Storage storage, List<Row> rows, boolean original) {
+        String site = quorums.peers().site();
+        if (rows.size() == 1) {
+            return send(site, Shard.of(storage, rows.get(0).key().hash()), rows, original);
+        }
+        Map<Shard, List<Row>> byShard = rows.stream()
+                .collect(Collectors.groupingBy(
+                        row -> Shard.of(storage, row.key().hash()), TreeMap::new, Collectors.toList()));
+        return Async.forEach(
+                List.copyOf(byShard.entrySet()),
+                CALLS_AT_ONCE,
+                it -> write(site, it.getKey(), it.getValue(), original));
+    }
+
+    /** The same, for rows of one shard, at any site's quorum. */
+    public CompletableFuture<Void> write(String site, Shard shard, List<Row> rows, boolean original) {
+        List<List<Row>> pages = new ArrayList<>();
+        long bytes = Long.MAX_VALUE;
+        for (Row row : rows) {
+            if (bytes >= limits.pageBytes()) {
+                pages.add(new ArrayList<>());
+                bytes = 0;
+            }
+            pages.get(pages.size() - 1).add(row);
+            bytes += row.bytes();
+        }
+        return Async.forEach(pages, CALLS_AT_ONCE, page -> send(site, shard, page, original));
+    }
+
+    private CompletableFuture<Void> send(String site, Shard shard, List<Row> rows, boolean original) {
+        return quorums.askAll(shard.group(), site, ReplicaCalls.WRITE, new ReplicaCalls.Write(shard, rows, original))
+                .thenAccept(quorum -> {});
+    }
+
+    /** The start of a range that is not empty, as {@link RowStore#scan} describes it. */
+    public CompletableFuture<RowPage> scan(Storage storage, HashRange range, int limit) {
+        Shard shard = Shard.of(storage, range.from());
+        return scan(
+                shard,
+                Key.first(range.from()),
+                Math.min(range.to(), shard.range().to()),
+                limit,
+                new ArrayList<>());
+    }
+
+    private CompletableFuture<RowPage> scan(Shard shard, Key from, long to, int limit, List<Row> rows) {
+        return quorums.askFew(
+                        shard.group(),
+                        from.hash(),
+                        ReplicaCalls.SCAN,
+                        new ReplicaCalls.Scan(shard, from, to, limit, false),
+                        new ReplicaCalls.Scan(shard, from, to, limit, true))
+                .thenCompose(quorum -> reconcile(shard, quorum))
+                .thenCompose(found -> {
+                    rows.addAll(found.rows());
+                    long end = found.next().map(Key::hash).orElse(to);
+                    // A client's cursor is a hash, so the rows of the first one must all be in this page.
+                    return end > from.hash()
+                            ? CompletableFuture.completedFuture(new RowPage(rows, to).before(end))
+                            : scan(shard, found.next().orElseThrow(), end + 1, limit, rows);
+                });
+    }
+
+    /** Merges the answers up to where the shorter ends. */
+    private CompletableFuture<Found> reconcile(Shard shard, List<Answer<Found>> quorum) {
+        Optional<Key> next =
+                quorum.stream().flatMap(it -> it.body().next().stream()).min(Comparator.naturalOrder());
+        Predicate<Key> isInPage = key -> next.isEmpty() || key.compareTo(next.get()) < 0;
+        Map<Key, Row> merged = new TreeMap<>();
+        List<List<RowHead>> held = new ArrayList<>(quorum.size());
+        for (Answer<Found> answer : quorum) {
+            List<RowHead> heads = new ArrayList<>();
+            for (Row row : answer.body().rows()) {
+                if (isInPage.test(row.key())) {
+                    merged.merge(row.key(), row, Row::merge);
+                    heads.add(row.head());
+                }
+            }
+            for (RowHead head : answer.body().heads()) {
+                if (isInPage.test(head.key())) {
+                    heads.add(head);
+                }
+            }
+            held.add(heads);
+        }
+        Supplier<Found> page = () -> new Found(List.copyOf(merged.values()), List.of(), next);
+        if (held.get(0).equals(held.get(held.size() - 1))
+                && merged.size() == held.get(0).size()) {
+            return CompletableFuture.completedFuture(page.get());
+        }
+        List<Integer> each = IntStream.range(0, quorum.size()).boxed().toList();
+        return Async.forEach(each, 1, i -> fetch(shard, quorum.get(i).from(), held.get(i), merged))
+                .thenCompose(fetched -> writeBack(shard, held, merged.values()))
+                .thenApply(written -> page.get());
+    }
+
+    /** Gets the rows of which a replica has shown only heads that are news. */
+    private CompletableFuture<Void> fetch(Shard shard, Holder from, List<RowHead> heads, Map<Key, Row> merged) {
+        Predicate<RowHead> isLacking = head -> !merged.containsKey(head.key())
+                || !merged.get(head.key()).head().covers(head);
+        List<RowHead> lacking = heads.stream().filter(isLacking).toList();
+        if (lacking.isEmpty()) {
+            return Async.done();
+        }
+        ReplicaCalls.Read read =
+                new ReplicaCalls.Read(shard, lacking.stream().map(RowHead::key).toList(), false);
+        // All are asked, so that the read does not hang on a replica that has just stopped.
+        return quorums.askAll(shard.group(), from.site(), ReplicaCalls.READ, read)
+                .thenCompose(quorum -> {
+                    quorum.forEach(
+                            answer -> answer.body().rows().forEach(row -> merged.merge(row.key(), row, Row::merge)));
+                    // That was a quorum too. What it has not shown was neither acknowledged nor read, and may be left
+                    // out.
+                    Optional<Key> next = quorum.stream()
+                            .flatMap(it -> it.body().next().stream())
+                            .min(Comparator.naturalOrder());
+                    return next.map(key -> fetch(
+                                    shard,
+                                    from,
+                                    lacking.stream()
+                                            .filter(it -> it.key().compareTo(key) >= 0)
+                                            .toList(),
+                                    merged))
+                            .orElseGet(Async::done);
+                });
+    }
+
+    /** Were a row answered while only one replica has it, a later read at the other two would take it back. */
+    private CompletableFuture<Void> writeBack(Shard shard, List<List<RowHead>> held, Collection<Row> merged) {
+        Set<RowHead> onBoth = new HashSet<>(held.get(0));
+        onBoth.retainAll(new HashSet<>(held.get(held.size() - 1)));
+        List<Row> lacking =
+                merged.stream().filter(row -> !onBoth.contains(row.head())).toList();
+        return Safeguard.WRITE_BACK.holds() ? write(quorums.peers().site(), shard, lacking, false) : Async.done();
+    }
+}
