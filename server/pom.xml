@@ -30,6 +30,11 @@
     </dependency>
     <dependency>
       <groupId>dev.decant</groupId>
+      <artifactId>decant-wire</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.decant</groupId>
       <artifactId>decant-bulk</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -47,19 +52,9 @@
       <version>${picocli.version}</version>
     </dependency>
     <dependency>
-      <groupId>io.micrometer</groupId>
-      <artifactId>micrometer-registry-prometheus</artifactId>
-      <version>${micrometer.version}</version>
-    </dependency>
-    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
       <version>2.2.2</version>
-    </dependency>
-    <dependency>
-      <groupId>ch.qos.logback</groupId>
-      <artifactId>logback-classic</artifactId>
-      <version>${logback.version}</version>
     </dependency>
   </dependencies>
 </project>

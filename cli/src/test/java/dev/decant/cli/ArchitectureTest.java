@@ -34,14 +34,15 @@ class ArchitectureTest {
             operations   | operations mover store protocol
             client       | client
             os           | os
+            wire         | wire store protocol
             bulk         | bulk protocol
             cassandra    | cassandra bulk protocol
-            server       | server cassandra bulk os operations mover store protocol
+            server       | server wire cassandra bulk os operations mover store protocol
             storage      | storage server wire os store protocol
             sim          | sim operations mover store protocol
-            cluster      | cluster storage client server cassandra bulk os mover store protocol
-            lab          | lab cluster storage sim client server cassandra bulk os operations mover store protocol
-            cli.verb     | cli.verb cli.terminal client server cassandra mover store protocol
+            cluster      | cluster storage client server wire cassandra bulk os mover store protocol
+            lab          | lab cluster storage sim client server wire cassandra bulk os operations mover store protocol
+            cli.verb     | cli.verb cli.terminal client server wire cassandra mover store protocol
             cli.terminal | cli.terminal client
             """)
     void aLayerUsesOnlyThoseBelowIt(String layer, String allowed) {
@@ -90,7 +91,7 @@ class ArchitectureTest {
     /** By the sources, so that the node's classes count too. */
     @Test
     void noTwoClassesOnTheServersSideShareAName() throws IOException {
-        String modules = "protocol|mover|operations|bulk|cassandra|node|server|os";
+        String modules = "protocol|mover|operations|bulk|cassandra|node|server|wire|os";
         try (Stream<Path> sources = Files.find(
                 Path.of(".."),
                 16,

@@ -9,7 +9,7 @@ import dev.decant.server.api.PageRoutes;
 import dev.decant.server.http.Route;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
-import dev.decant.server.port.NettyLoop;
+import dev.decant.wire.process.NettyLoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

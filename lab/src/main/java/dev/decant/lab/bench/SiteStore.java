@@ -3,7 +3,7 @@ package dev.decant.lab.bench;
 import dev.decant.cassandra.CassandraStore;
 import dev.decant.cassandra.DriverNetwork;
 import dev.decant.cassandra.StoreConfig;
-import dev.decant.server.port.NettyLoop;
+import dev.decant.wire.process.NettyLoop;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -19,7 +19,7 @@ import dev.decant.lab.load.RetryingCalls;
 import dev.decant.protocol.lease.ServerRegistry;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.support.RecordCodec;
-import dev.decant.server.port.NettyLoop;
+import dev.decant.wire.process.NettyLoop;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;

@@ -16,7 +16,7 @@ import dev.decant.cluster.ClusterShape;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.Ports;
-import dev.decant.server.port.NettyLoop;
+import dev.decant.wire.process.NettyLoop;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;

@@ -2,6 +2,7 @@ package dev.decant.server.port;
 
 import dev.decant.protocol.port.WakeupChannel;
 import dev.decant.protocol.support.RecordCodec;
+import dev.decant.wire.process.NettyLoop;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

@@ -9,7 +9,7 @@ import dev.decant.os.SynFilter;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.access.Tokens;
 import dev.decant.server.monitoring.RequestMetrics;
-import dev.decant.server.port.NettyLoop;
+import dev.decant.wire.process.NettyLoop;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.SingleThreadEventLoop;

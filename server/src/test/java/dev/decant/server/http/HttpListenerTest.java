@@ -10,7 +10,7 @@ import dev.decant.server.access.Role;
 import dev.decant.server.access.Tokens;
 import dev.decant.server.http.RawClient.Response;
 import dev.decant.server.monitoring.RequestMetrics;
-import dev.decant.server.port.NettyLoop;
+import dev.decant.wire.process.NettyLoop;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;

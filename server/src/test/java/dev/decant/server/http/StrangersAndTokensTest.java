@@ -16,7 +16,7 @@ import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
 import dev.decant.server.access.Tokens;
 import dev.decant.server.monitoring.RequestMetrics;
-import dev.decant.server.port.NettyLoop;
+import dev.decant.wire.process.NettyLoop;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;

@@ -2,6 +2,7 @@ package dev.decant.server.port;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.decant.wire.process.NettyLoop;
 import java.net.InetAddress;
 import java.time.Clock;
 import java.time.Duration;

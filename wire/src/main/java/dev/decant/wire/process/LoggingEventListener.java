@@ -1,4 +1,4 @@
-package dev.decant.server.port;
+package dev.decant.wire.process;
 
 import static java.util.Objects.requireNonNull;
 

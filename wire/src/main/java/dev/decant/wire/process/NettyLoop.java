@@ -1,4 +1,4 @@
-package dev.decant.server.port;
+package dev.decant.wire.process;
 
 import dev.decant.protocol.port.ProtocolLoop;
 import io.netty.channel.EventLoop;

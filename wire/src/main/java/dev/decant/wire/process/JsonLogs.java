@@ -1,4 +1,4 @@
-package dev.decant.server.monitoring;
+package dev.decant.wire.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

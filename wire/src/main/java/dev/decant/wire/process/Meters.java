@@ -1,4 +1,4 @@
-package dev.decant.server.monitoring;
+package dev.decant.wire.process;
 
 import dev.decant.protocol.port.ProtocolLoop;
 import io.micrometer.core.instrument.FunctionCounter;

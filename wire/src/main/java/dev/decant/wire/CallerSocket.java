@@ -1,0 +1,215 @@
+package dev.decant.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.wire.FrameHead.Kind;
+import dev.decant.wire.process.NettyLoop;
+import io.netty.channel.ChannelHandlerContext;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The caller's end of one connection. A request is sent on it once or never, and on no other. */
+final class CallerSocket extends FramedSocket {
+    private static final Duration LONGEST_TIMEOUT = Duration.ofDays(365);
+
+    /** A sweep looks at every call, so it rests this long for each before the next. */
+    private static final long REST_NANOS_A_CALL = 2_000;
+
+    private static final class OpenCall {
+        final long id;
+        final long deadline;
+        final Duration timeout;
+        final CompletableFuture<byte[]> answer;
+        byte[] unsent;
+
+        OpenCall(long id, long deadline, Duration timeout, CompletableFuture<byte[]> answer, byte[] request) {
+            this.id = id;
+            this.deadline = deadline;
+            this.timeout = timeout;
+            this.answer = answer;
+            this.unsent = request;
+        }
+    }
+
+    private final NettyLoop loop;
+    private final SendBudget budget;
+    private final Hello hello;
+    private final long dialedAt;
+    private final Map<Long, OpenCall> calls = new HashMap<>();
+    private long lastId;
+    /** The calls beyond it are the queue, so one that times out there is never sent. */
+    private long lastSentId;
+
+    private long heldBytes;
+    private boolean isConnected;
+    private boolean wasAnswered;
+    /** Whether the node should be heard from. A call's timeout does not end that. */
+    private boolean isOwed;
+
+    private long heardAt;
+    private long owedSince;
+    private @Nullable Future<?> sweep;
+    private long sweepAt;
+    private String whyEnded = "";
+
+    CallerSocket(NettyLoop loop, SendBudget budget, Hello hello) {
+        this.loop = loop;
+        this.budget = budget;
+        this.hello = hello;
+        this.dialedAt = loop.nanos();
+    }
+
+    void call(byte[] request, long now, Duration timeout, CompletableFuture<byte[]> answer) {
+        if (!budget.hasRoomFor(heldBytes)) {
+            throw new Unavailable("too much is waiting for it already");
+        }
+        long deadline = now + (timeout.compareTo(LONGEST_TIMEOUT) < 0 ? timeout : LONGEST_TIMEOUT).toNanos();
+        lastId++;
+        calls.put(lastId, new OpenCall(lastId, deadline, timeout, answer, request));
+        hold(CALL_BYTES + request.length);
+        if (!isOwed) {
+            isOwed = true;
+            owedSince = now;
+        }
+        sweepBy(deadline);
+        sendQueued();
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext ctx) {
+        isConnected = true;
+        send(Kind.HELLO, 0, hello.encode(), false);
+        sendQueued();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext ctx) {
+        sendQueued();
+    }
+
+    private void sendQueued() {
+        while (isConnected && lastSentId < lastId && channel().isWritable()) {
+            OpenCall call = calls.get(++lastSentId);
+            if (call != null) {
+                byte[] request = call.unsent;
+                call.unsent = EMPTY;
+                hold(-request.length);
+                send(Kind.REQUEST, call.id, request, hello.isCompressed());
+            }
+        }
+    }
+
+    @Override
+    boolean admits(FrameHead next) {
+        return switch (next.kind()) {
+            case ANSWER -> calls.containsKey(next.id());
+            case FAILURE, PULSE -> true;
+            case HELLO, REQUEST -> throw new IllegalArgumentException("it sent a frame that only callers send");
+        };
+    }
+
+    @Override
+    void onFrame(FrameHead whole, byte[] plain) {
+        if (whole.kind() == Kind.PULSE) {
+            wasAnswered = true;
+        } else if (whole.id() == 0) {
+            end(new String(plain, UTF_8));
+        } else {
+            OpenCall call = calls.get(whole.id());
+            if (call != null && whole.kind() == Kind.ANSWER) {
+                finish(call).complete(plain);
+            } else if (call != null) {
+                finish(call).completeExceptionally(new Unavailable(new String(plain, UTF_8)));
+            }
+        }
+    }
+
+    @Override
+    void onHeard() {
+        heardAt = loop.nanos();
+        owedSince = heardAt;
+        isOwed = hasCalls();
+    }
+
+    @Override
+    void onEnd(String why) {
+        whyEnded = why;
+        if (sweep != null) {
+            sweep.cancel(false);
+        }
+        List<OpenCall> open = List.copyOf(calls.values());
+        open.forEach(this::finish);
+        Unavailable failure = new Unavailable(why);
+        // A write may end the connection while a call is being made, and that call must return before it fails.
+        loop.execute(() -> open.forEach(call -> call.answer.completeExceptionally(failure)));
+    }
+
+    /** One timer serves all calls, and a call that is not the first to fall due does not touch it. */
+    private void sweepBy(long deadline) {
+        if (sweep == null || deadline - sweepAt < 0) {
+            if (sweep != null) {
+                sweep.cancel(false);
+            }
+            sweepAt = deadline;
+            sweep = loop.netty().schedule(this::failOverdue, deadline - loop.nanos(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void failOverdue() {
+        sweep = null;
+        long now = loop.nanos();
+        List<OpenCall> overdue =
+                calls.values().stream().filter(call -> call.deadline - now <= 0).toList();
+        overdue.forEach(this::finish);
+        calls.values().stream()
+                .mapToLong(call -> call.deadline - now)
+                .min()
+                .ifPresent(soonest -> sweepBy(now + Math.max(soonest, calls.size() * REST_NANOS_A_CALL)));
+        for (OpenCall call : overdue) {
+            call.answer.completeExceptionally(new Unavailable("no answer within " + call.timeout.toMillis() + " ms"));
+        }
+    }
+
+    private CompletableFuture<byte[]> finish(OpenCall call) {
+        calls.remove(call.id);
+        hold(-CALL_BYTES - call.unsent.length);
+        return call.answer;
+    }
+
+    private void hold(int bytes) {
+        heldBytes += bytes;
+        budget.add(bytes);
+    }
+
+    long silentNanos(long now) {
+        return isOwed && !isEnded() ? now - owedSince : 0;
+    }
+
+    boolean hasCalls() {
+        return !calls.isEmpty();
+    }
+
+    /** Whether the node has accepted the hello. */
+    boolean wasAnswered() {
+        return wasAnswered;
+    }
+
+    long dialedAt() {
+        return dialedAt;
+    }
+
+    long heardAt() {
+        return heardAt;
+    }
+
+    String whyEnded() {
+        return whyEnded;
+    }
+}

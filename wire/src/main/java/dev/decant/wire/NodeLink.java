@@ -1,0 +1,114 @@
+package dev.decant.wire;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.wire.process.NettyLoop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a working connection for one lane to one node.
+ *
+ * <p>Silence alone never ends a connection, as it may be a long lag, in which patient calls must succeed. But after a cut, TCP
+ * may wait for minutes before it tries again. So beside a silent connection a <em>probe</em> is opened anew every few seconds.
+ * Once a probe is answered and the older connection still is not, the probe takes its place.
+ */
+final class NodeLink {
+    private static final Duration LOOK_EVERY = Duration.ofMillis(500);
+    /** Twice the longest time between a listener's pulses. */
+    private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long PROBE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** A node that wakes from a pause answers both connections, in any order. */
+    private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Without it, each request of a client would cost a new socket for as long as a node is dead. */
+    private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final long UNUSED_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+    private final NettyLoop loop;
+    private final Dialer dialer;
+    private final SendBudget budget;
+    private final Dialer.Target target;
+    private final Runnable forget;
+    private CallerSocket socket;
+    private @Nullable CallerSocket probe;
+    private long usedAt;
+    private boolean isClosed;
+
+    NodeLink(NettyLoop loop, Dialer dialer, SendBudget budget, Dialer.Target target, Runnable forget) {
+        this.loop = loop;
+        this.dialer = dialer;
+        this.budget = budget;
+        this.target = target;
+        this.forget = forget;
+        this.socket = dial();
+        lookLater();
+    }
+
+    /** @throws Unavailable if the call is not taken */
+    void call(byte[] request, Duration timeout, CompletableFuture<byte[]> answer) {
+        usedAt = loop.nanos();
+        if (socket.isEnded()) {
+            if (!socket.wasAnswered() && usedAt - socket.dialedAt() < REDIAL_NANOS) {
+                throw new Unavailable(socket.whyEnded());
+            }
+            socket = dial();
+        }
+        socket.call(request, usedAt, timeout, answer);
+    }
+
+    void close(String why) {
+        isClosed = true;
+        forget.run();
+        dropProbe();
+        socket.end(why);
+    }
+
+    /** All links look at the same moments, so an idle process wakes once for all of them. */
+    private void lookLater() {
+        loop.after(LOOK_EVERY.minusNanos(Math.floorMod(loop.nanos(), LOOK_EVERY.toNanos())), this::look);
+    }
+
+    private void look() {
+        if (isClosed) {
+            return;
+        }
+        long now = loop.nanos();
+        if (socket.hasCalls()) {
+            usedAt = now;
+        }
+        if (now - usedAt > UNUSED_NANOS) {
+            close("it is not used");
+            return;
+        }
+        lookLater();
+        if (socket.silentNanos(now) < SILENT_NANOS) {
+            dropProbe();
+        } else if (probe != null && probe.wasAnswered() && !probe.isEnded()) {
+            if (now - probe.heardAt() > GRACE_NANOS) {
+                CallerSocket silent = socket;
+                socket = probe;
+                probe = null;
+                silent.end("the connection fell silent");
+            }
+        } else if (probe == null || now - probe.dialedAt() > PROBE_NANOS) {
+            dropProbe();
+            probe = dial();
+        }
+    }
+
+    private void dropProbe() {
+        if (probe != null) {
+            probe.end("it is not needed");
+            probe = null;
+        }
+    }
+
+    private CallerSocket dial() {
+        CallerSocket fresh = new CallerSocket(loop, budget, dialer.helloTo(target));
+        dialer.dial(target, fresh);
+        return fresh;
+    }
+}
