@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaField;
 import com.tngtech.archunit.core.domain.JavaMethod;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import dev.decant.bulk.BulkNode;
@@ -14,6 +15,8 @@ import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.row.Coded;
 import dev.decant.protocol.support.RecordCodec;
 import dev.decant.server.json.Json;
+import dev.decant.store.call.Call;
+import dev.decant.store.format.Tag;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -26,10 +29,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /**
  * Holds what Decant stores and sends against {@code formats.txt}. It finds the formats by itself: each {@link Coded}
- * enum, each method that begins a {@link RecordCodec} record, which it calls with {@link SampleValues}, and each bulk call.
+ * enum, each method that begins a {@link RecordCodec} record, which it calls with {@link SampleValues}, each bulk call, and the
+ * store's tagged records and calls.
  */
 class FormatsTest {
     private static final Path GOLDEN = Path.of("src/test/resources/formats.txt");
@@ -38,7 +43,7 @@ class FormatsTest {
 
     @Test
     void nothingStoredOrSentChangesUnnoticed() throws IOException {
-        List<String> formats = Stream.of(codes(), records(), bulkCalls())
+        List<String> formats = Stream.of(codes(), records(), bulkCalls(), taggedRecords(), storeCalls())
                 .flatMap(Stream::sorted)
                 .toList();
         // Spares editing the list by hand. Off, since it would accept any change. Turn it on after changing a format on
@@ -120,6 +125,37 @@ class FormatsTest {
                                 .map(FormatsTest::layoutOf)
                                 .collect(joining(", ", "(", ") "))
                         + layoutOf(call.getGenericReturnType()));
+    }
+
+    /** Their tags and types decide their bytes, by the rules that the codec's own test holds. */
+    private static Stream<String> taggedRecords() {
+        return DECANT.stream()
+                .filter(JavaClass::isRecord)
+                .map(JavaClass::reflect)
+                .filter(type ->
+                        Arrays.stream(type.getRecordComponents()).anyMatch(it -> it.isAnnotationPresent(Tag.class)))
+                .map(type -> "tagged " + nameOf(type)
+                        + Arrays.stream(type.getRecordComponents())
+                                .map(it -> " " + it.getAnnotation(Tag.class).value() + "=" + it.getName() + ":"
+                                        + it.getGenericType().getTypeName().replaceAll("\\w+[.$]", ""))
+                                .collect(joining()));
+    }
+
+    private static Stream<String> storeCalls() {
+        return DECANT.stream()
+                .flatMap(type -> type.getFields().stream())
+                .filter(field -> field.getRawType().isEquivalentTo(Call.class))
+                .map(JavaField::reflect)
+                .filter(field -> Modifier.isStatic(field.getModifiers()))
+                .map(field -> (Call<?, ?>)
+                        ReflectionSupport.tryToReadFieldValue(field, null).getOrThrow(IllegalStateException::new))
+                .map(call -> "call %02d %s %s %s %s"
+                        .formatted(
+                                call.code(),
+                                call.name(),
+                                call.callee(),
+                                nameOf(call.request()),
+                                nameOf(call.answer())));
     }
 
     private static String layoutOf(Type type) {

@@ -9,6 +9,12 @@ package dev.decant.protocol;
 public enum Safeguard {
     /** A write goes above the key's present version, whatever its server's clock says. {@code Documents} */
     VERSION_READ,
+    /** A version's time is the median of three clocks, so no single wrong one reaches it. {@code Documents} */
+    MEDIAN_CLOCK,
+    /** A version that is ahead of its time is stored as the key's claim before it is used. {@code Documents} */
+    CLAIM_AHEAD,
+    /** A write does not fail before time has passed its version. {@code Documents} */
+    FAIL_LATE,
     /** Two answers are a quorum only if neither knows a later term for the other. {@code Voice} */
     TERMS,
     /** A read gives a quorum what only one of its two replicas had, before it answers. {@code QuorumRows} */

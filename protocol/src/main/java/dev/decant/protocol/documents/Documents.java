@@ -9,6 +9,7 @@ import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.catalog.TableView;
 import dev.decant.protocol.lease.ServerLease;
 import dev.decant.protocol.lease.ViewCache;
+import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
@@ -19,11 +20,11 @@ import dev.decant.protocol.row.Version;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.AdaptivePageSize;
 import dev.decant.protocol.support.Async;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -34,6 +35,14 @@ public final class Documents {
 
     /** Leaves a key room for any number of later writes. Only a table that was made for greater versions takes them. */
     private static final long GREATEST_RESTORED_MICROS = Version.GREATEST_MICROS / 4;
+
+    /**
+     * A version is at most this far ahead of its time, unless it is claimed. With two clocks of three within 25 ms of the truth,
+     * a write that begins {@link #FAILS_NO_SOONER} after it was chosen therefore gets a greater one.
+     */
+    private static final long UNCLAIMED_LEAD_MICROS = 50_000;
+
+    private static final Duration FAILS_NO_SOONER = Duration.ofMillis(100);
 
     /** A page, and the table that it came from, which is the only one that the scan may go on in. */
     public record Scanned(TableRef table, RowPage page) {}
@@ -151,10 +160,9 @@ public final class Documents {
 
     /** Above what is there, so that a slow clock cannot hide this write behind an earlier one. */
     private CompletableFuture<Version> nextVersion(TableView view, Key key, long afterMicros) {
-        return serving(view).newest(key).thenApply(newest -> {
-            long present = newest.filter(row -> Safeguard.VERSION_READ.holds())
-                    .map(Row::micros)
-                    .orElse(0L);
+        LiveSet live = serving(view);
+        return live.latest(key).thenCompose(latest -> {
+            long present = Safeguard.VERSION_READ.holds() ? latest.micros() : 0;
             // A restore may yet bring any version up to the floor, from a clock that was ahead.
             long below = Math.max(Math.max(present, afterMicros), view.versionFloor());
             if (below >= Version.GREATEST_MICROS) {
@@ -163,9 +171,15 @@ public final class Documents {
                         "no-greater-version",
                         "this table was restored with the greatest version; export it, and import it into another");
             }
-            return new Version(
-                    Math.max(below + 1, ports.loop().wallMicros()),
-                    ports.loop().random().nextLong());
+            long own = ports.loop().wallMicros();
+            long time = Safeguard.MEDIAN_CLOCK.holds() ? LatestVersion.time(latest.clocks(), own) : own;
+            Version version = Version.ofWrite(
+                    Math.max(below + 1, time), ports.loop().random().nextLong());
+            // Time alone will not take later writes above this one, which may fail and land after them.
+            boolean needsClaim = !latest.clocks().isEmpty() && version.micros() - time > UNCLAIMED_LEAD_MICROS;
+            return needsClaim && Safeguard.CLAIM_AHEAD.holds()
+                    ? live.write(Row.claiming(key, version.micros())).thenApply(claimed -> version)
+                    : CompletableFuture.completedFuture(version);
         });
     }
 
@@ -190,6 +204,7 @@ public final class Documents {
 
     private CompletableFuture<Version> store(TableRef table, Row row, BooleanSupplier isWanted) {
         boolean[] sent = {false};
+        long began = ports.loop().nanos();
         return guard.run(table, view -> {
                     LiveSet live = serving(view);
                     if (!isWanted.getAsBoolean()) {
@@ -198,12 +213,19 @@ public final class Documents {
                     sent[0] = true;
                     return live.write(row).thenApply(written -> row.version());
                 })
-                .exceptionally(failure -> {
+                .exceptionallyCompose(failure -> {
                     // Once the row may have been stored, this is no refusal.
                     Throwable cause = Async.cause(failure);
-                    throw sent[0] && cause instanceof RequestRefused
+                    Throwable told = sent[0] && cause instanceof RequestRefused
                             ? new Unavailable("during the write: " + cause.getMessage())
-                            : new CompletionException(cause);
+                            : cause;
+                    // The client's next write must find that time has passed this version. So it must if only an
+                    // earlier
+                    // try of this reservation has sent the row.
+                    long left = FAILS_NO_SOONER.toNanos() - (ports.loop().nanos() - began);
+                    boolean waits = left > 0 && !(told instanceof RequestRefused) && Safeguard.FAIL_LATE.holds();
+                    return (waits ? Async.sleep(ports.loop(), Duration.ofNanos(left)) : Async.done())
+                            .thenCompose(waited -> CompletableFuture.failedFuture(told));
                 });
     }
 

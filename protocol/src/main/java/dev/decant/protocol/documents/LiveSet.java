@@ -2,6 +2,7 @@ package dev.decant.protocol.documents;
 
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.CorruptRow;
 import dev.decant.protocol.row.HashRange;
@@ -27,15 +28,24 @@ final class LiveSet {
         this.storages = storages;
     }
 
-    /** For a write to go above. It may be damaged, or on one storage only: it is not shown to anybody. */
+    /** For a write to go above. The clocks are the primary's. */
+    CompletableFuture<LatestVersion> latest(Key key) {
+        if (storages.size() == 1) {
+            return ports.rows().latest(storages.get(0), key);
+        }
+        return Async.map(asked(), storage -> ports.rows().latest(storage, key))
+                .thenApply(all -> new LatestVersion(
+                        all.stream().mapToLong(LatestVersion::micros).max().orElseThrow(),
+                        all.get(0).clocks()));
+    }
+
+    /** It may be damaged, or on one storage only: it is not shown to anybody. */
     CompletableFuture<Optional<Row>> newest(Key key) {
         if (storages.size() == 1) {
             return ports.rows().read(storages.get(0), key);
         }
         return Async.map(asked(), storage -> ports.rows().read(storage, key))
-                .thenApply(found -> found.stream()
-                        .flatMap(Optional::stream)
-                        .reduce((one, other) -> other.isNewerThan(one) ? other : one));
+                .thenApply(found -> found.stream().flatMap(Optional::stream).reduce(Row::merge));
     }
 
     CompletableFuture<Optional<Row>> read(Key key) {
@@ -83,8 +93,8 @@ final class LiveSet {
         for (int i = 0; i < found.size(); i++) {
             for (Row row : found.get(i)) {
                 Row before = newest.get(row.key());
-                if (before == null || row.isNewerThan(before)) {
-                    newest.put(row.key(), CorruptRow.check(storages.get(i), row));
+                if (before == null || !before.covers(row)) {
+                    newest.merge(row.key(), CorruptRow.check(storages.get(i), row), Row::merge);
                 }
             }
         }

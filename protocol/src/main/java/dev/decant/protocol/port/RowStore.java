@@ -21,6 +21,12 @@ import java.util.concurrent.CompletableFuture;
 public interface RowStore {
     CompletableFuture<Optional<Row>> read(Storage storage, Key key);
 
+    /** No less than what was written, claimed or read at this site's quorum before the call. A store that tells clocks keeps claims. */
+    default CompletableFuture<LatestVersion> latest(Storage storage, Key key) {
+        return read(storage, key)
+                .thenApply(row -> new LatestVersion(row.map(Row::micros).orElse(0L), List.of()));
+    }
+
     /** Done when a quorum of this site has every row on disk. The rows may lie in any shards. Not atomic. */
     CompletableFuture<Void> write(Storage storage, List<Row> rows);
 

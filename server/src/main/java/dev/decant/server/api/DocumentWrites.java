@@ -112,7 +112,8 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
                     return new Reservation(
                             TableRef.of(table.name(), incarnation),
                             key,
-                            new Version(fields.getLong(), ByteBuffer.wrap(tag).getLong()));
+                            Version.ofWrite(
+                                    fields.getLong(), ByteBuffer.wrap(tag).getLong()));
                 });
     }
 
