@@ -1,6 +1,6 @@
 # A pause lost to a resume that had not seen it
 
-**Open.**
+**Closed** by [1410](1410-each-pause-has-an-id.md).
 
 **How it showed.** An outside tester saw it by reading. In a cut, a move is paused and resumed in the east, and then paused in the west, which answers `paused: true`. After the healing the move goes on. No write is lost, and `retain` and `hold` still count.
 

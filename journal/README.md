@@ -591,3 +591,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1385](1385-a-test-trusted-stale-gossip.md) A test trusted stale gossip.
 - [1390](1390-what-all-the-fixes-cost.md) What all the fixes cost.
 - [1391](1391-the-last-runs.md) The last runs.
+- [1410](1410-each-pause-has-an-id.md) Each pause has an id.

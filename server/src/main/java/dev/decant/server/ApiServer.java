@@ -42,6 +42,8 @@ final class ApiServer implements ProcessRole {
     ApiServer(SharedComponents components) {
         this.components = components;
         this.role = new ServerRole(components.ports(), components.settings());
+        role.moves().checkPausesWith(components.reports()::requireUpgraded);
+        role.batches().checkPausesWith(components.reports()::requireUpgraded);
         Limits limits = components.settings().limits();
         this.vouching = new PeriodicTask(
                 components.ports(), () -> hasVouched ? limits.fenceAgainAfter() : limits.lately(), this::vouch);

@@ -35,6 +35,7 @@ final class MoverProcess implements ProcessRole {
         role.afterSettling(components.authorizer().audit()::settle);
         sites = components.settings().siteRegistry();
         reports = components.reports();
+        role.batches().checkPausesWith(reports::requireUpgraded);
         gauges = new SiteGauges(ports.loop(), components.settings().site(), components.meters());
         reporting =
                 new PeriodicTask(ports, () -> reachesCatalog ? SiteReports.EVERY : limits.heartbeat(), this::report);

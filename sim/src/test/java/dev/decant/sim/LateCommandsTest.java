@@ -2,7 +2,6 @@ package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
@@ -21,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that come when a later one has changed the table. */
 class LateCommandsTest {
@@ -83,10 +84,15 @@ class LateCommandsTest {
         assertThatThrownBy(() -> ask(server -> server.tables().describe("t"))).hasMessageContaining("no table");
     }
 
-    @Test
-    void aPauseInASiteThatIsCutOffOutlivesAResumeThatHadNotSeenIt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPauseInASiteThatIsCutOffOutlivesAResumeThatHadNotSeenIt(boolean looksPausedThere) {
         String id = move(2);
         world.runFor(Duration.ofMinutes(2));
+        if (looksPausedThere) {
+            ask(server -> server.moves().pause("t", id));
+            world.runFor(Duration.ofSeconds(5));
+        }
         world.store().replication().cutOff(1, true, true);
         ask(server -> server.moves().pause("t", id));
         ask(server -> server.moves().resume("t", id));
@@ -100,8 +106,12 @@ class LateCommandsTest {
         ask(server -> server.moves().promote("t", id));
         world.runFor(Duration.ofMinutes(2));
 
-        String state = status(id).state();
-        assumeTrue(state.equals(inWest.state()), "expected to fail: the paused move is " + state);
+        assertThat(status(id).state()).isEqualTo(inWest.state());
+        assertThat(status(id).paused()).isTrue();
+
+        ask(server -> server.moves().resume("t", id));
+        world.runFor(Duration.ofMinutes(2));
+        assertThat(status(id).state()).isEqualTo("promoted");
     }
 
     private TableCommands.Created repeatCreation(String key) {

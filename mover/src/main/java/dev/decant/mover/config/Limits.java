@@ -149,6 +149,11 @@ public interface Limits extends ProtocolLimits {
         return 64;
     }
 
+    /** How many pauses of one move may stand at once. Each is a fact, which every look at the table reads. */
+    default int pausesPerMove() {
+        return 256;
+    }
+
     default Duration fenceAgainAfter() {
         return Duration.ofSeconds(15);
     }

@@ -17,6 +17,7 @@ import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Pauses;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import java.util.HashMap;
 import java.util.List;
@@ -88,7 +89,10 @@ final class BatchItemExecutor {
         if (told.getOrDefault(move.id(), DesiredState.FIRST).equals(desired)) {
             return CompletableFuture.completedFuture(new Seen(item, Optional.of(move)));
         }
-        return moves.toggleTo(move.table(), move.id(), it -> it.toFollowBatch(desired.count()))
+        return moves.changePauses(
+                        move.table(),
+                        move.id(),
+                        it -> it.followBatch(Math.toIntExact(desired.count()), desired.isPause()))
                 .thenApply(now -> {
                     told.put(move.id(), desired);
                     return new Seen(item, Optional.of(now));
@@ -96,7 +100,7 @@ final class BatchItemExecutor {
     }
 
     private CompletableFuture<MoveStatus> liftPause(String table, String move) {
-        return moves.toggleTo(table, move, Pauses::toLiftPauseOfBatch);
+        return moves.changePauses(table, move, Pauses::liftPauseOfBatch);
     }
 
     private CompletableFuture<Seen> refused(BatchItem item, RequestRefused refusal) {
@@ -104,6 +108,9 @@ final class BatchItemExecutor {
             case "same-shape" -> promotedOnceEverywhere(item, Optional.empty());
             // It went on while the batch was steering it, and the next look will tell how.
             case "move-superseded" -> ended(item);
+            // The move has not been told, so the wish does not count as obeyed.
+            case "upgrade-in-progress" ->
+                CompletableFuture.failedFuture(new Unavailable(requireNonNull(refusal.getMessage())));
             default -> ended(item.refused(requireNonNull(refusal.getMessage())));
         };
     }

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Keeps a {@link BatchDriver} going for each unfinished batch of this site that falls to this mover. */
@@ -70,6 +71,11 @@ public final class BatchScheduler implements BatchGate {
                 new TableCommandQueue(ports.loop(), settings, catalogAccess, batchingDelay, facts -> {}));
     }
 
+    /** See {@link MoveCommands#checkPausesWith}. */
+    public void checkPausesWith(Supplier<CompletableFuture<Void>> check) {
+        moves.checkPausesWith(check);
+    }
+
     public List<PeriodicTask> routines() {
         return List.of(
                 new PeriodicTask(
@@ -109,7 +115,7 @@ public final class BatchScheduler implements BatchGate {
     @Override
     public CompletableFuture<Void> tidyUp(String table, OrderState move) {
         if (move.reached(Step.PROMOTED)) {
-            return moves.toggleTo(table, move.order().moveId(), Pauses::toLiftPauseOfBatch)
+            return asWait("its resume", moves.changePauses(table, move.order().moveId(), Pauses::liftPauseOfBatch))
                     .thenAccept(resumed -> {});
         }
         return admits(table, move.order()).thenAccept(admitted -> {
@@ -121,11 +127,16 @@ public final class BatchScheduler implements BatchGate {
     }
 
     private CompletableFuture<?> cancel(String table, Order order) {
-        return moves.cancelForBatch(table, order, order.origin().by())
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        Async.cause(failure) instanceof RequestRefused refusal
-                                ? new Unavailable("its cancel, as its batch is over: " + refusal.getMessage())
-                                : failure));
+        return asWait(
+                "its cancel", moves.cancelForBatch(table, order, order.origin().by()));
+    }
+
+    /** A mover has nobody to pass a refusal on to, and tries again. */
+    private static <T> CompletableFuture<T> asWait(String what, CompletableFuture<T> command) {
+        return command.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                Async.cause(failure) instanceof RequestRefused refusal
+                        ? new Unavailable(what + ", as its batch is over: " + refusal.getMessage())
+                        : failure));
     }
 
     private CompletableFuture<Void> scan() {

@@ -27,7 +27,7 @@ import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Orders, shows and steers moves. {@code by} names the operator, for the record. */
@@ -40,6 +40,7 @@ public final class MoveCommands {
     private final TableCommandQueue commandQueue;
     private final StatusReporter statuses;
     private final Settings settings;
+    private Supplier<CompletableFuture<Void>> pauseCheck = Async::done;
 
     public MoveCommands(Ports ports, Settings settings, CatalogAccess catalogAccess, TableCommandQueue commandQueue) {
         this.ports = ports;
@@ -181,10 +182,7 @@ public final class MoveCommands {
 
     /** Lets a held move go on, now or when it becomes consistent. */
     public CompletableFuture<MoveStatus> promote(String table, String id) {
-        return steer(
-                table,
-                id,
-                move -> Optional.<Fact>of(new Fact.Released(move.rank())).filter(it -> move.isHeld()));
+        return steer(table, id, move -> move.isHeld() ? List.of(new Fact.Released(move.rank())) : List.of());
     }
 
     /** Ends the wait for a rollback, and no more: the expiry still takes every site's confirmation. */
@@ -193,22 +191,33 @@ public final class MoveCommands {
             if (!move.reached(Step.PROMOTED)) {
                 throw notPromoted(move);
             }
-            return Optional.<Fact>of(new Fact.Waived(move.rank()))
-                    .filter(it -> move.retains() && !move.reached(Step.EXPIRED));
+            return move.retains() && !move.reached(Step.EXPIRED) ? List.of(new Fact.Waived(move.rank())) : List.of();
         });
     }
 
     public CompletableFuture<MoveStatus> pause(String table, String id) {
-        return steer(table, id, move -> toggle(move, Pauses::toPauseByHand).filter(it -> move.step() != Step.PURGED));
+        return steer(table, id, move -> {
+            int standing = move.pauses().standing().size();
+            if (standing >= settings.limits().pausesPerMove()) {
+                throw conflict("too-many-pauses", "move %s is paused already, by %d calls".formatted(id, standing));
+            }
+            return move.step() == Step.PURGED
+                    ? List.of()
+                    : move.pauses().pauseByHand(ports.loop().random().nextLong());
+        });
     }
 
     public CompletableFuture<MoveStatus> resume(String table, String id) {
-        return toggleTo(table, id, Pauses::toResumeByHand);
+        return changePauses(table, id, Pauses::resumeByHand);
     }
 
-    /** Writes the move's next count of toggles, if that is greater than its latest. */
-    public CompletableFuture<MoveStatus> toggleTo(String table, String id, ToIntFunction<Pauses> next) {
-        return steer(table, id, move -> toggle(move, next));
+    public CompletableFuture<MoveStatus> changePauses(String table, String id, Function<Pauses, List<Fact>> change) {
+        return steer(table, id, move -> change.apply(move.pauses()));
+    }
+
+    /** The check fails while some process could not read a pause or a resume, and so would stop serving its table. */
+    public void checkPausesWith(Supplier<CompletableFuture<Void>> check) {
+        pauseCheck = check;
     }
 
     /** The latest first: those in that state and batch, of tables with that prefix, from an earlier page's {@code next} or "". */
@@ -279,7 +288,7 @@ public final class MoveCommands {
         return commandQueue.place(facts, order, first).thenApply(after -> plainStatus(after, order.rank()));
     }
 
-    private CompletableFuture<MoveStatus> steer(String table, String id, Function<OrderState, Optional<Fact>> change) {
+    private CompletableFuture<MoveStatus> steer(String table, String id, Function<OrderState, List<Fact>> change) {
         return steer(table, id, (facts, move) -> false, change);
     }
 
@@ -287,18 +296,20 @@ public final class MoveCommands {
             String table,
             String id,
             BiPredicate<TableFacts, OrderState> evenIfSuperseded,
-            Function<OrderState, Optional<Fact>> change) {
+            Function<OrderState, List<Fact>> change) {
         return commandQueue.change(
                 table,
                 known -> withMove(known, id, (facts, move) -> {
                     if (!facts.isLatest(move.rank(), settings.sites()) && !evenIfSuperseded.test(facts, move)) {
                         throw conflict("move-superseded", "a later order has taken over from move " + id);
                     }
-                    return change.apply(facts.asShown(move, settings.sites()))
-                            .map(fact -> commandQueue
-                                    .record(facts, fact)
-                                    .thenApply(after -> plainStatus(after, move.rank())))
-                            .orElseGet(() -> statuses.ofMove(facts, move));
+                    List<Fact> more = change.apply(facts.asShown(move, settings.sites()));
+                    if (more.isEmpty()) {
+                        return statuses.ofMove(facts, move);
+                    }
+                    return (more.stream().anyMatch(Pauses::isPauseOrResume) ? pauseCheck.get() : Async.done())
+                            .thenCompose(readable -> commandQueue.record(facts, more))
+                            .thenApply(after -> plainStatus(after, move.rank()));
                 }));
     }
 
@@ -307,12 +318,6 @@ public final class MoveCommands {
         return facts.current().stream()
                 .flatMap(incarnation -> incarnation.stillRetained(settings.sites()).stream())
                 .anyMatch(spared -> spared.by().equals(move.rank()));
-    }
-
-    private static Optional<Fact> toggle(OrderState move, ToIntFunction<Pauses> next) {
-        return Optional.of(next.applyAsInt(move.pauses()))
-                .filter(count -> count > move.pauses().latest())
-                .map(count -> new Fact.Toggled(move.rank(), count));
     }
 
     private CompletableFuture<MoveStatus> describe(TableFacts facts, OrderState move, boolean detailed) {

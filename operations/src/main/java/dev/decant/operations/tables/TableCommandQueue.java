@@ -114,8 +114,8 @@ public final class TableCommandQueue {
                 .orElse(Async.done());
     }
 
-    CompletableFuture<TableFacts> record(TableFacts facts, Fact fact) {
-        return catalogAccess.factWriter().record(facts.table(), fact).thenApply(recorded -> facts.with(fact));
+    CompletableFuture<TableFacts> record(TableFacts facts, List<Fact> more) {
+        return catalogAccess.factWriter().record(facts.table(), more).thenApply(recorded -> facts.with(more));
     }
 
     /** An order among the facts, or else among those that were filed and pruned. Of several, one that was promoted. */

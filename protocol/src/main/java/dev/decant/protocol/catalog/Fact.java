@@ -83,7 +83,34 @@ public sealed interface Fact {
         }
     }
 
-    /** An operator or a batch has paused or resumed the order. {@link Pauses} says what the count means. */
+    /** An operator has paused the order. Each pause has an id of its own, so that only a resume that saw it can lift it. */
+    record Paused(OrderRank rank, String id) implements Fact {
+        @Override
+        public MetadataRow toRow() {
+            return line(rank, "p" + id, RecordCodec.out());
+        }
+    }
+
+    /** An operator has lifted the pause with this id. */
+    record Resumed(OrderRank rank, String pause) implements Fact {
+        @Override
+        public MetadataRow toRow() {
+            return line(rank, "u" + pause, RecordCodec.out());
+        }
+    }
+
+    /** The order's batch was paused or resumed, as its wish of this number. The greatest counts, whichever is written last. */
+    record SteeredByBatch(OrderRank rank, int wish, boolean pauses) implements Fact {
+        @Override
+        public MetadataRow toRow() {
+            return line(
+                    rank,
+                    "b" + HexFormat.of().toHexDigits(wish),
+                    RecordCodec.out().flag(pauses));
+        }
+    }
+
+    /** A pause or a resume as 8daf97dd stored it. It is only read: see {@link Toggles}. */
     record Toggled(OrderRank rank, int count) implements Fact {
         @Override
         public MetadataRow toRow() {
@@ -136,6 +163,9 @@ public sealed interface Fact {
                 case 'e' -> new Elapsed(rank, detail);
                 case 'r' -> detail.isEmpty() ? new Released(rank) : new Switched(rank, detail);
                 case 'w' -> rank.equals(Forgotten.NO_ORDER) ? new Forgotten((int) row.stamp()) : new Waived(rank);
+                case 'p' -> new Paused(rank, detail);
+                case 'u' -> new Resumed(rank, detail);
+                case 'b' -> new SteeredByBatch(rank, HexFormat.fromHexDigits(detail), in.flag());
                 case 't' -> new Toggled(rank, HexFormat.fromHexDigits(detail));
                 default -> throw new IllegalArgumentException("no kind of fact has the code " + kind);
             };

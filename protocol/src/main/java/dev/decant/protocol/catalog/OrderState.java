@@ -110,7 +110,7 @@ public record OrderState(Order order, Step step, List<Fact> facts) {
     }
 
     public Pauses pauses() {
-        return Pauses.of(facts);
+        return Pauses.of(rank(), facts);
     }
 
     public boolean isPaused() {

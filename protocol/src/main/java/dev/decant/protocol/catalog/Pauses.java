@@ -1,90 +1,72 @@
 package dev.decant.protocol.catalog;
 
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
- * Who has paused an order. Operators and its batch both write {@link Fact.Toggled}, but never the same counts, so each has
- * a latest word of its own, whatever the other had seen. A batch's resume thus lifts no pause by hand. A resume by hand
- * lifts both.
+ * Who has paused an order. A resume by hand names the pauses that it has seen, its batch's among them, and lifts no
+ * other. A batch lifts only its own. Each command gives the facts to write.
  *
- * <p>Earlier versions go by the greatest count alone, so each new count is the greatest, and odd if it leaves a pause.
- *
- * @param byHand the greatest of the operators' counts
- * @param byBatch the greatest of the batch's
+ * @param standing the ids of the pauses that nothing has lifted
+ * @param wish the number of the batch's latest wish that the order has been told, or 0
  */
-public record Pauses(int byHand, int byBatch) {
-    /** Each pause and resume of a batch has a round of counts, with room between its own for those by hand. */
-    private static final int ROUND = 8192;
-
-    private static final int BATCH_RESUMES = 0;
-    private static final int BATCH_RESUMES_UNDER_A_PAUSE_BY_HAND = 2049;
-    private static final int BATCH_PAUSES = 4097;
-
-    static Pauses of(List<Fact> facts) {
-        int byHand = 0;
-        int byBatch = 0;
-        for (Fact fact : facts) {
-            if (fact instanceof Fact.Toggled it) {
-                if (isOfABatch(it.count())) {
-                    byBatch = Math.max(byBatch, it.count());
-                } else {
-                    byHand = Math.max(byHand, it.count());
-                }
+public record Pauses(OrderRank rank, List<String> standing, int wish) {
+    static Pauses of(OrderRank rank, List<Fact> facts) {
+        List<Fact> all = new ArrayList<>(facts);
+        all.addAll(Toggles.convert(rank, facts));
+        Set<String> paused = new TreeSet<>();
+        Set<String> lifted = new TreeSet<>();
+        Fact.SteeredByBatch latest = new Fact.SteeredByBatch(rank, 0, false);
+        for (Fact fact : all) {
+            if (fact instanceof Fact.Paused it) {
+                paused.add(it.id());
+            } else if (fact instanceof Fact.Resumed it) {
+                lifted.add(it.pause());
+            } else if (fact instanceof Fact.SteeredByBatch it && it.wish() > latest.wish()) {
+                latest = it;
             }
         }
-        return new Pauses(byHand, byBatch);
+        if (latest.pauses()) {
+            paused.add(idOfWish(latest.wish()));
+        }
+        paused.removeAll(lifted);
+        return new Pauses(rank, List.copyOf(paused), latest.wish());
     }
 
-    private static boolean isOfABatch(int count) {
-        int place = count % ROUND;
-        return place == BATCH_PAUSES
-                || (count >= ROUND && (place == BATCH_RESUMES || place == BATCH_RESUMES_UNDER_A_PAUSE_BY_HAND));
+    static String idOfWish(int wish) {
+        return "batch-" + wish;
+    }
+
+    public static boolean isPauseOrResume(Fact fact) {
+        return fact instanceof Fact.Paused || fact instanceof Fact.Resumed || fact instanceof Fact.SteeredByBatch;
     }
 
     public boolean isPaused() {
-        return isOdd(byHand) || isPausedByBatch();
+        return !standing.isEmpty();
     }
 
     public boolean isPausedByBatch() {
-        return byBatch > byHand && byBatch % ROUND == BATCH_PAUSES;
+        return standing.contains(idOfWish(wish));
     }
 
-    /** The methods below give the count to write, or one that is no greater than this if there is nothing to write. */
-    public int latest() {
-        return Math.max(byHand, byBatch);
+    /** Also of an order that is paused already: another site may have lifted that pause. */
+    public List<Fact> pauseByHand(long randomId) {
+        return List.of(new Fact.Paused(rank, HexFormat.of().toHexDigits(randomId)));
     }
 
-    public int toPauseByHand() {
-        return isOdd(byHand) && isOdd(latest()) ? latest() : nextByHand(true);
+    public List<Fact> resumeByHand() {
+        return standing.stream().<Fact>map(id -> new Fact.Resumed(rank, id)).toList();
     }
 
-    public int toResumeByHand() {
-        return isOdd(byHand) || isOdd(latest()) ? nextByHand(false) : latest();
-    }
-
-    /** @param wishes how often the batch has been paused or resumed. A later wish outranks an earlier, whichever is written last */
-    public int toFollowBatch(long wishes) {
-        int round = Math.toIntExact(wishes / 2 * ROUND);
-        if (wishes % 2 == 1) {
-            return round + BATCH_PAUSES;
-        }
-        return round + (isOdd(byHand) && latest() < round ? BATCH_RESUMES_UNDER_A_PAUSE_BY_HAND : BATCH_RESUMES);
+    public List<Fact> followBatch(int laterWish, boolean pauses) {
+        return laterWish > wish ? List.of(new Fact.SteeredByBatch(rank, laterWish, pauses)) : List.of();
     }
 
     /** As the batch's next resume would. */
-    public int toLiftPauseOfBatch() {
-        return isPausedByBatch() ? toFollowBatch((byBatch / ROUND + 1) * 2L) : latest();
-    }
-
-    private int nextByHand(boolean pauses) {
-        int next = latest() + 1;
-        while (isOdd(next) != pauses || isOfABatch(next)) {
-            next++;
-        }
-        return next;
-    }
-
-    private static boolean isOdd(int count) {
-        return count % 2 == 1;
+    public List<Fact> liftPauseOfBatch() {
+        return isPausedByBatch() ? followBatch(wish + 1, false) : List.of();
     }
 }

@@ -38,9 +38,13 @@ public record TableFacts(String table, List<TableIncarnation> incarnations) {
     }
 
     public TableFacts with(Fact fact) {
+        return with(List.of(fact));
+    }
+
+    public TableFacts with(List<Fact> more) {
         return of(
                 table,
-                Stream.concat(orders().flatMap(it -> it.facts().stream()), Stream.of(fact))
+                Stream.concat(orders().flatMap(it -> it.facts().stream()), more.stream())
                         .toList());
     }
 

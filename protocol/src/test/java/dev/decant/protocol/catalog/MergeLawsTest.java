@@ -34,12 +34,15 @@ class MergeLawsTest {
         return Combinators.combine(
                         Arbitraries.of(ORDERS),
                         Arbitraries.of(Step.class),
-                        Arbitraries.integers().between(0, 6))
+                        Arbitraries.integers().between(0, 12))
                 .as((order, step, kind) -> switch (kind) {
                     case 0 -> confirmed(order, step, "a");
                     case 1 -> new Fact.Released(order.rank());
                     case 2 -> new Fact.Toggled(order.rank(), step.ordinal());
                     case 3 -> new Fact.Waived(order.rank());
+                    case 4 -> new Fact.Paused(order.rank(), step.toString());
+                    case 5 -> new Fact.Resumed(order.rank(), step.toString());
+                    case 6 -> new Fact.SteeredByBatch(order.rank(), step.ordinal(), step.ordinal() % 2 == 1);
                     default -> reached(order, step);
                 });
     }

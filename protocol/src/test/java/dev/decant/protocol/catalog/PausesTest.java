@@ -6,91 +6,109 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PausesTest {
     private static final OrderRank RANK = new OrderRank("1".repeat(OrderRank.KEY_LENGTH));
 
-    @Test
-    void theCountsOfAnEarlierVersionMeanWhatTheyMeant() {
-        List<Fact> facts = new ArrayList<>();
-        for (int count = 1; count < 8192; count++) {
-            facts.add(new Fact.Toggled(RANK, count));
-            assertThat(Pauses.of(facts).isPaused()).isEqualTo(count % 2 == 1);
-        }
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1               | true  | false
+            1 2             | false | false
+            1 2 3           | true  | false
+            4097            | true  | true
+            4097 4098       | false | false
+            4097 4099       | true  | false
+            4097 8192       | false | false
+            1 4097          | true  | true
+            1 4097 10241    | true  | false
+            1 10241 10242   | false | false
+            4097 8192 12289 | true  | true
+            """)
+    void theCountsOfTheLastReleaseMeanWhatTheyMeant(String counts, boolean paused, boolean byBatch) {
+        List<Fact> facts = toggles(counts);
+        assertThat(of(facts).isPaused()).isEqualTo(paused);
+        assertThat(of(facts).isPausedByBatch()).isEqualTo(byBatch);
+
+        facts.addAll(of(facts).resumeByHand());
+        assertThat(of(facts).isPaused()).isFalse();
     }
 
-    /** Operators steer in one site and the batch in another, which hear of each other now and then, or at once. */
     @Test
-    void onlyAnOperatorEndsAPauseByHand() {
-        for (int seed = 0; seed < 2_000; seed++) {
-            Random random = new Random(seed);
-            boolean lags = seed % 2 == 0;
-            List<Fact> west = new ArrayList<>();
-            List<Fact> east = lags ? new ArrayList<>() : west;
-            boolean isPausedByHand = false;
-            long wishes = 0;
-            for (int step = 0; step < 12; step++) {
-                switch (random.nextInt(5)) {
-                    case 0 -> {
-                        write(west, Pauses::toPauseByHand);
-                        isPausedByHand = true;
-                    }
-                    case 1 -> {
-                        write(west, Pauses::toResumeByHand);
-                        isPausedByHand = false;
-                        assertThat(Pauses.of(west).isPaused()).isFalse();
-                    }
-                    case 2 -> {
-                        long wish = ++wishes;
-                        write(east, it -> it.toFollowBatch(wish));
-                    }
-                    case 3 -> west.addAll(List.copyOf(east));
-                    default -> east.addAll(List.copyOf(west));
+    void aBatchGoesOnFromTheWishThatTheLastReleaseStored() {
+        List<Fact> facts = toggles("4097 8192 12289");
+        assertThat(of(facts).followBatch(3, true)).isEmpty();
+
+        facts.addAll(of(facts).followBatch(4, false));
+        assertThat(of(facts).isPaused()).isFalse();
+    }
+
+    /** Operators and a batch steer in two sites, which hear of some of each other's facts now and then. */
+    @Property(seed = "1")
+    void aPauseByHandStandsUntilAResumeHasSeenIt(@ForAll Random random) {
+        List<List<Fact>> sites = List.of(new ArrayList<>(), new ArrayList<>());
+        List<Fact> unseen = new ArrayList<>();
+        int wish = 0;
+        for (int step = 0; step < 16; step++) {
+            int site = random.nextInt(2);
+            List<Fact> here = sites.get(site);
+            switch (random.nextInt(4)) {
+                case 0 -> {
+                    List<Fact> pause = of(here).pauseByHand(random.nextLong());
+                    here.addAll(pause);
+                    unseen.addAll(pause);
                 }
-                List<Fact> all = new ArrayList<>(west);
-                all.addAll(east);
-                Pauses merged = Pauses.of(all);
-                if (isPausedByHand || wishes % 2 == 0) {
-                    assertThat(merged.isPaused()).as("seed %d", seed).isEqualTo(isPausedByHand);
+                case 1 -> {
+                    here.addAll(of(here).resumeByHand());
+                    unseen.removeAll(here);
+                    assertThat(of(here).isPaused()).isFalse();
                 }
-                if (!lags) {
-                    assertThat(merged.latest() % 2 == 1)
-                            .as("for an earlier version, in seed %d", seed)
-                            .isEqualTo(merged.isPaused());
+                case 2 -> {
+                    wish++;
+                    here.addAll(of(here).followBatch(wish, wish % 2 == 1));
                 }
+                default ->
+                    sites.get(1 - site).stream()
+                            .filter(it -> random.nextBoolean())
+                            .forEach(here::add);
+            }
+            if (!unseen.isEmpty() || wish % 2 == 0) {
+                assertThat(of(sites.stream().flatMap(List::stream).toList()).isPaused())
+                        .isEqualTo(!unseen.isEmpty());
             }
         }
     }
 
     @Test
     void aBatchLiftsOnlyItsOwnPause() {
-        int lifted = after(4097).toLiftPauseOfBatch();
+        List<Fact> facts =
+                new ArrayList<>(List.of(new Fact.SteeredByBatch(RANK, 1, true), new Fact.Paused(RANK, "own")));
+        facts.addAll(of(facts).liftPauseOfBatch());
 
-        assertThat(after(4097, lifted).isPaused()).isFalse();
-        assertThat(after(4097, lifted, after().toPauseByHand()).isPaused()).isTrue();
-        assertThat(after(4097, lifted, after(4097).toPauseByHand()).isPaused()).isTrue();
+        assertThat(of(facts).standing()).containsExactly("own");
     }
 
     @Test
-    void aResumeAtAServerOfAnEarlierVersionLiftsEveryPause() {
-        int batchResumed = after(1, 4097).toFollowBatch(2);
+    void aResumeByHandLiftsNoLaterPauseOfItsBatch() {
+        List<Fact> facts = new ArrayList<>(List.of(new Fact.SteeredByBatch(RANK, 1, true)));
+        facts.addAll(of(facts).resumeByHand());
+        facts.addAll(of(facts).followBatch(3, true));
 
-        assertThat(after(1, 4097, 4098).isPaused()).isFalse();
-        assertThat(after(1, 4097, batchResumed, batchResumed + 1).isPaused()).isFalse();
+        assertThat(of(facts).isPausedByBatch()).isTrue();
     }
 
-    private static Pauses after(int... counts) {
-        return Pauses.of(Arrays.stream(counts)
-                .<Fact>mapToObj(count -> new Fact.Toggled(RANK, count))
-                .toList());
+    private static List<Fact> toggles(String counts) {
+        return Arrays.stream(counts.split(" "))
+                .<Fact>map(count -> new Fact.Toggled(RANK, Integer.parseInt(count)))
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
-    private static void write(List<Fact> facts, ToIntFunction<Pauses> next) {
-        Pauses seen = Pauses.of(facts);
-        if (next.applyAsInt(seen) > seen.latest()) {
-            facts.add(new Fact.Toggled(RANK, next.applyAsInt(seen)));
-        }
+    private static Pauses of(List<Fact> facts) {
+        return Pauses.of(RANK, facts);
     }
 }

@@ -20,6 +20,7 @@ import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
 import dev.decant.operations.tables.MoveStatus;
 import dev.decant.operations.tables.TableStatus;
+import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
@@ -698,8 +699,7 @@ class BatchTest {
         await(() -> status(EAST).hasEnded());
         await(() -> table("t0").storages().size() == 2);
         String id = table("t0").move().orElseThrow().id();
-        int firstPauseOfABatch = 4097;
-        ask(EAST, server -> server.moves().toggleTo("t0", id, any -> firstPauseOfABatch));
+        ask(EAST, server -> server.moves().changePauses("t0", id, it -> it.followBatch(1, true)));
 
         awaitPurged(1);
     }
@@ -781,6 +781,43 @@ class BatchTest {
         ask(EAST, server -> server.moves().resume("t0", id));
         ask(EAST, server -> server.moves().promote("t0", id));
         awaitPurged(1);
+    }
+
+    @Test
+    void aPauseOfAPausedBatchOutlivesAResumeThatItHadNotSeen() {
+        start(1);
+        apply(EAST, ONE_HELD);
+        awaitHeld("t0");
+        ask(EAST, server -> server.batches().pause("b"));
+        Machine resumer = deployment.serversOf(WEST).get(0).machine();
+        pauseAt(resumer, call -> call.verb() == Call.Verb.WRITE && call.target().equals("batches"));
+        deployment.serversOf(WEST).get(0).ask(server -> server.batches().resume("b"));
+        await(() -> !resumer.isRunning());
+
+        ask(EAST, server -> server.batches().pause("b"));
+        resumer.wake();
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(status(EAST).state()).isEqualTo(State.PAUSED);
+        assertThat(pausedMoves()).isEqualTo(1);
+    }
+
+    @Test
+    void aDriverWritesNoPauseThatSomeProcessCouldNotRead() {
+        start(1);
+        apply(EAST, ONE_HELD);
+        awaitHeld("t0");
+        RequestRefused refusal = new RequestRefused(RequestRefused.Kind.CONFLICT, "upgrade-in-progress", "not yet");
+        deployment
+                .movers()
+                .forEach(it -> it.role().batches().checkPausesWith(() -> CompletableFuture.failedFuture(refusal)));
+        ask(EAST, server -> server.batches().pause("b"));
+        world.runFor(Duration.ofMinutes(1));
+        assertThat(pausedMoves()).isZero();
+        assertThat(status(EAST).progress().moves().moving()).isEqualTo(1);
+
+        deployment.movers().forEach(it -> it.role().batches().checkPausesWith(Async::done));
+        await(() -> pausedMoves() == 1);
     }
 
     private String awaitHeld(String name) {
@@ -1033,7 +1070,7 @@ class BatchTest {
         await(() -> status(EAST).progress().moves().promoted() == 1);
         deployment.movers().forEach(mover -> mover.machine().crash());
         String promoted = table("t0").move().orElseThrow().id();
-        ask(EAST, server -> server.moves().toggleTo("t0", promoted, any -> /* a batch's first pause */ 4097));
+        ask(EAST, server -> server.moves().changePauses("t0", promoted, it -> it.followBatch(1, true)));
         eraseSharedItems(9);
         world.store().loseSitePartitions(EAST);
         world.runFor(Duration.ofSeconds(1));
