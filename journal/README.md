@@ -592,3 +592,5 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1390](1390-what-all-the-fixes-cost.md) What all the fixes cost.
 - [1391](1391-the-last-runs.md) The last runs.
 - [1410](1410-each-pause-has-an-id.md) Each pause has an id.
+- [1400](1400-a-store-of-our-own.md) A store of our own: why Cassandra goes, and the formats.
+- [1480](1480-the-catalog-on-groups.md) The catalog on groups: erasures, and fences by lease.

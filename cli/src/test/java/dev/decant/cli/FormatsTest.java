@@ -165,6 +165,8 @@ class FormatsTest {
         Class<?> plain = (Class<?>) type;
         return plain.isRecord()
                 ? Arrays.stream(plain.getRecordComponents())
+                        .filter(field -> !List.of("Storage.runs", "Row.claim")
+                                .contains(plain.getSimpleName() + "." + field.getName()))
                         .map(field -> field.getName() + ":" + layoutOf(field.getGenericType()))
                         .collect(joining(" ", "{", "}"))
                 : plain.getSimpleName();

@@ -2,6 +2,8 @@ package dev.decant.bulk.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
@@ -21,6 +23,7 @@ final class RpcCodec {
         @Override
         protected Shape computeValue(Class<?> type) {
             List<Method> fields = Arrays.stream(type.getRecordComponents())
+                    .filter(RpcCodec::isSent)
                     .map(RecordComponent::getAccessor)
                     .toList();
             try {
@@ -36,6 +39,12 @@ final class RpcCodec {
     };
 
     private RpcCodec() {}
+
+    /** Cassandra has neither groups nor claims, so its nodes' calls have no place for them. */
+    private static boolean isSent(RecordComponent field) {
+        return !(field.getDeclaringRecord() == Storage.class && field.getName().equals("runs"))
+                && !(field.getDeclaringRecord() == Row.class && field.getName().equals("claim"));
+    }
 
     static void write(Object value, ReusableBuffer out) throws ReflectiveOperationException {
         if (value instanceof Long number) {
