@@ -16,6 +16,7 @@
     <module>mover</module>
     <module>operations</module>
     <module>os</module>
+    <module>budget</module>
     <module>wire</module>
     <module>bulk</module>
     <module>node</module>

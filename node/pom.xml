@@ -40,6 +40,11 @@
     </dependency>
     <dependency>
       <groupId>dev.decant</groupId>
+      <artifactId>decant-budget</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.decant</groupId>
       <artifactId>decant-bulk</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -12,38 +12,24 @@
   <artifactId>decant-storage</artifactId>
   <description>A storage node as a process: replicas on RocksDB, and the budget for background work.</description>
 
-  <properties>
-    <rocksdb.platform/>
-  </properties>
-
   <dependencies>
     <dependency>
-      <!-- For what all processes do alike: JSON, logs and metrics. -->
+      <!-- For the wire, and for reading JSON as all processes do. -->
       <groupId>dev.decant</groupId>
       <artifactId>decant-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.decant</groupId>
+      <artifactId>decant-budget</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
       <version>11.8.1</version>
-      <classifier>${rocksdb.platform}</classifier>
+      <!-- For every 64-bit Linux, ARM too. -->
+      <classifier>linux64</classifier>
     </dependency>
   </dependencies>
-
-  <profiles>
-    <profile>
-      <!-- This platform has a jar of its own. The others share one that is five times as large. -->
-      <id>linux-x86-64</id>
-      <activation>
-        <os>
-          <name>Linux</name>
-          <arch>amd64</arch>
-        </os>
-      </activation>
-      <properties>
-        <rocksdb.platform>linux64</rocksdb.platform>
-      </properties>
-    </profile>
-  </profiles>
 </project>

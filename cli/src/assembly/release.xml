@@ -50,6 +50,10 @@
       <outputDirectory>lib/node</outputDirectory>
     </file>
     <file>
+      <source>../budget/target/decant-budget-${project.version}.jar</source>
+      <outputDirectory>lib/node</outputDirectory>
+    </file>
+    <file>
       <source>../bulk/target/decant-bulk-${project.version}.jar</source>
       <outputDirectory>lib/node</outputDirectory>
     </file>

@@ -35,10 +35,11 @@ class ArchitectureTest {
             client       | client
             os           | os
             wire         | wire store protocol
+            budget       | budget protocol
             bulk         | bulk protocol
             cassandra    | cassandra bulk protocol
             server       | server wire cassandra bulk os operations mover store protocol
-            storage      | storage server wire os store protocol
+            storage      | storage server wire budget os store protocol
             sim          | sim operations mover store protocol
             cluster      | cluster storage client server wire cassandra bulk os mover store protocol
             lab          | lab cluster storage sim client server wire cassandra bulk os operations mover store protocol

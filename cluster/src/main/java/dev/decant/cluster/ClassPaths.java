@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** Finds the two class paths, Cassandra's and Decant's, in a source tree or in an unpacked release. */
 public final class ClassPaths {
-    private static final List<String> NODE_MODULES = List.of("protocol", "os", "bulk", "node");
+    private static final List<String> NODE_MODULES = List.of("protocol", "os", "budget", "bulk", "node");
 
     private ClassPaths() {}
 

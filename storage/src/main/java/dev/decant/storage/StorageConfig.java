@@ -3,7 +3,9 @@ package dev.decant.storage;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.decant.server.json.Json;
+import dev.decant.store.catalog.StoreAccess;
 import dev.decant.store.format.NodeRef;
+import dev.decant.wire.WireCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param http {@code HOST:PORT} of {@code /healthz}, {@code /readyz} and {@code /metrics}
  * @param seeds the addresses of a few nodes of its site, which tell it where the catalog is
  * @param cluster the id that {@code decant init} printed, in hex. With it, the node takes no other cluster for its own
- * @param secret what every caller must know
  * @param cacheMiB memory outside the heap, for the blocks and the write buffers of all its replicas together
  */
 public record StorageConfig(
@@ -33,21 +34,11 @@ public record StorageConfig(
         @Nullable String cluster,
         String data,
         Duration lease,
-        @Nullable Tls tls,
-        @Nullable String secret,
+        WireCredentials credentials,
         Integer cacheMiB) {
     private static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,127}";
     private static final String ADDRESS = ".+:[0-9]{1,5}";
     private static final int LEAST_CACHE_MIB = 32;
-
-    /** Paths of PEM files. The certificate must name the host of the node's address. */
-    public record Tls(String trustedCertificates, String certificate, String key) {
-        public Tls {
-            require(
-                    trustedCertificates != null && certificate != null && key != null,
-                    "tls needs trustedCertificates, a certificate and a key");
-        }
-    }
 
     public StorageConfig {
         rack = requireNonNullElse(rack, "");
@@ -62,6 +53,7 @@ public record StorageConfig(
         require(seeds.stream().allMatch(it -> it != null && it.matches(ADDRESS)), "give each seed as HOST:PORT");
         require(cluster == null || cluster.matches("[0-9a-fA-F]{1,16}"), "cluster must be at most 16 hex digits");
         require(data != null && !data.isEmpty(), "give data, the folder of the node's replicas");
+        require(credentials != null, "give credentials, with the secrets that callers must know");
         require(lease.compareTo(Duration.ofSeconds(1)) >= 0, "lease must be at least 1s");
         require(cacheMiB >= LEAST_CACHE_MIB, "cacheMiB must be at least " + LEAST_CACHE_MIB);
     }
@@ -81,10 +73,8 @@ public record StorageConfig(
         return new NodeRef(name, site, ring, rack, address);
     }
 
-    /** Leaves the secret out, so that it reaches no log. */
-    @Override
-    public String toString() {
-        return name;
+    StoreAccess access() {
+        return new StoreAccess(site, seeds, cluster == null ? 0 : Long.parseUnsignedLong(cluster, 16), lease);
     }
 
     private static void require(boolean holds, String otherwise) {

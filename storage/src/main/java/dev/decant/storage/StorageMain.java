@@ -1,7 +1,12 @@
 package dev.decant.storage;
 
+import dev.decant.protocol.support.Async;
+import dev.decant.storage.disk.RocksLibrary;
+import dev.decant.store.port.DiskFailure;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.util.concurrent.CompletableFuture;
 
 /** A storage node's entry point: {@code StorageMain --config FILE}. */
 public final class StorageMain {
@@ -17,7 +22,19 @@ public final class StorageMain {
             System.err.println("usage: StorageMain --config FILE");
             return 2;
         }
-        System.err.println("node " + StorageConfig.read(Path.of(args[1])) + " has no disks yet");
-        return 1;
+        // Beside the rest of the start. If it fails, it does so again where that is reported.
+        CompletableFuture.runAsync(RocksLibrary::load);
+        try {
+            StorageProcess.run(StorageConfig.read(Path.of(args[1])), wall);
+            return 0;
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            Throwable cause = Async.cause(e);
+            if (cause instanceof IllegalArgumentException || cause instanceof DiskFailure) {
+                System.err.println("the node cannot start: " + cause.getMessage());
+            } else {
+                System.err.println("the node cannot start: " + cause);
+            }
+            return 1;
+        }
     }
 }

@@ -1,27 +1,13 @@
 package dev.decant.node.admission;
 
+import dev.decant.budget.WorkBudget;
 import dev.decant.bulk.wire.CallPriority;
-import dev.decant.bulk.wire.RpcThreads;
-import dev.decant.protocol.port.BackgroundPolicy;
-import dev.decant.protocol.port.NodeLoad;
-import dev.decant.protocol.port.WorkPriority;
 import java.lang.management.ManagementFactory;
-import java.time.Duration;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
-/**
- * This node's one budget for all that is not a request: loads, digests, compaction, reclaiming, repair and hints. It is
- * set by how busy the requests keep the machine, which is steady, and not by how long they take, which is not.
- *
- * <p>A background thread calls {@link #admit} after each small piece of work, holding nothing that a request or a flush
- * could need: the call can last as long as a hold.
- */
-public final class BackgroundBudget {
+/** The budget of a node on Cassandra: for loads, digests, compaction, reclaiming, repair and hints. */
+public final class BackgroundBudget extends WorkBudget {
     /** Static, since Cassandra makes some of its users by their class names. */
     public static final BackgroundBudget NODE = new BackgroundBudget(
             Runtime.getRuntime()::availableProcessors, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
@@ -29,124 +15,12 @@ public final class BackgroundBudget {
     /** About a millisecond of work. */
     public static final int PIECE_BYTES = 256 << 10;
 
-    /** What a byte sent or received costs outside the thread that handles it. */
-    private static final long NETWORK_NANOS_PER_BYTE = 4;
-
-    /**
-     * The most that a read or a write of a row is taken to cost. Whatever else keeps the machine busy is mostly background
-     * work that no thread paid for, such as the JIT's, and must not hold back a node that has few clients or none.
-     */
-    private static final long MOST_NANOS_PER_REQUEST = 600_000;
-
-    /** Moves and compaction must end, however busy the node is. */
-    private static final double LEAST_SHARE = 0.05;
-
-    /**
-     * Where requests take this much of the machine, background work gets half of what they leave. Beyond it, twice the
-     * requests get about half the work beside them, so that every node adds about as much to the site's slowest requests.
-     */
-    private static final double FEW_REQUESTS = 0.035;
-
-    private static final Duration SAMPLE_EVERY = Duration.ofMillis(500);
-    private static final double WEIGHT_OF_A_SAMPLE = 0.1;
-
-    private final IntSupplier ownCores;
-    private final LongSupplier threadCpuNanos;
-    private final WorkQueue queue = new WorkQueue();
-    private final ThreadLocal<long[]> cpuPaidFor = ThreadLocal.withInitial(() -> new long[1]);
-    private final AtomicLong spentNanos = new AtomicLong();
-    private final AtomicLong networkNanos = new AtomicLong();
-    private final LongAdder requestCount = new LongAdder();
-
-    private BackgroundPolicy policy = BackgroundPolicy.DEFAULT;
-    private CpuTicks ticks = CpuTicks.now();
-    private long sampledAt = System.nanoTime();
-
-    // Shares of the machine, averaged over some seconds.
-    private double requests;
-    private double network;
-
-    /** @param cores those that the node was sized for. Nodes that share a machine must not each take it for their own */
     public BackgroundBudget(IntSupplier cores, LongSupplier threadCpuNanos) {
-        this.threadCpuNanos = threadCpuNanos;
-        this.ownCores = cores;
+        super(cores, threadCpuNanos);
     }
 
-    /** Until then, as while the node catches up, nothing waits. */
-    public void start() {
-        long every = SAMPLE_EVERY.toMillis();
-        Executors.newSingleThreadScheduledExecutor(RpcThreads.named("background-budget"))
-                .scheduleWithFixedDelay(this::sample, every, every, TimeUnit.MILLISECONDS);
-    }
-
-    /** Like {@link #admit(WorkPriority, long)}, at the priority of the bulk call that this thread serves. */
+    /** At the priority of the bulk call that this thread serves. */
     public void admit(long networkBytes) {
         admit(CallPriority.current(), networkBytes);
-    }
-
-    /** Charges the CPU that this thread has used since its last call, and the bytes that it sent or received, and waits for its turn. */
-    public void admit(WorkPriority priority, long networkBytes) {
-        admit(priority, networkBytes, 0);
-    }
-
-    /** @param otherNanos an estimate of what this work costs in other threads */
-    public void admit(WorkPriority priority, long networkBytes, long otherNanos) {
-        long[] paidFor = cpuPaidFor.get();
-        long cpu = threadCpuNanos.getAsLong();
-        long forNetwork = networkBytes * NETWORK_NANOS_PER_BYTE;
-        long cost = cpu - paidFor[0] + forNetwork + otherNanos;
-        paidFor[0] = cpu;
-        queue.admit(priority, cost);
-        spentNanos.addAndGet(cost);
-        networkNanos.addAndGet(forNetwork);
-    }
-
-    public void countRequest() {
-        requestCount.increment();
-    }
-
-    public boolean isHeld() {
-        return queue.isHeld();
-    }
-
-    /** Several processes repeat the policy, so a hold counts only the first time that it is heard of. */
-    public synchronized NodeLoad follow(BackgroundPolicy told, String node) {
-        if (told.holdStamp() > policy.holdStamp()) {
-            queue.holdFor(Duration.ofMillis(told.holdMillis()));
-        }
-        policy = policy.updatedBy(told);
-        return new NodeLoad(node, percent(requests), percent(share()), percent(network), queue.waiting());
-    }
-
-    /** For a node that is stopping, and waits for its compactions and hints to notice. */
-    public synchronized void lift() {
-        policy = new BackgroundPolicy(Long.MAX_VALUE, 100, Long.MAX_VALUE, 0);
-        queue.setCores(Double.POSITIVE_INFINITY);
-        queue.holdFor(Duration.ZERO);
-    }
-
-    /** Sets the pace anew. After {@link #start} that happens by itself. */
-    public synchronized void sample() {
-        CpuTicks now = CpuTicks.now();
-        int cores = ownCores.getAsInt();
-        double machineNanos = (double) cores * (System.nanoTime() - sampledAt);
-        sampledAt = System.nanoTime();
-        double spent = spentNanos.getAndSet(0) / machineNanos;
-        double most = (double) requestCount.sumThenReset() * MOST_NANOS_PER_REQUEST / machineNanos;
-        requests += WEIGHT_OF_A_SAMPLE * (Math.min(most, now.busyShareSince(ticks) - spent) - requests);
-        network += WEIGHT_OF_A_SAMPLE * (networkNanos.getAndSet(0) / machineNanos - network);
-        ticks = now;
-        queue.setCores(share() < 1 ? cores * share() : Double.POSITIVE_INFINITY);
-    }
-
-    private double share() {
-        double taken = Math.max(0, requests);
-        return policy.sharePercent() > 0
-                ? policy.sharePercent() / 100.0
-                : Math.max(LEAST_SHARE, (1 - taken) * FEW_REQUESTS / (FEW_REQUESTS + taken));
-    }
-
-    private static int percent(double share) {
-        return (int) Math.round(100 * Math.max(0, share));
     }
 }

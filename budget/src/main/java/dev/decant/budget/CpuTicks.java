@@ -1,4 +1,4 @@
-package dev.decant.node.admission;
+package dev.decant.budget;
 
 import java.io.IOException;
 import java.math.BigInteger;

@@ -1,4 +1,4 @@
-package dev.decant.node.admission;
+package dev.decant.budget;
 
 import dev.decant.protocol.port.WorkPriority;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package dev.decant.node.admission;
+package dev.decant.budget;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,50 @@
+package dev.decant.storage.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/** A small file that is replaced whole, and ends in its checksum. */
+final class CheckedFile {
+    private CheckedFile() {}
+
+    /** Nothing if it is missing or damaged. */
+    static Optional<byte[]> read(Path file) throws IOException {
+        byte[] stored;
+        try {
+            stored = Files.readAllBytes(file);
+        } catch (NoSuchFileException none) {
+            return Optional.empty();
+        }
+        byte[] content = Arrays.copyOf(stored, Math.max(0, stored.length - Integer.BYTES));
+        return Arrays.equals(sealed(content), stored) ? Optional.of(content) : Optional.empty();
+    }
+
+    static void write(Path file, byte[] content) throws IOException {
+        Path next = file.resolveSibling(file.getFileName() + ".next");
+        Files.write(next, sealed(content));
+        try (FileChannel channel = FileChannel.open(next, StandardOpenOption.WRITE)) {
+            channel.force(true);
+        }
+        Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+        Folders.sync(Folders.parentOf(file));
+    }
+
+    /** The checksum is inverted, or four zeros would pass for an empty content. */
+    private static byte[] sealed(byte[] content) {
+        CRC32C sum = new CRC32C();
+        sum.update(content);
+        return ByteBuffer.allocate(content.length + Integer.BYTES)
+                .put(content)
+                .putInt(~(int) sum.getValue())
+                .array();
+    }
+}

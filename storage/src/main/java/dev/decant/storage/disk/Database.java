@@ -1,0 +1,179 @@
+package dev.decant.storage.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.decant.store.port.Disk.Column;
+import dev.decant.store.port.DiskFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+
+/**
+ * One open RocksDB. A call into one that is closed would crash the process, so all calls go through {@link #use}. The first
+ * failure is final.
+ */
+final class Database {
+    interface Use<T> {
+        T of(RocksDB rocks) throws RocksDBException, IOException;
+    }
+
+    interface Action {
+        void on(RocksDB rocks) throws RocksDBException, IOException;
+    }
+
+    private final Path folder;
+    private final DBOptions options;
+    private final Options rowOptions;
+    private final List<ColumnFamilyHandle> handles = new ArrayList<>();
+    private final RocksDB rocks;
+    private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger users = new AtomicInteger();
+    private final CompletableFuture<DiskFailure> failure = new CompletableFuture<>();
+    private volatile boolean isClosed;
+
+    Database(RocksEngine engine, Path folder, boolean isCold, boolean isNew) throws RocksDBException {
+        this.folder = folder;
+        options = engine.databaseOptions().setCreateIfMissing(isNew).setCreateMissingColumnFamilies(isNew);
+        rowOptions = new Options(options, engine.optionsOf(Column.ROWS, isCold));
+        List<ColumnFamilyDescriptor> columns = new ArrayList<>();
+        columns.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, engine.ownOptions()));
+        columns.add(new ColumnFamilyDescriptor("rows".getBytes(UTF_8), engine.optionsOf(Column.ROWS, isCold)));
+        columns.add(new ColumnFamilyDescriptor("log".getBytes(UTF_8), engine.optionsOf(Column.LOG, isCold)));
+        columns.add(new ColumnFamilyDescriptor("state".getBytes(UTF_8), engine.optionsOf(Column.STATE, isCold)));
+        try {
+            rocks = RocksDB.open(options, folder.toString(), columns, handles);
+        } catch (RocksDBException | RuntimeException e) {
+            closeOptions();
+            throw e;
+        }
+    }
+
+    Path folder() {
+        return folder;
+    }
+
+    /** For files of rows that are built or read outside the database. They last as long as a {@link #use}. */
+    Options rowOptions() {
+        return rowOptions;
+    }
+
+    /** The column that the disk keeps for itself. */
+    ColumnFamilyHandle own() {
+        return handles.get(0);
+    }
+
+    List<ColumnFamilyHandle> handles() {
+        return handles;
+    }
+
+    ColumnFamilyHandle handle(Column column) {
+        return handles.get(
+                switch (column) {
+                    case ROWS -> 1;
+                    case LOG -> 2;
+                    case STATE -> 3;
+                });
+    }
+
+    /** From any thread. */
+    <T> T use(Use<T> use) {
+        users.incrementAndGet();
+        try {
+            requireUsable();
+            return use.of(rocks);
+        } catch (RocksDBException | IOException e) {
+            throw fail(Failures.of(e));
+        } finally {
+            users.decrementAndGet();
+        }
+    }
+
+    void run(Action action) {
+        use(it -> {
+            action.on(it);
+            return true;
+        });
+    }
+
+    /** Long uses ask now and then, since closing waits for them. */
+    void requireUsable() {
+        if (failure.isDone()) {
+            throw failure.join();
+        }
+        if (isClosed) {
+            throw Failures.passing(folder + " is closed");
+        }
+    }
+
+    /** Returns the first failure, which may be an earlier one. */
+    DiskFailure fail(DiskFailure why) {
+        failure.complete(why);
+        return failure.join();
+    }
+
+    /** The listener is called on whichever thread meets it. */
+    void onFailure(Consumer<DiskFailure> listener) {
+        failure.thenAccept(listener);
+    }
+
+    Snapshot takeSnapshot() {
+        return use(it -> {
+            Snapshot snapshot = it.getSnapshot();
+            snapshots.add(snapshot);
+            return snapshot;
+        });
+    }
+
+    void release(Snapshot snapshot) {
+        users.incrementAndGet();
+        try {
+            if (!isClosed && snapshots.remove(snapshot)) {
+                rocks.releaseSnapshot(snapshot);
+            }
+        } finally {
+            users.decrementAndGet();
+        }
+    }
+
+    /** Moves all that is in the write buffers into files, and waits for that. */
+    void flush() {
+        run(it -> {
+            try (FlushOptions now = new FlushOptions()) {
+                it.flush(now.setWaitForFlush(true).setAllowWriteStall(true), handles);
+            }
+        });
+    }
+
+    /** Blocks until all uses have ended. */
+    void close() {
+        isClosed = true;
+        rocks.abortAllCompactions();
+        rocks.cancelAllBackgroundWork(false);
+        while (users.get() > 0) {
+            LockSupport.parkNanos(1_000_000);
+        }
+        snapshots.forEach(rocks::releaseSnapshot);
+        rocks.close();
+        closeOptions();
+    }
+
+    private void closeOptions() {
+        rowOptions.close();
+        options.close();
+    }
+}

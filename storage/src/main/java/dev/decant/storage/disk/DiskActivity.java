@@ -1,0 +1,15 @@
+package dev.decant.storage.disk;
+
+/** Hears, on any thread, what a node's disks do: for its budget and its metrics. */
+public interface DiskActivity {
+    DiskActivity UNHEARD = new DiskActivity() {};
+
+    /** Rows of tables were looked up by their keys, as every read and every write of a client does. */
+    default void lookedUp(int rows, boolean wereInMemory) {}
+
+    /** @param isForClients whether it had rows of tables, and so is like those that clients wait for */
+    default void synced(long nanos, boolean isForClients) {}
+
+    /** @param asFiles false if the rows went through the write-ahead log instead */
+    default void ingested(long bytes, boolean asFiles) {}
+}

@@ -1,0 +1,92 @@
+package dev.decant.storage.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.decant.store.port.Disk.Column;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.SstFileMetaData;
+
+/** The keys of a column from {@code from} up to, and without, {@code to}. */
+record KeyRange(Column column, byte[] from, byte[] to) {
+    private static final long SAMPLE_BYTES = 2 << 20;
+
+    boolean isEmpty() {
+        return Arrays.compareUnsigned(from, to) >= 0;
+    }
+
+    /** Of the snapshot, or else of the present. What is only passed through stays out of the cache. */
+    void scan(Database database, @Nullable Snapshot snapshot, BiPredicate<byte[], byte[]> visitor) {
+        database.run(rocks -> {
+            if (isEmpty()) {
+                return;
+            }
+            try (Slice end = new Slice(to);
+                    ReadOptions options = new ReadOptions();
+                    RocksIterator rows = rocks.newIterator(
+                            database.handle(column),
+                            options.setSnapshot(snapshot)
+                                    .setIterateUpperBound(end)
+                                    .setFillCache(column != Column.ROWS))) {
+                for (rows.seek(from); rows.isValid() && visitor.test(rows.key(), rows.value()); rows.next()) {
+                    database.requireUsable();
+                }
+                // An iterator that meets a damaged block just ends.
+                rows.status();
+            }
+        });
+    }
+
+    /** About how much of the files and the write buffers it takes, deleted rows included. */
+    long storedBytes(Database database) {
+        return isEmpty()
+                ? 0
+                : database.use(rocks -> {
+                    try (Slice start = new Slice(from);
+                            Slice end = new Slice(to)) {
+                        return rocks.getApproximateSizes(
+                                        database.handle(column),
+                                        List.of(new Range(start, end)),
+                                        SizeApproximationFlag.INCLUDE_FILES,
+                                        SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+                    }
+                });
+    }
+
+    /** Exact for a small range. Of a large one it reads the first rows, and takes the rest to be stored as densely. */
+    long bytesBeforeCompression(Database database) {
+        AtomicLong read = new AtomicLong();
+        AtomicReference<byte[]> last = new AtomicReference<>(from);
+        scan(database, null, (key, value) -> {
+            last.set(key);
+            return read.addAndGet(key.length + value.length) < SAMPLE_BYTES;
+        });
+        if (read.get() < SAMPLE_BYTES) {
+            return read.get();
+        }
+        byte[] end = requireNonNull(last.get());
+        long sample = new KeyRange(column, from, Arrays.copyOf(end, end.length + 1)).storedBytes(database);
+        double expansion = sample == 0 ? 1 : (double) read.get() / sample;
+        return Math.max(read.get(), (long) (expansion * storedBytes(database)));
+    }
+
+    boolean overlaps(SstFileMetaData file) {
+        return Arrays.compareUnsigned(file.smallestKey(), to) < 0
+                && Arrays.compareUnsigned(file.largestKey(), from) >= 0;
+    }
+
+    boolean contains(SstFileMetaData file) {
+        return Arrays.compareUnsigned(file.smallestKey(), from) >= 0
+                && Arrays.compareUnsigned(file.largestKey(), to) < 0;
+    }
+}

@@ -1,0 +1,193 @@
+package dev.decant.storage.disk;
+
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.Disk.Column;
+import dev.decant.store.port.DiskBatch;
+import dev.decant.store.port.DiskFailure;
+import dev.decant.store.port.DiskSnapshot;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+
+/** One opening of a replica's folder. */
+final class RocksDisk implements Disk {
+    /** Looking up more keys than these would hold up the loop, even in memory. */
+    private static final int MOST_KEYS_ON_THE_LOOP = 256;
+
+    private final Database database;
+    private final Proof proof;
+    private final Optional<byte[]> noteAtOpening;
+    private final DiskThreads threads;
+    private final DiskActivity activity;
+    private final boolean hasTables;
+    private final SyncWriter writer;
+    private final Staging staging;
+    private final SpaceReclaimer reclaimer;
+    private final FileWatch watch;
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
+    private volatile boolean isClosing;
+
+    /** @param hasTables false for a replica of the catalog */
+    RocksDisk(Database database, Proof proof, DiskThreads threads, DiskActivity activity, boolean hasTables)
+            throws IOException {
+        this.database = database;
+        this.proof = proof;
+        this.noteAtOpening = proof.note();
+        this.threads = threads;
+        this.activity = activity;
+        this.hasTables = hasTables;
+        this.writer = new SyncWriter(database, proof, activity);
+        this.staging = new Staging(database, writer, threads.chores(), activity);
+        this.reclaimer = new SpaceReclaimer(database, writer);
+        this.watch = new FileWatch(database, writer);
+        writer.start();
+    }
+
+    @Override
+    public CompletableFuture<List<Optional<byte[]>>> get(Column column, List<byte[]> keys) {
+        List<Optional<byte[]>> values = new ArrayList<>(keys.size());
+        boolean isAnswered;
+        try {
+            isAnswered = keys.size() <= MOST_KEYS_ON_THE_LOOP
+                    && database.use(rocks -> getFromMemory(rocks, column, keys, values)
+                            && writer.whenCounted(rocks).equals(SyncWriter.COUNTED));
+        } catch (DiskFailure failure) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        if (hasTables && column == Column.ROWS) {
+            activity.lookedUp(keys.size(), isAnswered);
+        }
+        if (isAnswered) {
+            return CompletableFuture.completedFuture(values);
+        }
+        List<byte[]> wanted = List.copyOf(keys);
+        return threads.read(() -> getFromFiles(column, wanted));
+    }
+
+    /** False if any is not there, or a write has come between two of them, of which they might show only a part. */
+    private boolean getFromMemory(RocksDB rocks, Column column, List<byte[]> keys, List<Optional<byte[]>> values) {
+        long sequence = keys.size() > 1 ? rocks.getLatestSequenceNumber() : 0;
+        org.rocksdb.Holder<byte[]> found = new org.rocksdb.Holder<>();
+        for (byte[] key : keys) {
+            if (!rocks.keyMayExist(database.handle(column), key, found)) {
+                values.add(Optional.empty());
+            } else if (found.getValue() != null && found.getValue().length > 0) {
+                values.add(Optional.of(found.getValue()));
+            } else {
+                // An empty value is also what RocksDB gives when a file's index is not in the cache.
+                return false;
+            }
+        }
+        return keys.size() <= 1 || sequence == rocks.getLatestSequenceNumber();
+    }
+
+    /** Not by {@code multiGetAsList}, which takes a damaged block for a missing key. */
+    private List<Optional<byte[]>> getFromFiles(Column column, List<byte[]> keys) {
+        try (DiskSnapshot moment = snapshot()) {
+            return keys.stream().map(key -> moment.get(column, key)).toList();
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> write(DiskBatch batch) {
+        List<DiskBatch.Change> changes = List.copyOf(batch.changes());
+        long bytes = 0;
+        boolean hasRows = false;
+        for (DiskBatch.Change change : changes) {
+            if (change instanceof DiskBatch.Put put) {
+                bytes += put.key().length + put.value().length;
+                hasRows |= put.column() == Column.ROWS;
+            }
+        }
+        return threads.onLoop(writer.write(out -> addAll(changes, out), bytes, hasTables && hasRows));
+    }
+
+    private void addAll(List<DiskBatch.Change> changes, WriteBatch out) throws RocksDBException {
+        for (DiskBatch.Change change : changes) {
+            if (change instanceof DiskBatch.Put put) {
+                out.put(database.handle(put.column()), put.key(), put.value());
+            } else if (change instanceof DiskBatch.Delete delete) {
+                out.delete(database.handle(delete.column()), delete.key());
+            } else if (change instanceof DiskBatch.DeleteRange range
+                    && Arrays.compareUnsigned(range.from(), range.to()) < 0) {
+                out.deleteRange(database.handle(range.column()), range.from(), range.to());
+            }
+        }
+    }
+
+    @Override
+    public DiskSnapshot snapshot() {
+        return new RocksSnapshot(database, writer);
+    }
+
+    @Override
+    public StagedFile stage(List<Disk.Entry> entries) {
+        return staging.stage(entries);
+    }
+
+    @Override
+    public CompletableFuture<Void> ingest(List<StagedFile> files) {
+        return threads.onLoop(staging.ingest(files));
+    }
+
+    @Override
+    public void reclaim(Column column, byte[] from, byte[] to) {
+        try {
+            reclaimer.add(new KeyRange(column, from, to));
+        } catch (DiskFailure told) {
+            // The replica hears of that anyway, and ordinary compaction gives the space back.
+        }
+    }
+
+    @Override
+    public long sizeOf(Column column, byte[] from, byte[] to) {
+        return new KeyRange(column, from, to).bytesBeforeCompression(database);
+    }
+
+    @Override
+    public void vouch(byte[] note) {
+        // Once it is closed, the proof may be that of the next opening.
+        if (!isClosing) {
+            proof.keep(note);
+        }
+    }
+
+    @Override
+    public Optional<byte[]> proof() {
+        return noteAtOpening;
+    }
+
+    @Override
+    public CompletableFuture<Void> close() {
+        isClosing = true;
+        writer.close().thenRun(() -> closed.complete(null));
+        return threads.onLoop(closed);
+    }
+
+    boolean isClosing() {
+        return isClosing;
+    }
+
+    /** Unlike that of {@link #close}, this future does not need the loop. */
+    CompletableFuture<Void> closed() {
+        return closed;
+    }
+
+    Database database() {
+        return database;
+    }
+
+    SpaceReclaimer reclaimer() {
+        return reclaimer;
+    }
+
+    FileWatch watch() {
+        return watch;
+    }
+}

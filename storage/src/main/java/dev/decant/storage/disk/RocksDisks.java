@@ -1,0 +1,226 @@
+package dev.decant.storage.disk;
+
+import dev.decant.store.format.Group;
+import dev.decant.store.format.ReplicaId;
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.DiskFailure;
+import dev.decant.store.port.Disks;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.rocksdb.RocksDBException;
+
+/**
+ * A node's data folder. It has the files {@code identity} and {@code note}, a folder for each replica in {@code replicas/},
+ * and in {@code aside/} those that were found damaged.
+ */
+public final class RocksDisks implements Disks, AutoCloseable {
+    /** @param memoryBytes for the blocks and the write buffers of all replicas together */
+    public record Setup(Path folder, String node, String site, long memoryBytes, int cores) {}
+
+    private static final String NOTE = "note";
+    private static final String DELETED = "deleted";
+
+    private final Path folder;
+    private final Proofs proofs;
+    private final Executor loop;
+    private final DiskActivity activity;
+    private final Optional<byte[]> note;
+    private final RocksEngine engine;
+    private final DiskThreads threads;
+    private final Upkeep upkeep;
+    private final Map<ReplicaId, RocksDisk> open = new ConcurrentHashMap<>();
+
+    /** The last thing that was asked for each replica, and for the note, until it is done. The next waits for it. */
+    private final Map<Object, CompletableFuture<?>> underWay = new ConcurrentHashMap<>();
+
+    private volatile boolean isClosed;
+
+    /**
+     * The caller has locked the folder.
+     *
+     * @throws DiskFailure if the folder is not this node's
+     */
+    public RocksDisks(Setup setup, Proofs proofs, Executor loop, CompactionBudget budget, DiskActivity activity)
+            throws IOException {
+        this.folder = setup.folder.toAbsolutePath();
+        this.proofs = proofs;
+        this.loop = loop;
+        this.activity = activity;
+        claim(folder, Identity.ofNode(setup.node, setup.site));
+        Folders.deleteAll(folder.resolve(DELETED));
+        proofs.dropOrphans();
+        note = CheckedFile.read(folder.resolve(NOTE));
+        RocksLibrary.load();
+        engine = new RocksEngine(setup.memoryBytes, setup.cores);
+        threads = new DiskThreads(loop, setup.cores);
+        upkeep = new Upkeep(engine, budget, open.values(), folder);
+    }
+
+    private static void claim(Path folder, Identity node) throws IOException {
+        if (Stream.of("commitlog", "data/system_schema").anyMatch(it -> Files.exists(folder.resolve(it)))) {
+            throw Failures.foreign(folder + " is the folder of a node on Cassandra, whose files this node cannot read."
+                    + " Leave it to that node, and give this one an empty folder");
+        }
+        Folders.create(folder);
+        if (!node.isOn(folder)) {
+            node.putOn(folder);
+        }
+    }
+
+    /** From now on files are watched, compaction is paced, and space is given back. */
+    public void startUpkeep() {
+        upkeep.start();
+    }
+
+    @Override
+    public CompletableFuture<Disk> open(
+            long cluster, ReplicaId replica, boolean cold, Consumer<DiskFailure> onFailure) {
+        CompletableFuture<RocksDisk> opening = inTurn(replica, () -> {
+            requireClosed(replica);
+            RocksDisk disk = openLocked(cluster, replica, cold);
+            open.put(replica, disk);
+            disk.closed().thenRun(() -> open.remove(replica, disk));
+            return disk;
+        });
+        return opening.thenApply(disk -> {
+            disk.database()
+                    .onFailure(failure -> loop.execute(() -> {
+                        if (!disk.isClosing()) {
+                            onFailure.accept(failure);
+                        }
+                    }));
+            return disk;
+        });
+    }
+
+    private RocksDisk openLocked(long cluster, ReplicaId replica, boolean cold) throws IOException, RocksDBException {
+        Proof proof = proofs.take(cluster, replica, folder);
+        Database database = null;
+        try {
+            database = new ReplicaFolder(folderOf(replica), Identity.ofReplica(cluster, replica), cold)
+                    .open(engine, proof);
+            return new RocksDisk(database, proof, threads, activity, !Group.isCatalog(replica.group()));
+        } catch (IOException | RocksDBException | RuntimeException e) {
+            if (database != null) {
+                database.close();
+            }
+            proof.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> setAside(ReplicaId replica) {
+        return inTurn(replica, () -> moveInto("aside", replica)).thenAccept(moved -> {});
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(ReplicaId replica) {
+        // It is renamed first, so that a kill leaves no part of a database in its place.
+        return inTurn(replica, () -> {
+                    Folders.deleteAll(moveInto(DELETED, replica));
+                    return true;
+                })
+                .thenAccept(deleted -> {});
+    }
+
+    private Path moveInto(String name, ReplicaId replica) throws IOException {
+        requireClosed(replica);
+        proofs.drop(replica, folder);
+        Path from = folderOf(replica);
+        Path into = folder.resolve(name);
+        Path to = Stream.iterate(1, number -> number + 1)
+                .map(number -> into.resolve(replica + "." + number))
+                .filter(it -> !Files.exists(it))
+                .findFirst()
+                .orElseThrow();
+        if (Files.exists(from)) {
+            Folders.create(into);
+            Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+            Folders.sync(into);
+            Folders.sync(Folders.parentOf(from));
+        }
+        return to;
+    }
+
+    @Override
+    public Optional<byte[]> note() {
+        return note;
+    }
+
+    @Override
+    public CompletableFuture<Void> keepNote(byte[] next) {
+        return inTurn(NOTE, () -> {
+                    Folders.create(folder);
+                    CheckedFile.write(folder.resolve(NOTE), next);
+                    return true;
+                })
+                .thenAccept(kept -> {});
+    }
+
+    @Override
+    public Space space() {
+        return upkeep.space();
+    }
+
+    /** What the blocks and the write buffers take now. */
+    public long memoryBytes() {
+        return engine.memoryBytes();
+    }
+
+    /** What compaction has read since the start. */
+    public long compactedBytes() {
+        return engine.compactedBytes();
+    }
+
+    /** Blocks until every disk has done what was queued, and is closed. Not on the loop. */
+    @Override
+    public void close() {
+        synchronized (this) {
+            isClosed = true;
+        }
+        underWay.values().forEach(it -> it.handle((result, failure) -> true).join());
+        List<RocksDisk> disks = List.copyOf(open.values());
+        disks.forEach(RocksDisk::close);
+        disks.forEach(disk -> disk.closed().join());
+        upkeep.close();
+        threads.close();
+        engine.close();
+    }
+
+    Path folderOf(ReplicaId replica) {
+        return folder.resolve("replicas").resolve(replica.toString());
+    }
+
+    Upkeep upkeep() {
+        return upkeep;
+    }
+
+    private void requireClosed(ReplicaId replica) {
+        RocksDisk disk = open.get(replica);
+        if (disk != null && !disk.closed().isDone()) {
+            throw Failures.foreign("replica " + replica + " is open already");
+        }
+    }
+
+    private synchronized <T> CompletableFuture<T> inTurn(Object subject, DiskThreads.Chore<T> chore) {
+        if (isClosed) {
+            return CompletableFuture.failedFuture(Failures.passing("the node is stopping"));
+        }
+        CompletableFuture<T> done =
+                threads.after(underWay.getOrDefault(subject, CompletableFuture.completedFuture(null)), chore);
+        underWay.put(subject, done);
+        done.whenComplete((result, failure) -> underWay.remove(subject, done));
+        return threads.onLoop(done);
+    }
+}

@@ -1,0 +1,165 @@
+package dev.decant.storage.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.decant.store.port.Disk.Column;
+import java.time.Duration;
+import java.util.List;
+import java.util.Properties;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RateLimiterMode;
+import org.rocksdb.UInt64AddOperator;
+import org.rocksdb.WALRecoveryMode;
+import org.rocksdb.WriteBufferManager;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a node's databases share: memory, threads, the pace of compaction, and their options. */
+final class RocksEngine implements AutoCloseable {
+    static final long FILE_BYTES = 64 << 20;
+
+    /** With so many files in level 0 compaction is far behind. With twice as many, RocksDB slows writes. */
+    static final int FAR_BEHIND_FILES = 20;
+
+    static final long FAR_BEHIND_BYTES = 32L << 30;
+    static final long UNLIMITED = 1L << 40;
+
+    private static final Logger LOG = LoggerFactory.getLogger("rocksdb");
+    private static final long REFILL_MICROS = 10_000;
+
+    private final Cache cache;
+    private final WriteBufferManager buffers;
+    private final long bufferBytes;
+    private final BloomFilter filter = new BloomFilter(10);
+    private final UInt64AddOperator sum = new UInt64AddOperator();
+
+    /** It counts only the reads of background work, so it paces compactions, and neither flushes nor clients. */
+    private final RateLimiter pace =
+            new RateLimiter(UNLIMITED, REFILL_MICROS, RateLimiter.DEFAULT_FAIRNESS, RateLimiterMode.READS_ONLY);
+
+    /** A log file of its own would be written under RocksDB's mutex, so a stalled disk could stop the loop. */
+    private final org.rocksdb.Logger log = new org.rocksdb.Logger(InfoLogLevel.ERROR_LEVEL) {
+        @Override
+        protected void log(InfoLogLevel level, String message) {
+            if (level != InfoLogLevel.HEADER_LEVEL) {
+                LOG.warn("{}", message);
+            }
+        }
+    };
+
+    private final ColumnFamilyOptions own;
+    private final ColumnFamilyOptions hot;
+    private final ColumnFamilyOptions cold;
+
+    RocksEngine(long memoryBytes, int cores) {
+        cache = new LRUCache(memoryBytes, -1, false, 0.5);
+        buffers = new WriteBufferManager(memoryBytes / 2, cache, false);
+        bufferBytes = Math.min(FILE_BYTES, memoryBytes / 8);
+        hot = columnOptions(CompressionType.LZ4_COMPRESSION, 8 << 10);
+        cold = columnOptions(CompressionType.ZSTD_COMPRESSION, 64 << 10);
+        own = columnOptions(CompressionType.NO_COMPRESSION, 8 << 10).setMergeOperator(sum);
+        Env.getDefault()
+                .setBackgroundThreads(Math.max(2, cores / 2), Priority.LOW)
+                .setBackgroundThreads(Math.max(2, cores / 4), Priority.HIGH)
+                .lowerThreadPoolCPUPriority(Priority.LOW);
+    }
+
+    /** The caller closes them. */
+    DBOptions databaseOptions() {
+        Properties unnamedInJava = new Properties();
+        unnamedInJava.setProperty("track_and_verify_wals", "true");
+        unnamedInJava.setProperty("track_and_verify_wals_in_manifest", "true");
+        return requireNonNull(DBOptions.getDBOptionsFromProps(unnamedInJava))
+                // By default a flipped byte in the log drops all that follows it, in silence.
+                .setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords)
+                // Without its log a database is then merely old. Else its vector could be ahead of its rows.
+                .setAtomicFlush(true)
+                .setMaxTotalWalSize(4 * bufferBytes)
+                // RocksDB's own recovery from errors has had bugs. The replica opens the database again instead.
+                .setMaxBgErrorResumeCount(0)
+                // Or whoever last used a file deletes it, and that may be the loop.
+                .setAvoidUnnecessaryBlockingIO(true)
+                // Or each idle replica takes a write buffer's worth of disk.
+                .setAllowFAllocate(false)
+                // A client's sync would else wait for a whole file to be written.
+                .setBytesPerSync(1 << 20)
+                .setCompactionReadaheadSize(256 << 10)
+                .setMaxManifestFileSize(16 << 20)
+                .setMaxBackgroundJobs(4)
+                .setMaxFileOpeningThreads(4)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0)
+                .setWriteBufferManager(buffers)
+                .setRateLimiter(pace)
+                .setLogger(log);
+    }
+
+    /** For the column that the disk keeps for itself. */
+    ColumnFamilyOptions ownOptions() {
+        return own;
+    }
+
+    ColumnFamilyOptions optionsOf(Column column, boolean isCold) {
+        return isCold && column == Column.ROWS ? cold : hot;
+    }
+
+    void paceCompaction(long bytesPerSecond) {
+        pace.setBytesPerSecond(Math.min(UNLIMITED, bytesPerSecond));
+    }
+
+    long compactedBytes() {
+        return pace.getTotalBytesThrough();
+    }
+
+    long memoryBytes() {
+        return cache.getUsage();
+    }
+
+    private ColumnFamilyOptions columnOptions(CompressionType compression, int blockBytes) {
+        Properties unnamedInJava = new Properties();
+        // Or every ingested file is written again at once, only to set its sequence numbers to zero.
+        unnamedInJava.setProperty(
+                "bottommost_file_compaction_delay",
+                String.valueOf(Duration.ofDays(30).toSeconds()));
+        return requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(unnamedInJava))
+                .setCompressionType(compression)
+                .setWriteBufferSize(bufferBytes)
+                .setArenaBlockSize(64 << 10)
+                .setMaxWriteBufferNumber(4)
+                // Each one makes the next read sort them all again.
+                .setMemtableMaxRangeDeletions(1000)
+                .setTargetFileSizeBase(FILE_BYTES)
+                .setMaxBytesForLevelBase(4 * bufferBytes)
+                .setLevel0SlowdownWritesTrigger(2 * FAR_BEHIND_FILES)
+                .setLevel0StopWritesTrigger(3 * FAR_BEHIND_FILES)
+                .setSoftPendingCompactionBytesLimit(2 * FAR_BEHIND_BYTES)
+                .setTableFormatConfig(new BlockBasedTableConfig()
+                        .setBlockCache(cache)
+                        .setBlockSize(blockBytes)
+                        .setFilterPolicy(filter)
+                        // In parts and in the cache, so that memory does not grow with the data.
+                        .setIndexType(IndexType.kTwoLevelIndexSearch)
+                        .setPartitionFilters(true)
+                        .setCacheIndexAndFilterBlocks(true)
+                        .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                        .setPinTopLevelIndexAndFilter(true)
+                        .setPinL0FilterAndIndexBlocksInCache(true));
+    }
+
+    @Override
+    public void close() {
+        List.of(own, hot, cold, log, pace, sum, filter, buffers, cache).forEach(AbstractNativeReference::close);
+    }
+}

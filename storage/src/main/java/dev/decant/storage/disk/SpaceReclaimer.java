@@ -1,0 +1,241 @@
+package dev.decant.storage.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.decant.store.format.Tag;
+import dev.decant.store.format.Tagged;
+import dev.decant.store.port.Disk.Column;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.SstFileMetaData;
+import org.rocksdb.Status;
+
+/**
+ * Gives back the space of one database's deleted ranges. Files that lie wholly inside one are dropped unread. Those at its
+ * edges must be written again, so ranges that are near each other go together, and wait until that is worth it. The ranges
+ * are kept in the database, so that a restart forgets none.
+ */
+final class SpaceReclaimer {
+    /** @param sequence snapshots from before this may still need its rows */
+    private record Deleted(KeyRange range, byte[] key, long sequence, long sinceNanos) {}
+
+    /** As it is stored. */
+    public record Stored(
+            @Tag(1) String column,
+            @Tag(2) byte[] from,
+            @Tag(3) byte[] to) {}
+
+    private static final String PREFIX = "reclaim ";
+    private static final Duration LONGEST_WAIT = Duration.ofMinutes(10);
+    private static final long LEAST_GAIN_BYTES = 64 << 10;
+    private static final int MOST_BYTES_READ_FOR_ONE_GAINED = 10;
+
+    /** Beyond these, ranges are left to ordinary compaction. */
+    private static final int MOST_RANGES = 20_000;
+
+    private final Database database;
+    private final SyncWriter writer;
+    private final Set<Deleted> waiting = ConcurrentHashMap.newKeySet();
+    private Set<Deleted> notWorthIt = Set.of();
+
+    SpaceReclaimer(Database database, SyncWriter writer) {
+        this.database = database;
+        this.writer = writer;
+        database.run(rocks -> {
+            try (RocksIterator own = rocks.newIterator(database.own())) {
+                for (own.seek(PREFIX.getBytes(UTF_8));
+                        own.isValid() && new String(own.key(), UTF_8).startsWith(PREFIX);
+                        own.next()) {
+                    Stored stored = Tagged.decode(Stored.class, own.value());
+                    KeyRange range = new KeyRange(Column.valueOf(stored.column), stored.from, stored.to);
+                    waiting.add(new Deleted(range, own.key(), 0, System.nanoTime()));
+                }
+                own.status();
+            }
+        });
+    }
+
+    void add(KeyRange range) {
+        if (range.isEmpty() || waiting.size() >= MOST_RANGES) {
+            return;
+        }
+        byte[] key = (PREFIX + UUID.randomUUID()).getBytes(UTF_8);
+        byte[] value = Tagged.encode(new Stored(range.column().name(), range.from(), range.to()));
+        long sequence = database.use(RocksDB::getLatestSequenceNumber);
+        writer.write(batch -> batch.put(database.own(), key, value), value.length, false);
+        waiting.add(new Deleted(range, key, sequence, System.nanoTime()));
+    }
+
+    /** Blocks while it compacts. One thread calls it, every second or so. */
+    void reclaim(BooleanSupplier isHeld) {
+        if (waiting.isEmpty() || isHeld.getAsBoolean()) {
+            return;
+        }
+        // The ranges are listed first, so that a snapshot which is taken meanwhile is later than all of them.
+        List<Deleted> all = List.copyOf(waiting);
+        long oldestSnapshot = database.use(rocks -> rocks.getLongProperty("rocksdb.num-snapshots") == 0
+                ? Long.MAX_VALUE
+                : rocks.getLongProperty("rocksdb.oldest-snapshot-sequence"));
+        List<Deleted> free = all.stream()
+                .filter(it -> it.sequence <= oldestSnapshot)
+                .sorted(Comparator.comparing(it -> it.range.from(), Arrays::compareUnsigned))
+                .toList();
+        if (notWorthIt.containsAll(free) && free.stream().noneMatch(SpaceReclaimer::isDue)) {
+            return;
+        }
+        Set<Deleted> left = new HashSet<>();
+        for (Column column : Column.values()) {
+            List<Deleted> ofColumn =
+                    free.stream().filter(it -> it.range.column() == column).toList();
+            dropWholeFiles(
+                    column,
+                    ofColumn.stream()
+                            .filter(it -> !notWorthIt.contains(it))
+                            .map(Deleted::range)
+                            .toList());
+            for (List<Deleted> near : gather(ofColumn)) {
+                if (!isWorthCompacting(near)) {
+                    left.addAll(near);
+                } else if (!isHeld.getAsBoolean() && compact(spanOf(near))) {
+                    forget(near);
+                }
+            }
+        }
+        notWorthIt = left;
+    }
+
+    /**
+     * Dropping a file takes no heed of what is in it. So no write may come between the check that the range is empty and the
+     * drop. And the file may hold the very deletion, without which older rows would come back, so that is written again.
+     */
+    private void dropWholeFiles(Column column, List<KeyRange> ranges) {
+        List<SstFileMetaData> files = ranges.isEmpty() ? List.of() : filesOf(column);
+        List<KeyRange> large = ranges.stream()
+                .filter(it -> files.stream().anyMatch(it::contains))
+                .toList();
+        if (large.isEmpty()) {
+            return;
+        }
+        ColumnFamilyHandle handle = database.handle(column);
+        // The files are unlinked by this thread, afterwards, so that writers do not wait for that.
+        database.run(RocksDB::disableFileDeletions);
+        writer.alone(rocks -> {
+                    List<KeyRange> empty =
+                            large.stream().filter(this::hasNoRows).toList();
+                    if (empty.isEmpty()) {
+                        return;
+                    }
+                    writer.commit(rocks, batch -> {
+                        for (KeyRange range : empty) {
+                            batch.deleteRange(handle, range.from(), range.to());
+                        }
+                    });
+                    for (KeyRange range : empty) {
+                        rocks.deleteFilesInRanges(handle, List.of(range.from(), range.to()), false);
+                    }
+                })
+                .join();
+        database.run(RocksDB::enableFileDeletions);
+    }
+
+    private boolean hasNoRows(KeyRange range) {
+        AtomicBoolean found = new AtomicBoolean();
+        range.scan(database, null, (key, value) -> found.getAndSet(true));
+        return !found.get();
+    }
+
+    /** Ranges with less than a file between them would have the same file written again. */
+    private List<List<Deleted>> gather(List<Deleted> inOrder) {
+        List<List<Deleted>> groups = new ArrayList<>();
+        KeyRange last = null;
+        for (Deleted next : inOrder) {
+            if (last == null
+                    || new KeyRange(last.column(), last.to(), next.range.from()).storedBytes(database)
+                            > RocksEngine.FILE_BYTES) {
+                groups.add(new ArrayList<>());
+            }
+            groups.get(groups.size() - 1).add(next);
+            last = next.range;
+        }
+        return groups;
+    }
+
+    private boolean isWorthCompacting(List<Deleted> near) {
+        if (near.stream().anyMatch(SpaceReclaimer::isDue)) {
+            return true;
+        }
+        KeyRange span = spanOf(near);
+        long gain =
+                near.stream().mapToLong(it -> it.range.storedBytes(database)).sum();
+        return gain >= LEAST_GAIN_BYTES
+                && gain * MOST_BYTES_READ_FOR_ONE_GAINED
+                        >= filesOf(span.column()).stream()
+                                .filter(span::overlaps)
+                                .mapToLong(SstFileMetaData::size)
+                                .sum();
+    }
+
+    private static boolean isDue(Deleted deleted) {
+        return System.nanoTime() - deleted.sinceNanos > LONGEST_WAIT.toNanos();
+    }
+
+    private static KeyRange spanOf(List<Deleted> inOrder) {
+        KeyRange first = inOrder.get(0).range;
+        byte[] to = inOrder.stream()
+                .map(it -> it.range.to())
+                .max(Arrays::compareUnsigned)
+                .orElseThrow();
+        return new KeyRange(first.column(), first.from(), to);
+    }
+
+    private List<SstFileMetaData> filesOf(Column column) {
+        return database.use(rocks -> rocks.getColumnFamilyMetaData(database.handle(column)).levels().stream()
+                .flatMap(level -> level.files().stream())
+                .toList());
+    }
+
+    /** False if a hold, or the closing, has cut it short. */
+    private boolean compact(KeyRange span) {
+        return database.use(rocks -> {
+            try (CompactRangeOptions options = new CompactRangeOptions()) {
+                options.setExclusiveManualCompaction(false)
+                        .setAllowWriteStall(true)
+                        .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+                rocks.compactRange(database.handle(span.column()), span.from(), span.to(), options);
+                return true;
+            } catch (RocksDBException e) {
+                Status.Code code = e.getStatus() == null ? null : e.getStatus().getCode();
+                if (code == Status.Code.Incomplete || code == Status.Code.ShutdownInProgress) {
+                    return false;
+                }
+                throw e;
+            }
+        });
+    }
+
+    private void forget(List<Deleted> done) {
+        done.forEach(waiting::remove);
+        writer.write(
+                batch -> {
+                    for (Deleted deleted : done) {
+                        batch.delete(database.own(), deleted.key);
+                    }
+                },
+                0,
+                false);
+    }
+}

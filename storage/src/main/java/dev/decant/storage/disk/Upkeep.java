@@ -1,0 +1,136 @@
+package dev.decant.storage.disk;
+
+import dev.decant.budget.Pools;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.port.DiskFailure;
+import dev.decant.store.port.Disks;
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.rocksdb.RocksDB;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What is done to open disks unasked: watching their files, pacing their compaction, and giving back space. */
+final class Upkeep implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger("disk");
+
+    /** About what compaction takes of a core for each byte that it reads. */
+    private static final long NANOS_PER_BYTE = 10;
+
+    private static final long LEAST_BYTES_PER_SECOND = 4 << 20;
+
+    private final RocksEngine engine;
+    private final CompactionBudget budget;
+    private final Collection<RocksDisk> disks;
+    private final File dataFolder;
+    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(3, Pools.named("disk-upkeep"));
+    private final Set<RocksDisk> halted = new HashSet<>();
+    private long chargedBytes;
+    private volatile Disks.Space space;
+
+    /** @param disks a view of those that are open */
+    Upkeep(RocksEngine engine, CompactionBudget budget, Collection<RocksDisk> disks, Path dataFolder) {
+        this.engine = engine;
+        this.budget = budget;
+        this.disks = disks;
+        this.dataFolder = dataFolder.toFile();
+        this.space = new Disks.Space(0, this.dataFolder.getUsableSpace());
+    }
+
+    void start() {
+        every(Duration.ofMillis(500), this::paceCompaction);
+        every(Duration.ofSeconds(1), this::watch);
+        every(Duration.ofSeconds(1), this::reclaim);
+    }
+
+    Disks.Space space() {
+        return space;
+    }
+
+    void reclaim() {
+        forEachDisk(disk -> disk.reclaimer().reclaim(budget::isHeld));
+    }
+
+    /** Compaction that is far behind heeds neither the budget nor a hold, since clients' writes would soon be stopped. */
+    void paceCompaction() {
+        long compacted = engine.compactedBytes() - chargedBytes;
+        chargedBytes += compacted;
+        budget.charge(compacted * NANOS_PER_BYTE);
+        boolean isHeld = budget.isHeld();
+        AtomicBoolean isAnyFarBehind = new AtomicBoolean();
+        halted.removeIf(RocksDisk::isClosing);
+        if (isHeld || compacted > 0 || !halted.isEmpty()) {
+            forEachDisk(disk -> {
+                boolean isFarBehind = isFarBehind(disk.database());
+                isAnyFarBehind.compareAndSet(false, isFarBehind);
+                if (isHeld && !isFarBehind) {
+                    if (halted.add(disk)) {
+                        disk.database().run(RocksDB::abortAllCompactions);
+                    }
+                } else if (halted.remove(disk)) {
+                    disk.database().run(RocksDB::resumeAllCompactions);
+                }
+            });
+        }
+        long allowed = Math.max(LEAST_BYTES_PER_SECOND, (long) (budget.cores() * 1e9 / NANOS_PER_BYTE));
+        engine.paceCompaction(isAnyFarBehind.get() ? RocksEngine.UNLIMITED : allowed);
+    }
+
+    private static boolean isFarBehind(Database database) {
+        return database.handles().stream()
+                .anyMatch(column ->
+                        database.use(rocks -> Long.parseLong(rocks.getProperty(column, "rocksdb.num-files-at-level0"))
+                                        >= RocksEngine.FAR_BEHIND_FILES
+                                || rocks.getLongProperty(column, "rocksdb.estimate-pending-compaction-bytes")
+                                        >= RocksEngine.FAR_BEHIND_BYTES));
+    }
+
+    private void watch() {
+        AtomicLong used = new AtomicLong();
+        forEachDisk(disk -> {
+            disk.watch().look(false);
+            // The write buffers stand for the write-ahead log, which has the same rows.
+            used.addAndGet(disk.database()
+                    .use(rocks -> rocks.getAggregatedLongProperty("rocksdb.live-sst-files-size")
+                            + rocks.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables")));
+        });
+        space = new Disks.Space(used.get(), dataFolder.getUsableSpace());
+    }
+
+    private void forEachDisk(Consumer<RocksDisk> action) {
+        for (RocksDisk disk : disks) {
+            try {
+                action.accept(disk);
+            } catch (RuntimeException e) {
+                // Of a disk's failure its replica has been told.
+                if (!(Async.cause(e) instanceof DiskFailure)) {
+                    LOG.error("the upkeep of {} failed", disk.database().folder(), e);
+                }
+            }
+        }
+    }
+
+    private void every(Duration period, Runnable task) {
+        timer.scheduleWithFixedDelay(task, period.toMillis(), period.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Waits for what is under way, which uses the engine. */
+    @Override
+    public void close() {
+        timer.shutdown();
+        while (!timer.isTerminated()) {
+            LockSupport.parkNanos(1_000_000);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package dev.decant.storage.work;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.decant.budget.Pools;
+import dev.decant.budget.WorkBudget;
+import dev.decant.os.IdleClass;
+import dev.decant.protocol.port.BackgroundPolicy;
+import dev.decant.protocol.port.NodeLoad;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.store.port.Workers;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Runs work within a {@link WorkBudget}. Each priority has a queue, with one thread that waits for the budget and then hands
+ * the piece to a pool. So work that is held takes no thread from work that may go on.
+ */
+public final class PacedWorkers implements Workers {
+    private static final int MOST_QUEUED = 16_384;
+
+    /** The budget forgives a debt that would make others wait long, so a dear piece is paid for in parts. */
+    private static final long MOST_NANOS_AT_ONCE = Duration.ofMillis(5).toNanos();
+
+    /** What a piece costs outside its own thread, in the loop, the network and the disk, for each of its own nanoseconds. */
+    private static final double ELSEWHERE = 0.4;
+
+    private final String node;
+    private final Executor loop;
+    private final WorkBudget budget;
+    private final LongSupplier threadCpuNanos;
+    private final ExecutorService urgent;
+    private final ExecutorService ordinary;
+    private final ExecutorService idle;
+    private final Semaphore freeThreads;
+    private final Starvation starvation = new Starvation();
+    private final Map<WorkPriority, Line> lines = new EnumMap<>(WorkPriority.class);
+    private final AtomicInteger waiting = new AtomicInteger();
+
+    public PacedWorkers(String node, Executor loop, WorkBudget budget, int cores, LongSupplier threadCpuNanos) {
+        this.node = node;
+        this.loop = loop;
+        this.budget = budget;
+        this.threadCpuNanos = threadCpuNanos;
+        // More than the cores, since some always wait for the disk.
+        int threads = cores + 1;
+        urgent = Pools.of("work-now", 2 * threads, MOST_QUEUED);
+        ordinary = Pools.of("work-paced", threads, threads);
+        idle = Pools.of(
+                task -> Pools.named("work-idle").newThread(() -> {
+                    IdleClass.enter();
+                    task.run();
+                }),
+                threads,
+                threads);
+        freeThreads = new Semaphore(threads, true);
+        for (WorkPriority priority : WorkPriority.values()) {
+            lines.put(priority, new Line(priority));
+        }
+    }
+
+    @Override
+    public <T> CompletableFuture<T> now(Supplier<T> work) {
+        return Pools.call(urgent, work, loop);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> paced(WorkPriority priority, Supplier<T> work) {
+        return Pools.call(requireNonNull(lines.get(priority)), work, loop);
+    }
+
+    @Override
+    public NodeLoad follow(BackgroundPolicy policy) {
+        return budget.follow(policy, node);
+    }
+
+    /** The paced pieces that have not begun. */
+    public int waiting() {
+        return waiting.get();
+    }
+
+    private final class Line implements Executor {
+        private final WorkPriority priority;
+        private final ExecutorService turns = Pools.of("work-turn", 1, MOST_QUEUED);
+        private final AtomicLong owedNanos = new AtomicLong();
+
+        /** A piece is paid for beforehand, at the last one's cost, so that pieces begin evenly and not all at once. */
+        private volatile long lastNanos = Duration.ofMillis(1).toNanos();
+
+        Line(WorkPriority priority) {
+            this.priority = priority;
+        }
+
+        @Override
+        public void execute(Runnable piece) {
+            turns.execute(() -> admit(piece));
+            waiting.incrementAndGet();
+        }
+
+        private void admit(Runnable piece) {
+            long paid = lastNanos;
+            owedNanos.addAndGet(paid);
+            do {
+                long part = Math.max(0, Math.min(owedNanos.get(), MOST_NANOS_AT_ONCE));
+                budget.pay(priority, part);
+                owedNanos.addAndGet(-part);
+            } while (owedNanos.get() > 0);
+            freeThreads.acquireUninterruptibly();
+            waiting.decrementAndGet();
+            long began = System.nanoTime();
+            boolean givesWay =
+                    priority != WorkPriority.OVERDUE && priority != WorkPriority.HANDOVER && !starvation.lasts(began);
+            (givesWay ? idle : ordinary).execute(() -> {
+                long before = threadCpuNanos.getAsLong();
+                try {
+                    piece.run();
+                } finally {
+                    long used = threadCpuNanos.getAsLong() - before;
+                    long cost = (long) (used * (1 + ELSEWHERE));
+                    lastNanos = cost;
+                    owedNanos.addAndGet(cost - paid);
+                    if (givesWay) {
+                        starvation.observe(began, System.nanoTime(), used);
+                    }
+                    freeThreads.release();
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package dev.decant.storage.work;
+
+import java.time.Duration;
+
+/**
+ * Tells when threads of the idle class get no core, as on a machine that other programs fill. Moves must end there too, and
+ * a starved thread holds up whoever needs its locks, the garbage collector included. So ordinary threads take over.
+ */
+final class Starvation {
+    private static final long LEAST_NANOS = Duration.ofMillis(100).toNanos();
+    private static final int TIMES_ITS_CPU = 10;
+    private static final long FIRST_SPELL_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long LONGEST_SPELL_NANOS = Duration.ofMinutes(10).toNanos();
+
+    private long spellNanos;
+    private long sinceNanos;
+
+    /** Of a piece that ran in the idle class. Each try may cost clients a pause, so a spell that recurs lasts longer. */
+    synchronized void observe(long began, long ended, long cpuNanos) {
+        if (ended - began > Math.max(LEAST_NANOS, TIMES_ITS_CPU * cpuNanos) && !lasts(ended)) {
+            boolean recurs = spellNanos > 0 && ended - sinceNanos < 2 * spellNanos;
+            spellNanos = recurs ? Math.min(4 * spellNanos, LONGEST_SPELL_NANOS) : FIRST_SPELL_NANOS;
+            sinceNanos = ended;
+        }
+    }
+
+    synchronized boolean lasts(long now) {
+        return spellNanos > 0 && now - sinceNanos < spellNanos;
+    }
+}

@@ -1,0 +1,399 @@
+package dev.decant.storage.disk;
+
+import static dev.decant.storage.disk.Machine.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.Disk.Column;
+import dev.decant.store.port.DiskFailure;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Harms real files. A disk may then refuse to open. If it opens, it must be as it was after one of its writes, with no gap,
+ * and may have a proof only if that was the last.
+ */
+@Timeout(300)
+class DamagedFilesTest {
+    private enum Outcome {
+        WHOLE,
+        UNPROVEN,
+        OLD,
+        DAMAGED
+    }
+
+    private interface Harm {
+        void apply() throws IOException;
+    }
+
+    private static final String LOG = ".*\\.log";
+    private static final String ROWS = ".*\\.sst";
+    private static final String MANIFEST = "MANIFEST.*";
+
+    @TempDir
+    Path folder;
+
+    private Machine machine;
+    private RocksDisk disk;
+    private final List<Map<String, String>> history = new ArrayList<>(List.of(Map.of()));
+
+    @BeforeEach
+    void start() throws IOException {
+        machine = new Machine(folder, 32 << 20);
+        disk = machine.open();
+        disk.vouch(Rows.bytes("votes"));
+        write("flushed", 20);
+        disk.database().flush();
+        write("logged", 1);
+    }
+
+    @AfterEach
+    void stop() {
+        machine.close();
+    }
+
+    @Test
+    void unharmedItIsWhole() throws IOException {
+        ingest("m");
+        shutDown();
+        assertThat(after(() -> {})).isEqualTo(Outcome.WHOLE);
+    }
+
+    @Test
+    void anyFileIsLost() throws IOException {
+        ingest("m");
+        write("z", 1);
+        shutDown();
+        List<Path> files = machine.files("(?!staging).*");
+        assertThat(files).hasSizeGreaterThan(7);
+        for (Path file : files) {
+            boolean matters = !file.getFileName().toString().matches("LOCK|IDENTITY|OPTIONS.*");
+            assertThat(after(() -> Files.delete(file)) != Outcome.WHOLE)
+                    .as("%s", file)
+                    .isEqualTo(matters);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {LOG, ROWS, MANIFEST, "CURRENT", "identity"})
+    void aByteIsFlipped(String kind) throws IOException {
+        ingest("m");
+        write("z", 1);
+        shutDown();
+        Random random = new Random(1);
+        Set<Outcome> outcomes = new HashSet<>();
+        for (Path file : machine.files(kind)) {
+            for (int i = 0; i < 6; i++) {
+                outcomes.add(after(() -> flip(file, random.nextLong(Files.size(file)))));
+            }
+        }
+        assertThat(outcomes).contains(Outcome.DAMAGED);
+    }
+
+    @Test
+    void filesThatAreNeverReadMayRot() throws IOException {
+        shutDown();
+        for (Path file : machine.files("IDENTITY|OPTIONS.*")) {
+            assertThat(after(() -> flip(file, 3))).isEqualTo(Outcome.WHOLE);
+        }
+    }
+
+    @Test
+    void theLogIsCutBetweenTwoRecordsOrInsideOne() throws IOException {
+        Path log = last(LOG);
+        long before = Files.size(log);
+        write("z", 1);
+        shutDown();
+        assertThat(after(() -> cut(log, before))).isEqualTo(Outcome.OLD);
+        assertThat(after(() -> cut(log, before + 100))).isEqualTo(Outcome.OLD);
+    }
+
+    /** The ingest records the last sequence number in the MANIFEST, so that number would not show the loss. */
+    @Test
+    void theLogIsCutBeforeAnIngest() throws IOException {
+        Path log = last(LOG);
+        long before = Files.size(log);
+        write("z", 1);
+        ingest("m");
+        shutDown();
+        cut(log, before);
+        assertThat(machine.open().proof()).isEmpty();
+    }
+
+    /** RocksDB takes zeros for padding, and reads on at the next block. */
+    @Test
+    void theLogHasAHole() throws IOException {
+        int block = 32 << 10;
+        Path log = last(LOG);
+        long start = Files.size(log);
+        await(disk.write(Rows.put("x", "x".repeat(200))));
+        long overhead = Files.size(log) - start - 200 + 1;
+        await(disk.write(Rows.put("y", "y".repeat((int) (block - Files.size(log) - overhead)))));
+        assertThat(Files.size(log)).isEqualTo(block);
+        write("z", 1);
+        shutDown();
+
+        assertThat(after(() -> {
+                    byte[] bytes = Files.readAllBytes(log);
+                    Arrays.fill(bytes, (int) start, block, (byte) 0);
+                    Files.write(log, bytes);
+                }))
+                .isEqualTo(Outcome.DAMAGED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theManifestLosesAnIngest(boolean isWrittenAfterwards) throws IOException {
+        Path manifest = last(MANIFEST);
+        long before = Files.size(manifest);
+        ingest("m");
+        if (isWrittenAfterwards) {
+            write("z", 1);
+        }
+        shutDown();
+        Outcome expected = isWrittenAfterwards ? Outcome.DAMAGED : Outcome.OLD;
+        assertThat(after(() -> cut(manifest, before))).isEqualTo(expected);
+        assertThat(after(() -> cut(manifest, before + 9))).isEqualTo(expected);
+        // A record whose length has grown looks like one that was cut.
+        assertThat(after(() -> flip(manifest, before + 5))).isIn(expected, Outcome.DAMAGED);
+        if (isWrittenAfterwards) {
+            machine.restart(true);
+            assertThat(after(() -> cut(manifest, before))).isEqualTo(Outcome.DAMAGED);
+        }
+    }
+
+    @Test
+    void theManifestIsCutAtAnyRecord() throws IOException {
+        ingest("m");
+        await(disk.close());
+        disk = machine.open();
+        write("y", 1);
+        disk.database().flush();
+        write("z", 1);
+        shutDown();
+        Path manifest = last(MANIFEST);
+        ByteBuffer records = ByteBuffer.wrap(Files.readAllBytes(manifest)).order(ByteOrder.LITTLE_ENDIAN);
+        Set<Outcome> outcomes = new HashSet<>();
+        for (int at = 0; at < records.limit(); at += 7 + records.getShort(at + 4)) {
+            int length = at;
+            outcomes.add(after(() -> cut(manifest, length)));
+        }
+        assertThat(outcomes).contains(Outcome.DAMAGED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOldCopyIsPutBackWithinOneBoot(boolean lacksOnlyAnIngest) throws IOException {
+        await(disk.close());
+        Machine.copy(machine.replica(), folder.resolve("old"));
+        disk = machine.open();
+        if (lacksOnlyAnIngest) {
+            ingest("m");
+        } else {
+            write("z", 1);
+        }
+        shutDown();
+        assertThat(after(() -> Machine.copy(folder.resolve("old"), machine.replica())))
+                .isEqualTo(Outcome.OLD);
+    }
+
+    @Test
+    void aCopyWithMoreWritesOfAnotherHistoryHasNoProof() throws IOException {
+        await(disk.close());
+        Machine.copy(machine.replica(), folder.resolve("old"));
+        disk = machine.open();
+        write("x", 5);
+        write("y", 5);
+        shutDown();
+        Machine.copy(folder.resolve("old"), machine.replica());
+        disk = machine.open();
+        disk.vouch(Rows.bytes("votes"));
+        write("z", 1);
+        await(disk.close());
+
+        Machine.copy(folder.resolve("whole"), machine.replica());
+        assertThat(machine.open().proof()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ROWS, MANIFEST, "CURRENT", "identity"})
+    void aFileIsLostWhileItRuns(String kind) throws IOException {
+        disk.watch().look(true);
+        Files.delete(last(kind));
+        assertThatThrownBy(() -> disk.watch().look(true)).isInstanceOf(DiskFailure.class);
+        assertFailed(DiskFailure.Kind.DAMAGED);
+    }
+
+    @Test
+    void aLogThatIsLostWhileItRunsIsMadeUpForFromMemory() throws IOException {
+        Files.delete(last(LOG));
+        write("z", 1);
+        assertThatThrownBy(() -> disk.watch().look(true)).isInstanceOf(DiskFailure.class);
+        assertFailed(DiskFailure.Kind.PASSING);
+        shutDown();
+        assertThat(after(() -> {})).isEqualTo(Outcome.WHOLE);
+    }
+
+    @Test
+    void theFolderIsReplacedWhileItRuns() throws IOException {
+        Files.move(machine.replica(), folder.resolve("moved"));
+        Machine.copy(folder.resolve("moved"), machine.replica());
+        assertThatThrownBy(() -> disk.watch().look(false)).isInstanceOf(DiskFailure.class);
+        assertFailed(DiskFailure.Kind.PASSING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rowsThatRotWhileItRunsAreNeitherGivenNorLeftOut(boolean byScan) throws IOException {
+        List<Disk.Entry> entries = Rows.entries("m", 300);
+        await(disk.ingest(List.of(disk.stage(entries))));
+        flip(last(ROWS), Files.size(last(ROWS)) / 2);
+        assertThatThrownBy(() -> {
+                    if (byScan) {
+                        Rows.in(disk);
+                    } else {
+                        entries.forEach(it -> assertThat(await(disk.get(Column.ROWS, List.of(it.key())))
+                                        .get(0))
+                                .contains(it.value()));
+                    }
+                })
+                .isInstanceOf(DiskFailure.class);
+        assertFailed(DiskFailure.Kind.DAMAGED);
+    }
+
+    @Test
+    void rotThatOnlyACompactionMeetsIsReported() throws IOException {
+        for (Path file : machine.files(ROWS)) {
+            if (Files.size(file) > 5000) {
+                flip(file, 100);
+            }
+        }
+        assertThatThrownBy(() -> {
+                    while (true) {
+                        await(disk.write(Rows.put("flushed000001", "again")));
+                        disk.database().flush();
+                        disk.watch().look(false);
+                    }
+                })
+                .isInstanceOf(DiskFailure.class);
+        assertFailed(DiskFailure.Kind.DAMAGED);
+    }
+
+    /** The next files of that kind are links to a device that is always full. */
+    @ParameterizedTest
+    @ValueSource(strings = {"log", "sst"})
+    void aFullDiskRefusesWritesAndLosesNothing(String kind) throws IOException {
+        List<Path> links = new ArrayList<>();
+        int next = Integer.parseInt(last("[0-9]+\\..*").getFileName().toString().substring(0, 6)) + 1;
+        for (int number = next; number < next + 10; number++) {
+            links.add(Files.createSymbolicLink(
+                    machine.replica().resolve("%06d.%s".formatted(number, kind)), Path.of("/dev/full")));
+        }
+        assertThatThrownBy(() -> {
+                    disk.database().flush();
+                    await(disk.write(Rows.put("refused", "1")));
+                })
+                .hasMessageContaining("No space");
+        assertFailed(DiskFailure.Kind.PASSING);
+        await(disk.close());
+        for (Path link : links) {
+            Files.deleteIfExists(link);
+        }
+
+        disk = machine.open();
+        assertThat(disk.proof()).isPresent();
+        assertThat(Rows.in(disk)).isEqualTo(history.get(history.size() - 1));
+        write("z", 1);
+    }
+
+    private void assertFailed(DiskFailure.Kind kind) {
+        assertThatThrownBy(() -> await(disk.write(Rows.put("late", "1")))).isInstanceOf(DiskFailure.class);
+        assertThatThrownBy(() -> await(disk.get(Column.ROWS, List.of(Rows.bytes("a")))))
+                .isInstanceOf(DiskFailure.class);
+        assertThat(machine.failure.join().kind()).isEqualTo(kind);
+    }
+
+    private void write(String prefix, int rows) {
+        await(disk.write(Rows.putAll(Rows.entries(prefix, rows))));
+        history.add(Rows.in(disk));
+    }
+
+    private void ingest(String prefix) {
+        await(disk.ingest(List.of(disk.stage(Rows.entries(prefix, 300)))));
+        assertThat(machine.ingestedAsFiles).containsOnly(true);
+        history.add(Rows.in(disk));
+    }
+
+    private void shutDown() throws IOException {
+        await(disk.close());
+        Machine.copy(machine.replica(), folder.resolve("whole"));
+        Machine.copy(machine.memory, folder.resolve("proofs"));
+    }
+
+    /** Harms the files as they were at the shutdown. The second opening must not believe what the first did not. */
+    private Outcome after(Harm harm) throws IOException {
+        Machine.copy(folder.resolve("whole"), machine.replica());
+        Machine.copy(folder.resolve("proofs"), machine.memory);
+        harm.apply();
+        Outcome first = judge();
+        assertThat(judge()).isEqualTo(first);
+        return first;
+    }
+
+    private Outcome judge() {
+        try {
+            disk = machine.open();
+            int writes = history.indexOf(Rows.in(disk));
+            assertThat(writes).as("the write that it is as of").isNotNegative();
+            if (writes < history.size() - 1) {
+                assertThat(disk.proof()).isEmpty();
+                return Outcome.OLD;
+            }
+            return disk.proof().isPresent() ? Outcome.WHOLE : Outcome.UNPROVEN;
+        } catch (DiskFailure failure) {
+            assertThat(failure.kind()).as(failure.getMessage()).isEqualTo(DiskFailure.Kind.DAMAGED);
+            return Outcome.DAMAGED;
+        } finally {
+            await(disk.close());
+        }
+    }
+
+    private Path last(String kind) throws IOException {
+        List<Path> files = machine.files(kind);
+        return files.get(files.size() - 1);
+    }
+
+    private static void flip(Path file, long at) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            ByteBuffer one = ByteBuffer.allocate(1);
+            channel.read(one, at);
+            channel.write(ByteBuffer.wrap(new byte[] {(byte) (one.get(0) ^ 0x10)}), at);
+        }
+    }
+
+    private static void cut(Path file, long length) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.truncate(length);
+        }
+    }
+}

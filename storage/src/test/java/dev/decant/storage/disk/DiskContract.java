@@ -1,0 +1,146 @@
+package dev.decant.storage.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.store.format.Group;
+import dev.decant.store.format.ReplicaId;
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.Disk.Column;
+import dev.decant.store.port.DiskBatch;
+import dev.decant.store.port.DiskFailure;
+import dev.decant.store.port.DiskSnapshot;
+import dev.decant.store.port.Disks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What {@link Disk} and {@link Disks} promise. The real ones and the simulator's must both pass. */
+abstract class DiskContract {
+    static final long CLUSTER = 7;
+    static final ReplicaId REPLICA = new ReplicaId(Group.FIRST_DRAWN, "a", 0, 0);
+
+    abstract Disks disks();
+
+    /** Lets the loop run until it is done. */
+    abstract <T> T await(CompletableFuture<T> future);
+
+    /** Ends the process and starts another, after a reboot or without one. */
+    abstract void restart(boolean rebooted);
+
+    private Disk open() {
+        return await(disks().open(CLUSTER, REPLICA, false, failure -> {}));
+    }
+
+    @Test
+    void changesTakeEffectInOrderAndEachInItsOwnColumn() {
+        Disk disk = open();
+        disk.write(Rows.put("a", "1").put(Column.ROWS, Rows.bytes("b"), Rows.bytes("1")));
+        disk.write(Rows.put("c", "1").put(Column.LOG, Rows.bytes("a"), Rows.bytes("log")));
+        await(disk.write(Rows.put("d", "")
+                .deleteRange(Column.ROWS, Rows.bytes("a"), Rows.bytes("c"))
+                .put(Column.ROWS, Rows.bytes("b"), Rows.bytes("2"))
+                .delete(Column.STATE, Rows.bytes("c"))));
+
+        assertThat(Rows.in(disk)).isEqualTo(Map.of("b", "2", "c", "1", "d", ""));
+        assertThat(await(disk.get(Column.ROWS, List.of(Rows.bytes("d"), Rows.bytes("a"), Rows.bytes("b")))))
+                .map(it -> it.map(Rows::text).orElse("none"))
+                .containsExactly("", "none", "2");
+        assertThat(await(disk.get(Column.LOG, List.of(Rows.bytes("a")))).get(0)).isPresent();
+    }
+
+    @Test
+    void aScanGoesByUnsignedBytesAndStopsWhenTold() {
+        Disk disk = open();
+        DiskBatch batch = new DiskBatch();
+        IntStream.of(0xf0, 0x80, 0x7f, 1, 0).forEach(it -> batch.put(Column.ROWS, new byte[] {(byte) it}, new byte[1]));
+        await(disk.write(batch));
+
+        List<Integer> seen = new ArrayList<>();
+        try (DiskSnapshot snapshot = disk.snapshot()) {
+            snapshot.scan(
+                    Column.ROWS, new byte[] {1}, new byte[] {(byte) 0xf0}, (key, value) -> seen.add(key[0] & 0xff));
+            snapshot.scan(Column.ROWS, Rows.FIRST, Rows.LAST, (key, value) -> !seen.add(key[0] & 0xff));
+        }
+        assertThat(seen).containsExactly(1, 0x7f, 0x80, 0);
+    }
+
+    @Test
+    void aSnapshotKeepsItsMomentUntilTheDiskIsClosed() {
+        Disk disk = open();
+        await(disk.write(Rows.put("a", "1")));
+        DiskSnapshot snapshot = disk.snapshot();
+        await(disk.write(Rows.put("a", "2")));
+        await(disk.ingest(List.of(disk.stage(Rows.entries("b", 400)))));
+        assertThat(Rows.in(snapshot)).isEqualTo(Map.of("a", "1"));
+
+        await(disk.close());
+        assertThatThrownBy(() -> Rows.in(snapshot)).isInstanceOf(DiskFailure.class);
+        snapshot.close();
+        snapshot.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 400})
+    void anIngestTakesItsTurnAmongTheWrites(int rows) {
+        Disk disk = open();
+        List<Disk.Entry> entries = Rows.entries("a", rows);
+        Disk.StagedFile file = disk.stage(entries);
+        disk.stage(Rows.entries("never", rows)).discard();
+        disk.write(Rows.put("a000000", "before"));
+        disk.ingest(List.of(file));
+        await(disk.write(Rows.put("a000001", "after")));
+        restart(false);
+
+        Map<String, String> expected = Rows.of(entries);
+        expected.put("a000001", "after");
+        assertThat(Rows.in(open())).isEqualTo(expected);
+    }
+
+    @Test
+    void theLastNoteOutlivesProcessesButNoReboot() {
+        Disk disk = open();
+        assertThat(disk.proof()).isEmpty();
+        disk.vouch(Rows.bytes("the first"));
+        disk.vouch(Rows.bytes("last"));
+        await(disk.write(Rows.put("a", "1")));
+        await(disk.ingest(List.of(disk.stage(Rows.entries("b", 400)))));
+        for (int i = 0; i < 2; i++) {
+            restart(false);
+            assertThat(open().proof().map(Rows::text)).contains("last");
+        }
+
+        restart(true);
+        Disk rebooted = open();
+        assertThat(rebooted.proof()).isEmpty();
+        assertThat(Rows.in(rebooted)).hasSize(401);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFolderThatIsSetAsideOrDeletedOpensEmptyAndUnproven(boolean isKept) {
+        for (int i = 0; i < 3; i++) {
+            Disk disk = open();
+            assertThat(Rows.in(disk)).isEmpty();
+            assertThat(disk.proof()).isEmpty();
+            disk.vouch(Rows.bytes("votes"));
+            await(disk.write(Rows.put("a", "1")));
+            await(disk.close());
+            await(isKept ? disks().setAside(REPLICA) : disks().delete(REPLICA));
+        }
+    }
+
+    @Test
+    void theNodesLastNoteOutlivesAReboot() {
+        assertThat(disks().note()).isEmpty();
+        disks().keepNote(Rows.bytes("the first"));
+        await(disks().keepNote(Rows.bytes("last")));
+        restart(true);
+        assertThat(disks().note().map(Rows::text)).contains("last");
+    }
+}

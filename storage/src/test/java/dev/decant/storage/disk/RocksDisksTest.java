@@ -1,0 +1,313 @@
+package dev.decant.storage.disk;
+
+import static dev.decant.storage.disk.Machine.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.store.format.Group;
+import dev.decant.store.format.ReplicaId;
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.Disk.Column;
+import dev.decant.store.port.DiskBatch;
+import dev.decant.store.port.DiskFailure;
+import dev.decant.store.port.DiskSnapshot;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class RocksDisksTest {
+    @TempDir
+    Path folder;
+
+    private Machine machine;
+
+    @BeforeEach
+    void start() throws IOException {
+        machine = new Machine(folder, 32 << 20);
+    }
+
+    @AfterEach
+    void stop() {
+        machine.close();
+    }
+
+    @Test
+    void theFolderOfAnotherNodeOrOfCassandraIsLeftAsItIs() throws IOException {
+        assertRefused(() -> machine.disksOf("n2", machine.data), "belongs to node n1 of site a, in format");
+        Files.createDirectories(folder.resolve("old/commitlog"));
+        assertRefused(() -> machine.disksOf("n1", folder.resolve("old")), "a node on Cassandra");
+        assertThat(Folders.names(folder.resolve("old"))).containsExactly("commitlog");
+    }
+
+    @Test
+    void theFolderOfAnotherClusterOrReplicaIsRefused() throws IOException {
+        await(machine.open().close());
+        assertRefused(
+                () -> await(machine.disks.open(8, DiskContract.REPLICA, false, failure -> {})),
+                "cluster 0000000000000007");
+
+        ReplicaId neighbour = new ReplicaId(Group.FIRST_DRAWN, "a", 1, 0);
+        await(await(machine.disks.open(DiskContract.CLUSTER, neighbour, true, failure -> {}))
+                .close());
+        byte[] identity = Files.readAllBytes(machine.replica().resolve("identity"));
+        Machine.copy(machine.disks.folderOf(neighbour), machine.replica());
+        assertRefused(machine::open, "belongs to replica " + neighbour);
+        Files.write(machine.replica().resolve("identity"), identity);
+        assertRefused(machine::open, "belongs to replica " + neighbour);
+    }
+
+    @Test
+    void aReplicaIsOpenOnlyOnceEvenInTwoFolders() throws IOException {
+        Disk disk = machine.open();
+        disk.vouch(Rows.bytes("votes"));
+        assertRefused(machine::open, "open already");
+        try (RocksDisks second = machine.disksOf("n1", folder.resolve("second"))) {
+            assertRefused(
+                    () -> await(second.open(DiskContract.CLUSTER, DiskContract.REPLICA, false, failure -> {})),
+                    "open already");
+        }
+        await(disk.write(Rows.put("a", "1")));
+        await(disk.close());
+        assertThat(machine.open().proof()).isPresent();
+    }
+
+    @Test
+    void theProofsOfAFolderThatIsGoneAreDroppedAtAnyNodesStart() throws IOException {
+        await(machine.open().close());
+        machine.disksOf("n2", folder.resolve("second")).close();
+        assertThat(Folders.names(machine.memory)).hasSize(1);
+        Folders.deleteAll(machine.data);
+        machine.disksOf("n2", folder.resolve("second")).close();
+        assertThat(Folders.names(machine.memory)).isEmpty();
+    }
+
+    @Test
+    void aFileThatOverlapsAWriteBufferIsWrittenAndCausesNoFlush() throws IOException {
+        Disk disk = machine.open();
+        await(disk.write(Rows.put("a000007", "old")));
+        await(disk.ingest(List.of(disk.stage(Rows.entries("a", 300)))));
+        assertThat(machine.files(".*sst")).isEmpty();
+        await(disk.ingest(List.of(disk.stage(Rows.entries("b", 300)), disk.stage(Rows.entries("c", 300)))));
+        assertThat(machine.ingestedAsFiles).containsExactly(false, true);
+        assertThat(Rows.in(disk)).hasSize(900).doesNotContainValue("old");
+    }
+
+    @Test
+    void aRestartDiscardsStagedFiles() throws IOException {
+        machine.open().stage(Rows.entries("a", 300));
+        assertThat(Folders.names(machine.replica().resolve("staging"))).hasSize(1);
+        machine.restart(false);
+        assertThat(Rows.in(machine.open())).isEmpty();
+        assertThat(Folders.names(machine.replica().resolve("staging"))).isEmpty();
+    }
+
+    @Test
+    void whatIsInMemoryIsAnsweredAtOnce() {
+        Disk disk = machine.open();
+        await(disk.write(Rows.put("written", "1")));
+        await(disk.ingest(List.of(disk.stage(Rows.entries("a", 300)))));
+        assertThat(disk.get(Column.ROWS, List.of(Rows.bytes("written"), Rows.bytes("none"))))
+                .isCompleted();
+        await(disk.get(Column.ROWS, List.of(Rows.bytes("a000100"))));
+        assertThat(disk.get(Column.ROWS, List.of(Rows.bytes("a000100")))).isCompleted();
+    }
+
+    @Test
+    void everyRowIsFoundThoughTheCacheHoldsHardlyAnything() throws IOException {
+        machine.close();
+        machine = new Machine(folder, 64 << 10);
+        Disk disk = machine.open();
+        List<Disk.Entry> entries = new ArrayList<>(Rows.entries("a", 5000));
+        await(disk.ingest(List.of(disk.stage(entries))));
+        Collections.shuffle(entries, new Random(1));
+        for (Disk.Entry entry : entries.subList(0, 1000)) {
+            assertThat(await(disk.get(Column.ROWS, List.of(entry.key()))).get(0))
+                    .contains(entry.value());
+        }
+    }
+
+    @Test
+    void aReadShowsAWriteWholeAndOnlyOnceItIsCounted() throws IOException {
+        RocksDisk disk = machine.open();
+        List<byte[]> both = List.of(Rows.bytes("a"), Rows.bytes("b"));
+        try (FileChannel file = FileChannel.open(
+                machine.memory.resolve(Folders.names(machine.memory).get(0)))) {
+            ByteBuffer proof = file.map(FileChannel.MapMode.READ_ONLY, 0, Long.BYTES);
+            for (int i = 0; i < 300; i++) {
+                long counted = proof.getLong(0);
+                String value = String.valueOf(i);
+                disk.write(Rows.put("a", value).put(Column.ROWS, both.get(1), Rows.bytes(value)));
+                List<Optional<String>> seen;
+                do {
+                    seen = await(disk.get(Column.ROWS, both)).stream()
+                            .map(it -> it.map(Rows::text))
+                            .toList();
+                    assertThat(seen.get(0)).isEqualTo(seen.get(1));
+                } while (!seen.get(0).equals(Optional.of(value)));
+                assertThat(proof.getLong(0)).isNotEqualTo(counted);
+            }
+        }
+    }
+
+    @Test
+    void aSizeIsOfTheBytesBeforeCompression() {
+        Disk disk = machine.open();
+        await(disk.ingest(List.of(disk.stage(Rows.entries("a", 8000)))));
+        await(disk.write(Rows.putAll(Rows.entries("b", 3))));
+        assertThat(disk.sizeOf(Column.ROWS, Rows.bytes("a"), Rows.bytes("a006000")))
+                .isBetween(5_500_000L, 6_500_000L);
+        assertThat(disk.sizeOf(Column.ROWS, Rows.bytes("b"), Rows.bytes("c"))).isEqualTo(3 * 1007);
+        assertThat(disk.sizeOf(Column.ROWS, Rows.bytes("c"), Rows.LAST)).isZero();
+    }
+
+    @Test
+    void spaceComesBackOnceNoHoldOrSnapshotIsInTheWayAlsoAfterARestart() {
+        RocksDisk disk = machine.open();
+        await(disk.ingest(List.of(disk.stage(Rows.entries("a", 1000)))));
+        DiskSnapshot before = disk.snapshot();
+        purge(disk, "a", "b");
+        machine.disks.upkeep().reclaim();
+        assertThat(Rows.in(before)).hasSize(1000);
+
+        before.close();
+        machine.isHeld = true;
+        machine.disks.upkeep().reclaim();
+        assertThat(rowBytes(disk)).isGreaterThan(400_000);
+
+        machine.isHeld = false;
+        machine.restart(true);
+        disk = machine.open();
+        machine.disks.upkeep().reclaim();
+        assertThat(rowBytes(disk)).isLessThan(10_000);
+    }
+
+    @Test
+    void smallRangesThatShareFilesAreReclaimedAndTheirNeighboursStay() {
+        RocksDisk disk = machine.open();
+        List<Disk.Entry> entries = Rows.entries("a", 3000);
+        for (int i = 0; i < 3000; i += 500) {
+            await(disk.ingest(List.of(disk.stage(entries.subList(i, i + 500)))));
+        }
+        purge(disk, "a000001", "a000003");
+        long before = rowBytes(disk);
+        machine.disks.upkeep().reclaim();
+        assertThat(rowBytes(disk)).as("two rows are not worth a file").isEqualTo(before);
+
+        purge(disk, "a000003", "a000200");
+        purge(disk, "a000200", "a002999");
+        machine.disks.upkeep().reclaim();
+        assertThat(rowBytes(disk)).isLessThan(10_000);
+        machine.restart(false);
+        assertThat(Rows.in(machine.open())).containsOnlyKeys("a000000", "a002999");
+    }
+
+    @Test
+    void whatIsWrittenIntoARangeAfterItsDeletionIsNotReclaimed() {
+        RocksDisk disk = machine.open();
+        purge(disk, "a", "b");
+        await(disk.write(Rows.putAll(Rows.entries("a", 300))));
+        disk.database().run(rocks -> rocks.compactRange(disk.database().handle(Column.ROWS)));
+        await(disk.ingest(List.of(disk.stage(Rows.entries("aa", 300)))));
+        machine.disks.upkeep().reclaim();
+        assertThat(Rows.in(disk)).hasSize(600);
+    }
+
+    @Test
+    void aHoldStopsCompactionUntilItIsFarBehind() throws InterruptedException {
+        RocksDisk disk = machine.open();
+        machine.isHeld = true;
+        machine.disks.upkeep().paceCompaction();
+        for (int i = 0; i < RocksEngine.FAR_BEHIND_FILES; i++) {
+            await(disk.write(Rows.put("a", "version " + i)));
+            disk.database().flush();
+        }
+        assertThat(uncompactedFiles(disk)).isEqualTo(RocksEngine.FAR_BEHIND_FILES);
+
+        machine.disks.upkeep().paceCompaction();
+        while (uncompactedFiles(disk) > 0) {
+            Thread.sleep(5);
+        }
+        assertThat(machine.disks.compactedBytes()).isPositive();
+    }
+
+    @Test
+    void aHoldThatCutsReclaimingShortIsNoFailure() throws InterruptedException {
+        RocksDisk disk = machine.open();
+        await(disk.ingest(List.of(disk.stage(Rows.entries("a", 20_000)))));
+        long before = rowBytes(disk);
+        purge(disk, "a005000", "a015000");
+        machine.cores = 0;
+        machine.disks.upkeep().paceCompaction();
+        CompletableFuture<Void> reclaiming = CompletableFuture.runAsync(machine.disks.upkeep()::reclaim);
+        while (machine.disks.compactedBytes() < 500_000 && !reclaiming.isDone()) {
+            Thread.sleep(5);
+        }
+        machine.isHeld = true;
+        machine.disks.upkeep().paceCompaction();
+        reclaiming.join();
+
+        machine.isHeld = false;
+        machine.cores = Double.POSITIVE_INFINITY;
+        machine.disks.upkeep().paceCompaction();
+        machine.disks.upkeep().reclaim();
+        assertThat(rowBytes(disk)).isLessThan(before * 6 / 10);
+        assertThat(disk.database().<Long>use(rocks -> rocks.getLongProperty("rocksdb.background-errors")))
+                .isZero();
+    }
+
+    @Test
+    void theLibraryIsUnpackedOnceAndAgainIfItIsDamaged() throws IOException {
+        Path unpacked = RocksLibrary.unpackInto(folder);
+        Path library = unpacked.resolve(Folders.names(unpacked).stream()
+                .filter(it -> it.endsWith(".so"))
+                .findFirst()
+                .orElseThrow());
+        Object inode = Files.getAttribute(library, "unix:ino");
+        long size = Files.size(library);
+        RocksLibrary.unpackInto(folder);
+        assertThat(Files.getAttribute(library, "unix:ino")).isEqualTo(inode);
+        Files.write(library, new byte[1]);
+        RocksLibrary.unpackInto(folder);
+        assertThat(library).hasSize(size);
+    }
+
+    private static void purge(Disk disk, String from, String to) {
+        await(disk.write(new DiskBatch().deleteRange(Column.ROWS, Rows.bytes(from), Rows.bytes(to))));
+        disk.reclaim(Column.ROWS, Rows.bytes(from), Rows.bytes(to));
+    }
+
+    private static long rowBytes(RocksDisk disk) {
+        return property(disk, "rocksdb.live-sst-files-size");
+    }
+
+    private static long uncompactedFiles(RocksDisk disk) {
+        return property(disk, "rocksdb.num-files-at-level0");
+    }
+
+    private static long property(RocksDisk disk, String name) {
+        return Long.parseLong(disk.database()
+                .use(rocks -> rocks.getProperty(disk.database().handle(Column.ROWS), name)));
+    }
+
+    private static void assertRefused(ThrowingCallable call, String why) {
+        assertThatThrownBy(call)
+                .hasMessageContaining(why)
+                .isInstanceOfSatisfying(
+                        DiskFailure.class, it -> assertThat(it.kind()).isEqualTo(DiskFailure.Kind.FOREIGN));
+    }
+}
