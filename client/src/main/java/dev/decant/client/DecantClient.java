@@ -126,7 +126,7 @@ public final class DecantClient {
 
         /**
          * How often a call may be sent; 8 by default. All tries of a put or delete are one write with one version,
-         * which takes a request more. With 1, each call is exactly one request.
+         * which takes a request more. With 1, each call is exactly one request. With more, the JDK may also send a read again at once if its connection closes.
          */
         public Builder attempts(int attempts) {
             this.attempts = attempts;
@@ -151,7 +151,9 @@ public final class DecantClient {
                 throw new IllegalArgumentException("at least one server and one attempt are required");
             }
             return new DecantClient(new Transport(
-                    new HttpSender(http.build(), token, site, timeout), new ServerRotation(servers), attempts));
+                    new HttpSender(http.build(), token, site, timeout, attempts > 1),
+                    new ServerRotation(servers),
+                    attempts));
         }
     }
 }

@@ -25,12 +25,14 @@ final class HttpSender {
     private final String authorization;
     private final AtomicReference<String> site;
     private final Duration timeout;
+    private final boolean mayRepeat;
 
-    HttpSender(HttpClient http, String token, @Nullable String site, Duration timeout) {
+    HttpSender(HttpClient http, String token, @Nullable String site, Duration timeout, boolean mayRepeat) {
         this.http = http;
         this.authorization = "Bearer " + token;
         this.site = new AtomicReference<>(site);
         this.timeout = timeout;
+        this.mayRepeat = mayRepeat;
     }
 
     CompletableFuture<HttpResponse<byte[]>> send(URI server, Request request) {
@@ -52,7 +54,8 @@ final class HttpSender {
             builder.header("Idempotency-Key", request.idempotencyKey());
         }
         if (request.content() == null) {
-            return builder.method(request.method(), BodyPublishers.noBody()).build();
+            return builder.method(request.method(), mayRepeat ? BodyPublishers.noBody() : new SentOnce())
+                    .build();
         }
         return builder.header("Content-Type", "application/json")
                 .method(request.method(), BodyPublishers.ofByteArray(request.content()))

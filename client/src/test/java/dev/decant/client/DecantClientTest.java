@@ -57,6 +57,19 @@ class DecantClientTest {
     }
 
     @Test
+    void withOneAttemptAReadIsSentOnceThoughItsConnectionCloses() {
+        server.answers(200, "{}", "ETag", "\"v\"").hangsUp().answers(200, "{}", "ETag", "\"v\"");
+        Documents reviews = to(server.url()).attempts(1).build().documents("reviews");
+
+        assertThat(reviews.get("a").execute()).isPresent();
+        assertThatExceptionOfType(Unanswered.class)
+                .isThrownBy(reviews.get("b")::execute)
+                .withMessageContaining("closed");
+        assertThat(reviews.get("c").execute()).isPresent();
+        assertThat(server.heard).hasSize(3);
+    }
+
+    @Test
     void spellsTheDurationsOfBackgroundWork() {
         server.answers(200, "{}");
         Background background = to(server.url()).build().background();

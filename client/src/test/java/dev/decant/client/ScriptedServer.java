@@ -57,6 +57,11 @@ final class ScriptedServer implements AutoCloseable {
         exchange.close();
     }
 
+    ScriptedServer hangsUp() {
+        script.add(HttpExchange::close);
+        return this;
+    }
+
     ScriptedServer stallsInMidBody() {
         script.add(exchange -> {
             exchange.sendResponseHeaders(200, 100);
