@@ -2,13 +2,13 @@ package dev.decant.operations.plan;
 
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
-import static java.util.Objects.requireNonNull;
 
 import dev.decant.mover.capacity.DiskBudget;
 import dev.decant.mover.capacity.HumanUnits;
 import dev.decant.mover.config.Placement;
 import dev.decant.operations.plan.TableSurvey.Table;
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.row.PlacementName;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** Turns a survey into one proposal. It leaves moving tables alone, and proposes nothing that would overfill a ring. */
@@ -33,22 +34,32 @@ public final class MoveAdvisor {
 
     private final TableSurvey survey;
     private final DiskBudget space;
-    private final Map<String, Long> bytesIn = new HashMap<>();
+    private final Map<String, Long> bytesByRing = new HashMap<>();
     private final PlanProposal proposal = new PlanProposal();
 
     public MoveAdvisor(TableSurvey survey) {
         this.survey = survey;
         this.space = new DiskBudget(survey.placements(), survey.disks());
-        survey.placements().forEach(placement -> bytesIn.put(placement.name(), survey.bytesIn(placement.name())));
+        survey.tables()
+                .forEach(table -> count(table.movingTo().orElse(table.primary().placement()), table.bytes()));
     }
 
-    /** Evens out placements of one profile by their rings' disks. To change a table's profile is to archive it. */
+    /** Evens out the rings of the placements of one profile, by their disks. To change a table's profile is to archive it. */
     public PlanProposal rebalance() {
         for (boolean cold : List.of(false, true)) {
             List<String> peers = open(placement -> placement.cold() == cold);
             if (peers.size() == 1) {
                 proposal.note("%s is the only %s placement, so it has none to share with"
                         .formatted(peers.get(0), cold ? "cold" : "hot"));
+            } else if (oneOfEachRing(peers).size() == 1) {
+                proposal.note("%s share the disks of ring %s, so no move between them would free any"
+                        .formatted(
+                                String.join(
+                                        " and ",
+                                        peers.stream()
+                                                .map(PlacementName::shorten)
+                                                .toList()),
+                                ringOf(peers.get(0))));
             } else {
                 rebalance(peers);
             }
@@ -56,19 +67,29 @@ public final class MoveAdvisor {
         return proposal;
     }
 
-    /** The largest tables first, for the fewest moves; but none that would only move the excess elsewhere. */
+    /**
+     * The largest tables first, for the fewest moves. A move must leave its destination clearly emptier than its source
+     * was, or it would only take the excess elsewhere, and a few more writes would call for the move back.
+     */
     private void rebalance(List<String> peers) {
-        double fill = peers.stream().mapToDouble(bytesIn::get).sum()
-                / peers.stream().mapToDouble(this::capacity).sum();
-        for (Table table : largestFirst(it -> peers.contains(it.primary().placement()))) {
+        List<String> oneOfEachRing = oneOfEachRing(peers);
+        double fair = oneOfEachRing.stream().mapToDouble(this::load).sum()
+                / oneOfEachRing.stream().mapToDouble(this::capacity).sum();
+        for (Table table :
+                largestFirst(it -> it.bytes() > 0 && peers.contains(it.primary().placement()))) {
             String from = table.primary().placement();
             String to = emptiest(peers).orElseThrow();
-            double excess = requireNonNull(bytesIn.get(from)) - fill * capacity(from);
-            double lack = fill * capacity(to) - requireNonNull(bytesIn.get(to));
-            if (excess > BALANCED * fill * capacity(from) && table.bytes() > 0 && table.bytes() < excess + lack) {
+            double afterwards = (load(to) + table.bytes()) / capacity(to);
+            if (load(from) / capacity(from) > Math.max(fair, afterwards) + BALANCED * fair) {
                 propose(table, to, table.primary().shards(), from + " is fuller than " + to);
             }
         }
+    }
+
+    private static List<String> oneOfEachRing(List<String> placements) {
+        Map<String, String> byRing = new TreeMap<>();
+        placements.forEach(placement -> byRing.putIfAbsent(ringOf(placement), placement));
+        return List.copyOf(byRing.values());
     }
 
     /** Leaves each shard at half of what it may have, so that the table is not split again next week. */
@@ -137,19 +158,32 @@ public final class MoveAdvisor {
 
     private void propose(Table table, String to, int shards, String why) {
         Optional<String> objection =
-                table.moving() ? Optional.of("it is moving already") : space.objection(to, table.bytes());
+                table.movingTo().isPresent() ? Optional.of("it is moving already") : space.objection(to, table.bytes());
         if (objection.isPresent()) {
             proposal.note(table.name() + " is left out: " + objection.get());
             return;
         }
         space.promise(to, table.bytes());
-        bytesIn.merge(table.primary().placement(), -table.bytes(), Long::sum);
-        bytesIn.merge(to, table.bytes(), Long::sum);
+        count(table.primary().placement(), -table.bytes());
+        count(to, table.bytes());
         proposal.add(table, to, shards, why);
     }
 
     private Optional<String> emptiest(List<String> placements) {
-        return placements.stream().min(comparingDouble(name -> requireNonNull(bytesIn.get(name)) / capacity(name)));
+        return placements.stream().min(comparingDouble(name -> load(name) / capacity(name)));
+    }
+
+    /** The bytes of all tables on the placement's ring, once the moves that are under way or proposed have ended. */
+    private double load(String placement) {
+        return bytesByRing.getOrDefault(ringOf(placement), 0L).doubleValue();
+    }
+
+    private void count(String placement, long bytes) {
+        bytesByRing.merge(ringOf(placement), bytes, Long::sum);
+    }
+
+    private static String ringOf(String placement) {
+        return PlacementName.parse(placement).ring();
     }
 
     /** Unless every ring reports its disks, all are taken to be alike. */

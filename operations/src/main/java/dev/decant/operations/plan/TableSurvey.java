@@ -7,6 +7,7 @@ import dev.decant.protocol.row.Storage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Every table and placement, as measured from one site.
@@ -17,9 +18,14 @@ import java.util.Map;
 public record TableSurvey(
         List<Table> tables, List<Placement> placements, Map<String, Disk> disks, Map<String, Integer> storages) {
 
-    /** @param moving whether it has a move that is not yet promoted */
+    /** @param movingTo the placement of its move, if it has one that is not yet promoted */
     public record Table(
-            TableRef ref, Storage primary, boolean moving, long bytes, double requestsPerSecond, Duration idle) {
+            TableRef ref,
+            Storage primary,
+            Optional<String> movingTo,
+            long bytes,
+            double requestsPerSecond,
+            Duration idle) {
         public String name() {
             return ref.name();
         }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -149,7 +150,14 @@ public final class TableSurveyor {
                 .thenApply(bytes -> new TableSurvey.Table(
                         TableRef.of(name, incarnation.number()),
                         primary,
-                        !incarnation.top().reached(Step.PROMOTED),
+                        incarnation.top().reached(Step.PROMOTED)
+                                ? Optional.empty()
+                                : Optional.of(incarnation
+                                        .top()
+                                        .order()
+                                        .target()
+                                        .orElse(primary)
+                                        .placement()),
                         bytes,
                         readings.requestsPerSecond().getOrDefault(name, 0.0),
                         Duration.of(Math.max(0, idle), ChronoUnit.MICROS)));

@@ -45,6 +45,46 @@ class MoveAdvisorTest {
     }
 
     @Test
+    void aFewKilobytesDoNotTipALargeTableOver() {
+        placement("hot", 1000 * GB);
+        placement("hot-new", 1000 * GB);
+        table("large", "hot", 64, 10 * GB, 0, 0);
+        table("tiny", "hot", 1, 4000, 0, 0);
+
+        assertThat(moves(advisor().rebalance())).containsExactly("tiny hot-new");
+    }
+
+    @Test
+    void placementsOnOneRingCountAsOne() {
+        placement("hot", 1000 * GB);
+        placement("more@hot", 1000 * GB);
+        table("a", "hot", 64, 10 * GB, 0, 0);
+        table("b", "hot", 64, 10 * GB, 0, 0);
+        table("c", "hot", 64, 10 * GB, 0, 0);
+        table("d", "more@hot", 64, 10 * GB, 0, 0);
+        assertThat(moves(advisor().rebalance())).isEmpty();
+
+        placement("hot-new", 1000 * GB);
+        assertThat(moves(advisor().rebalance())).containsExactly("a hot-new", "b hot-new");
+    }
+
+    @Test
+    void aTableThatIsMovingCountsWhereItWillBe() {
+        placement("hot", 1000 * GB);
+        placement("hot-new", 1000 * GB);
+        table("stays", "hot", 64, 10 * GB, 0, 0);
+        tables.add(new TableSurvey.Table(
+                TableRef.of("leaves", 1),
+                new Storage("s", "hot", 1),
+                Optional.of("hot-new"),
+                10 * GB,
+                0,
+                Duration.ZERO));
+
+        assertThat(moves(advisor().rebalance())).isEmpty();
+    }
+
+    @Test
     void splitsWhatIsTooLargeOrTooBusyForItsShards() {
         placement("hot", 1000 * GB);
         table("large", "hot", 2, 64 * GB, 0, 0);
@@ -109,7 +149,7 @@ class MoveAdvisorTest {
         tables.add(new TableSurvey.Table(
                 TableRef.of(name, 1),
                 new Storage(name, placement, shards),
-                false,
+                Optional.empty(),
                 bytes,
                 rate,
                 Duration.ofDays(idleDays)));
