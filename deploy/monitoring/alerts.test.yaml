@@ -13,6 +13,22 @@ tests:
         eval_time: 15m
         exp_samples: [{labels: '{alertname="DecantRequestsFail", site="a"}', value: 1}]
 
+  - name: every batch gets a 200, but in three sites its ops fail, and in a fourth they only find no document
+    interval: 1m
+    input_series:
+      - {series: 'decant_batch_ops_total{site="a", status="503"}', values: 0+100x20}
+      - {series: 'decant_batch_ops_total{site="b", status="429"}', values: 0+100x20}
+      - {series: 'decant_batch_ops_total{site="c", status="200"}', values: 0+99000x20}
+      - {series: 'decant_batch_ops_total{site="c", status="500"}', values: 0+1x20}
+      - {series: 'decant_batch_ops_total{site="d", status="404"}', values: 0+100x20}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="DecantBatchOpsFail", site="a"}', value: 1}
+          - {labels: '{alertname="DecantOverloaded", site="b"}', value: 1}
+          - {labels: '{alertname="DecantCorruptRow", site="c"}', value: 1}
+
   - name: a site is cut off, and a disk fills
     interval: 1m
     input_series:

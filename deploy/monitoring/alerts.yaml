@@ -11,19 +11,32 @@ groups:
         annotations:
           summary: "Over 0.1% of requests in {{ $labels.site }} end in a 5xx. The servers log each as request-failed, with what did not answer."
 
+      # A batch gets a 200 even if each of its ops fails.
+      - alert: DecantBatchOpsFail
+        expr: |
+          sum by (site) (rate(decant_batch_ops_total{status=~"5.."}[5m]))
+            / sum by (site) (rate(decant_batch_ops_total[5m])) > 0.001
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Over 0.1% of the ops in batches in {{ $labels.site }} end in a 5xx. The servers log each as request-failed, with what did not answer."
+
       - alert: DecantOverloaded
         expr: |
           sum by (site) (rate(decant_http_requests_seconds_count{status="429"}[5m]))
             / sum by (site) (rate(decant_http_requests_seconds_count[5m])) > 0.01
+            or sum by (site) (rate(decant_batch_ops_total{status="429"}[5m]))
+            / sum by (site) (rate(decant_batch_ops_total[5m])) > 0.01
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.site }} refuses over 1% of requests. Add servers if their loops lag, and storage nodes if not."
+          summary: "{{ $labels.site }} refuses over 1% of requests, or of the ops in batches. Add servers if their loops lag, and storage nodes if not."
 
       - alert: DecantCorruptRow
         expr: |
           sum by (site) (increase(decant_events_total{event=~"corrupt-row|fact-unreadable"}[15m])) > 0
             or sum by (site) (increase(decant_http_requests_seconds_count{status="500"}[15m])) > 0
+            or sum by (site) (increase(decant_batch_ops_total{status="500"}[15m])) > 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.site }} met a bad checksum, or a request failed with a 500. The log names the key or the request."

@@ -248,6 +248,14 @@ abstract class OperationCases {
     }
 
     @Test
+    void theMetricsCountEachOpOfABatchByItsOwnStatus() {
+        api.post("/v1/batch", "{'ops':[{'op':'get','table':'never-made','key':'k'}]}")
+                .expect(200);
+
+        assertThat(api.get("/metrics").text()).containsPattern("decant_batch_ops_total\\{.*status=\"404\".*} [1-9]");
+    }
+
+    @Test
     void alertsAndTheDashboardUseOnlyMetricsThatExist() throws IOException {
         String metrics = await(
                 () -> String.join("\n", scrapes()),

@@ -40,11 +40,10 @@ final class BatchOpExecutor {
     private static final Problem TOO_LATE =
             new Problem(429, "overloaded", "the batch took too long, so this op was not tried: send it again");
 
-    /** Writes a result's fields. */
-    private interface Result extends Consumer<DocumentJsonWriter> {}
+    /** @param rest writes the fields that follow the status */
+    private record Result(int status, Consumer<DocumentJsonWriter> rest) {}
 
-    @SuppressWarnings("UnnecessaryLambda") // compared by identity
-    private static final Result READ_AGAIN = answer -> {};
+    private static final Result READ_AGAIN = new Result(0, answer -> {});
 
     private record Name(String table, Key key) {}
 
@@ -79,12 +78,13 @@ final class BatchOpExecutor {
     private void proceed() {
         while (written < results.size() && answer.size() < PART_BYTES) {
             Result result = results.get(written).join();
-            if (result == READ_AGAIN) {
+            if (result.equals(READ_AGAIN)) {
                 results.set(written, start(ops.get(written), true));
                 proceedAfter(results.get(written));
                 return;
             }
-            result.accept(answer.add(written == 0 ? "{" : ",{"));
+            call.countOp(result.status());
+            result.rest().accept(answer.add((written == 0 ? "{\"status\":" : ",{\"status\":") + result.status() + ","));
             answer.add("}");
             results.set(written++, null);
         }
@@ -167,7 +167,7 @@ final class BatchOpExecutor {
                     return writes.sign(reservation);
                 })
                 .thenApply(text ->
-                        json -> json.add("\"status\":200,\"reservation\":").addText(text));
+                        new Result(200, json -> json.add("\"reservation\":").addText(text)));
     }
 
     private AtomicLong latestMicrosOf(BatchOp op) {
@@ -183,7 +183,7 @@ final class BatchOpExecutor {
         if (!itsTurn && (isOverfull() || !call.tryHold(row.bytes()))) {
             return READ_AGAIN;
         }
-        return json -> json.add("\"status\":200,").addVersionAndDocument(row);
+        return new Result(200, json -> json.addVersionAndDocument(row));
     }
 
     private boolean isOverfull() {
@@ -191,13 +191,15 @@ final class BatchOpExecutor {
     }
 
     private static Result stored(Version version) {
-        return json -> json.add("\"status\":200,").addVersion(version);
+        return new Result(200, json -> json.addVersion(version));
     }
 
     private static Result failed(Problem problem) {
-        return json -> json.add("\"status\":" + problem.status() + ",\"code\":")
-                .addText(problem.code())
-                .add(",\"detail\":")
-                .addText(problem.getMessage());
+        return new Result(
+                problem.status(),
+                json -> json.add("\"code\":")
+                        .addText(problem.code())
+                        .add(",\"detail\":")
+                        .addText(problem.getMessage()));
     }
 }

@@ -12,11 +12,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A request as its handler sees it. What is wrong with it is thrown as a {@link Problem}. */
 public final class ApiCall {
     static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+    private static final Pattern QUOTED = Pattern.compile("\"(?:[^\"\\\\]++|\\\\[\"\\\\])++\"");
 
     private final HttpExchange exchange;
     private final @Nullable Grant grant;
@@ -84,9 +86,13 @@ public final class ApiCall {
         return headers.contains(name) ? Optional.of(String.join(",", headers.getAll(name))) : Optional.empty();
     }
 
+    /** The header's standard has the key in double quotes, and most clients send it bare. Both are one key. */
     public Optional<String> idempotencyKey() {
         return Optional.ofNullable(exchange.head().headers().get(IDEMPOTENCY_KEY))
-                .filter(key -> !key.isEmpty());
+                .filter(key -> !key.isEmpty())
+                .map(key -> QUOTED.matcher(key).matches()
+                        ? key.substring(1, key.length() - 1).replaceAll("\\\\(.)", "$1")
+                        : key);
     }
 
     /** What the caller's clock showed when it sent the request, if it says. */
@@ -130,6 +136,11 @@ public final class ApiCall {
     /** For a failure that is only part of the answer. It is logged as that of a whole request would be. */
     public Problem problemOf(Throwable failure) {
         return exchange.problemOf(failure);
+    }
+
+    /** A batch gets a 200 whatever becomes of its ops, so the metrics are told of each. */
+    public void countOp(int status) {
+        exchange.countOp(status);
     }
 
     /** Sends the start of a 200 in JSON, which the handler's reply will end. Done when the socket has taken it. */

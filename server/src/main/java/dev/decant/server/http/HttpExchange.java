@@ -208,6 +208,10 @@ final class HttpExchange {
                 : route.handler().answer(call);
     }
 
+    void countOp(int status) {
+        listener.countOp(status);
+    }
+
     Authorizer authorizer() {
         return listener.authorizer();
     }
@@ -302,7 +306,13 @@ final class HttpExchange {
         if (!keepAlive) {
             headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
         }
-        return headers.add(Authorizer.SITE_HEADER, listener.authorizer().site()).add("X-Request-Id", id);
+        // A cache that is told nothing may guess how long an answer stays fresh, and would then give stale reads.
+        if (!headers.contains(HttpHeaderNames.CACHE_CONTROL)) {
+            headers.add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+        }
+        return headers.add(HttpHeaderNames.DATE, DateHeader.now())
+                .add(Authorizer.SITE_HEADER, listener.authorizer().site())
+                .add("X-Request-Id", id);
     }
 
     /** Answers without the rest of the body, after which nobody knows where the next request would begin. */

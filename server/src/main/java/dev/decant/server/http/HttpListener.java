@@ -265,6 +265,10 @@ public final class HttpListener {
         connections.remove(connection);
     }
 
+    void countOp(int status) {
+        traffic.countOp(status);
+    }
+
     void answered(Route route, int status, long nanos) {
         traffic.count(route.method().name(), route.pattern(), status, nanos);
         if (route.lane() == Route.Lane.DOCUMENT) {

@@ -53,10 +53,11 @@ public final class Routes {
         return route;
     }
 
-    /** Even learning that a path is unknown takes a token. */
+    /** A HEAD is a GET whose body is left out. Even learning that a path is unknown takes a token. */
     Route find(HttpMethod method, List<String> path) {
+        HttpMethod served = method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method;
         for (Route route : routes) {
-            if (route.method().equals(method) && route.matches(path)) {
+            if (route.method().equals(served) && route.matches(path)) {
                 return route;
             }
         }
@@ -70,7 +71,9 @@ public final class Routes {
     private CompletableFuture<Reply> refuseUnknown(ApiCall call) {
         String allowed = routes.stream()
                 .filter(route -> route.matches(call.target().segments()))
-                .map(route -> route.method().name())
+                .map(route -> route.method().equals(HttpMethod.GET)
+                        ? "GET, HEAD"
+                        : route.method().name())
                 .collect(Collectors.joining(", "));
         if (allowed.isEmpty()) {
             throw new Problem(404, "unknown-path", "there is no such call; /docs/ lists them all");

@@ -1,5 +1,6 @@
 package dev.decant.server.monitoring;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -8,6 +9,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 
@@ -24,11 +26,14 @@ public final class RequestMetrics {
 
     private final MeterRegistry meters;
     private final Map<Series, Timer> timers = new HashMap<>();
+    private final Map<Integer, Counter> opsByStatus = new HashMap<>();
     private final Histogram readMicros = new Histogram(2);
     private final Histogram writeMicros = new Histogram(2);
 
     public RequestMetrics(MeterRegistry meters) {
         this.meters = meters;
+        // Prometheus sees no increase in a series' first sample, so those that alerts watch begin at zero.
+        IntStream.of(200, 429, 500, 503).forEach(status -> opsByStatus.put(status, registerOps(status)));
     }
 
     public void watchConnections(Collection<?> connections) {
@@ -40,6 +45,17 @@ public final class RequestMetrics {
     public void count(String method, String route, int status, long nanos) {
         timers.computeIfAbsent(new Series(method, route, status), this::register)
                 .record(nanos, TimeUnit.NANOSECONDS);
+    }
+
+    public void countOp(int status) {
+        opsByStatus.computeIfAbsent(status, this::registerOps).increment();
+    }
+
+    private Counter registerOps(int status) {
+        return Counter.builder("decant.batch.ops")
+                .description("The ops of POST /v1/batch, by the status of each")
+                .tag("status", String.valueOf(status))
+                .register(meters);
     }
 
     private Timer register(Series series) {

@@ -25,6 +25,8 @@ import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -78,6 +80,12 @@ class HttpListenerTest {
                     .thenApply(heard ->
                             Reply.json(200, wasConnected.complete(call.caller().isConnected())));
         });
+        routes.getWithoutToken(
+                "/probe", call -> completedFuture(Reply.json(200, "up").with("Cache-Control", "no-cache")));
+        routes.post(
+                "/key",
+                Role.WRITER,
+                call -> completedFuture(Reply.json(200, call.idempotencyKey().orElseThrow())));
         routes.get("/bug", Role.READER, call -> {
             throw new IllegalStateException("private detail");
         });
@@ -125,6 +133,51 @@ class HttpListenerTest {
         assertThat(ask("GET /nowhere HTTP/1.1\r\n\r\n").status()).isEqualTo(401);
         assertThat(ask(get("/nowhere")).status()).isEqualTo(404);
         assertThat(ask(get("/echo")).headers()).containsEntry("Allow", "PUT");
+    }
+
+    @Test
+    void aHeadIsAGetWithoutItsBody() throws IOException {
+        try (RawClient client = new RawClient(address)) {
+            assertThat(client.send("HEAD /probe HTTP/1.1\r\n\r\n").receiveHead().status())
+                    .isEqualTo(200);
+            assertThat(client.send("HEAD /name/abc HTTP/1.1\r\n\r\n")
+                            .receiveHead()
+                            .status())
+                    .isEqualTo(401);
+            assertThat(client.send("HEAD /name/abc HTTP/1.1\r\n" + TOKEN + "\r\n")
+                            .receiveHead()
+                            .headers())
+                    .containsEntry("Content-Length", "5");
+            assertThat(client.send(get("/name/next")).receive().body()).isEqualTo("\"next\"");
+        }
+        assertThat(ask("DELETE /probe HTTP/1.1\r\n" + TOKEN + "\r\n").headers()).containsEntry("Allow", "GET, HEAD");
+    }
+
+    @Test
+    void everyAnswerIsDatedAndKeptFromCaches() throws IOException {
+        for (String path : List.of("/name/a", "/nowhere", "/bug")) {
+            Instant before = Instant.now().minusSeconds(1);
+            var headers = ask(get(path)).headers();
+
+            assertThat(headers).containsEntry("Cache-Control", "no-store");
+            assertThat(DateTimeFormatter.RFC_1123_DATE_TIME.<Instant>parse(headers.get("Date"), Instant::from))
+                    .isBetween(before, Instant.now());
+        }
+        assertThat(ask(get("/probe")).headers()).containsEntry("Cache-Control", "no-cache");
+    }
+
+    @Test
+    void anIdempotencyKeyIsTheSameInQuotes() throws IOException {
+        assertThat(keyOf("\"k 1\"")).isEqualTo(keyOf("k 1"));
+        assertThat(keyOf("\"a\\\"b\\\\\"")).isEqualTo(keyOf("a\"b\\"));
+        assertThat(keyOf("\"k")).isNotEqualTo(keyOf("k"));
+        assertThat(keyOf("\"" + "\\\\".repeat(3500) + "\"")).isEqualTo(keyOf("\\".repeat(3500)));
+    }
+
+    private String keyOf(String header) throws IOException {
+        var answer = ask("POST /key HTTP/1.1\r\n" + TOKEN + "Idempotency-Key: " + header + "\r\n\r\n");
+        assertThat(answer.status()).isEqualTo(200);
+        return answer.body();
     }
 
     @Test
