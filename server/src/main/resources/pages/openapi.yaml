@@ -12,6 +12,8 @@ info:
     Nothing that a request asks for is silently ignored. A query parameter or field that is unknown or repeated gets a `400`, as do a body where none is taken, `If-Match` and `If-Unmodified-Since`, and any other condition on a write. So do `Content-Encoding`, a digest of the body, a patch's `Content-Type`, trailers, and any `Transfer-Encoding` but `chunked`.
     Writes to documents, `POST /v1/tokens`, repairs, pauses, resumes, holds, limits and changes of placements take effect each time that they are sent, and so refuse an `Idempotency-Key`. To make all tries of a write one, reserve its version first.
 
+    Every `GET` also answers `HEAD`. Every answer has a `Date`, and all but the static pages have `Cache-Control: no-store`. An `Idempotency-Key` is the same key with or without double quotes.
+
     Every answer names its site in `Decant-Site` and its request in `X-Request-Id`. A request that sends `Decant-Site` is refused by the servers of any other site.
 servers: [{url: /, description: The server that serves this file.}]
 security: [{token: []}]
@@ -973,14 +975,15 @@ components:
         to: {$ref: "#/components/schemas/Storage"}
         state: {$ref: "#/components/schemas/State"}
         paused: {type: boolean}
-        waitingFor: {type: [string, "null"]}
+        waitingFor: {type: [string, "null"], description: "What the next step waits for, in words for a person. After the promotion that is the old copy's retention."}
         progress:
           type: object
           required: [rows, bytes, fraction]
-          properties: {rows: {type: integer}, bytes: {type: integer}, fraction: {type: number, minimum: 0, maximum: 1}}
+          properties: {rows: {type: integer}, bytes: {type: integer}, fraction: {type: number, minimum: 0, maximum: 1, description: "The copy and its verification count as half each. It is 1 from `consistent` on."}}
         kind: {enum: [move, cancel, rollback, creation, replacement]}
         step: {$ref: "#/components/schemas/State", description: "How far it came, also if it was superseded."}
         undoable: {type: boolean, description: "Whether its old copy is still there to go back to, or to expire. For whether this move's own cancel would be taken, see cancellable."}
+        promotedEverywhere: {type: boolean, description: "Whether every site has confirmed the promotion, so that none needs the old copy."}
         cancellable: {type: boolean, description: "Whether a cancel or rollback would be taken, with an Idempotency-Key or without. If it is false, one with a key gets 409."}
         hold: {type: boolean}
         released: {type: boolean, description: Whether an operator has told this held move to be promoted.}
@@ -1102,7 +1105,7 @@ components:
           description: All but `purged`, which counts among the promoted, add up to the total.
           required: [total, waiting, moving, promoted, purged, cancelled, refused]
           properties: {total: {type: integer}, waiting: {type: integer}, moving: {type: integer}, promoted: {type: integer}, purged: {type: integer}, cancelled: {type: integer}, refused: {type: integer}}
-        progress: {type: object, properties: {bytes: {type: integer}, totalBytes: {type: integer}, fraction: {type: number}}}
+        progress: {type: object, properties: {bytes: {type: integer}, totalBytes: {type: integer}, fraction: {type: number, description: "Of the work, in which each move counts as 2.5 MB beside its bytes."}}}
         etaSeconds: {type: [integer, "null"]}
         waitingFor: {type: [string, "null"]}
         problems:

@@ -47,7 +47,7 @@ export function batchCard(batch) {
   const legend = Object.entries(TONES)
     .filter(([kind, tone]) => moves[kind] > 0 || !["warn", "bad"].includes(tone))
     .map(([kind, tone]) => h("span", h(`span.dot.${tone}`), h("strong", number(moves[kind])), kind));
-  const copied = `${bytes(progress.bytes)} of ${bytes(progress.totalBytes)} copied (${percent(progress.fraction)})`;
+  const copied = `${bytes(progress.bytes)} of ${bytes(progress.totalBytes)} moved (${percent(progress.fraction)} of the work)`;
   const eta = batch.state === "running" && h("strong", `ETA ${duration(batch.etaSeconds)}`);
   return card(
     [link(batch), badge(batch.state)],

@@ -30,7 +30,7 @@ export function moveGrid({ moves, cursor }, section, query) {
     Table: ({ table, id }) => h("a", { href: url`#/tables/${table}?move=${id}` }, table),
     Route: route,
     State: stateBadges,
-    Copied: ({ progress: { fraction } }) => h("div.meter", bar([fraction, "second"]), percent(fraction)),
+    Progress: ({ progress: { fraction } }) => h("div.meter", bar([fraction, "second"]), percent(fraction)),
     "Waiting for": ({ waitingFor }) => waitingFor,
   };
   return [grid(moves, columns, cursor ? "None on this page." : "No such moves."), nextPage(section, query, cursor)];

@@ -44,7 +44,7 @@ function moveCard(move, table, sites) {
     isLatest ? h("div.buttons", steering(move)) : latest,
     bar([fraction, isUnderWay(move) ? "second" : "good"]),
     facts({
-      Copied: `${percent(fraction)}, ${number(rows)} rows, ${bytes(move.progress.bytes)}`,
+      Progress: `${percent(fraction)}, ${number(rows)} rows, ${bytes(move.progress.bytes)}`,
       Order: `${move.kind} by ${move.orderedBy} in ${move.orderedIn}`,
       At: clock(move.orderedAt),
       "Can be undone": (move.cancellable ?? move.undoable) ? "yes" : "no",

@@ -38,7 +38,13 @@ public final class BackgroundVerbs {
             @Option(names = "--min-rate", paramLabel = "RATE", description = "Go this fast, whatever clients see.")
                     @Nullable
                     String least,
-            @Option(names = "--max-rate", paramLabel = "RATE", description = "Such as 50MB/s.") @Nullable String most,
+            @Option(
+                            names = "--max-rate",
+                            paramLabel = "RATE",
+                            description =
+                                    "Such as 50MB/s. A table is copied and then compared, so it moves at half of this.")
+                    @Nullable
+                    String most,
             @Option(names = "--finish-within", description = "Set the least rate to what the running batches need.")
                     @Nullable
                     Duration finishWithin,

@@ -50,7 +50,7 @@ final class BatchText {
                                         n.purged(),
                                         n.cancelled(),
                                         n.refused()))
-                .row("copied", copied(batch))
+                .row("progress", progress(batch))
                 .field("ETA", batch.hasEnded() ? null : Units.seconds(batch.etaSeconds()))
                 .field("waiting for", batch.waitingFor());
         batch.problems().forEach(problem -> columns.row("line " + problem.line(), problem.message()));
@@ -58,13 +58,13 @@ final class BatchText {
     }
 
     static Columns summary(List<Batch> batches) {
-        var columns = Columns.headed("BATCH", "STATE", "PROMOTED", "COPIED", "ETA", "WAITING FOR");
+        var columns = Columns.headed("BATCH", "STATE", "PROMOTED", "PROGRESS", "ETA", "WAITING FOR");
         for (Batch batch : batches) {
             columns.row(
                     batch.name(),
                     batch.state(),
                     promoted(batch),
-                    copied(batch),
+                    progress(batch),
                     Units.seconds(batch.etaSeconds()),
                     batch.waitingFor());
         }
@@ -75,8 +75,9 @@ final class BatchText {
         return batch.moves().promoted() + "/" + batch.moves().total();
     }
 
-    private static String copied(Batch batch) {
-        return Units.percent(batch.progress().fraction()) + " of "
+    private static String progress(Batch batch) {
+        return Units.percent(batch.progress().fraction()) + ", "
+                + Units.bytes(batch.progress().bytes()) + " of "
                 + Units.bytes(batch.progress().totalBytes());
     }
 }

@@ -44,7 +44,7 @@ final class MoveText {
                 .field("batch", move.batch())
                 .row("state", state(move))
                 .row(
-                        "copied",
+                        "progress",
                         Units.percent(copied.fraction()) + ", " + Units.count(copied.rows(), "row") + ", "
                                 + Units.bytes(copied.bytes()))
                 .field("waiting for", move.waitingFor())
@@ -52,7 +52,7 @@ final class MoveText {
     }
 
     static Columns summary(List<Move> moves) {
-        var columns = Columns.headed("TABLE", "MOVE", "ROUTE", "STATE", "COPIED", "WAITING FOR");
+        var columns = Columns.headed("TABLE", "MOVE", "ROUTE", "STATE", "PROGRESS", "WAITING FOR");
         for (Move move : moves) {
             columns.row(
                     move.table(),

@@ -60,6 +60,7 @@ abstract class MoveCases {
 
         JsonNode held = sites.awaitState(move, "consistent");
         assertThat(held.get("waitingFor").asText()).contains("promote");
+        assertThat(held.get("promotedEverywhere").asBoolean()).isFalse();
         assertThat(api.get("/v1/tables/held").json().get("primary")).isEqualTo(move.get("from"));
         assertThat(api.all("/v1/moves?state=consistent&prefix=held", "moves")).hasSize(1);
         versions.put(
@@ -68,6 +69,7 @@ abstract class MoveCases {
 
         sites.last().post(Sites.pathOf(move) + "/promote", "").expect(202);
         JsonNode purged = sites.awaitState(move, "purged");
+        assertThat(purged.get("promotedEverywhere").asBoolean()).isTrue();
         assertThat(purged.get("timeline").findValuesAsText("step"))
                 .contains("created", "mirroring", "copied", "promoted", "expired", "dropped", "purged");
         assertThat(api.get("/v1/tables/held").json().get("storages")).containsExactly(move.get("to"));

@@ -2,6 +2,7 @@ package dev.decant.mover.copy;
 
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.catalog.CopyTotals;
+import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.move.RangePass;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
@@ -9,10 +10,10 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.RecordCodec;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** How far each slice of a pass has come. Every checkpoint is true by itself, and losing one only costs time. */
 public final class Checkpoints {
@@ -27,6 +28,11 @@ public final class Checkpoints {
         Checkpoint advance(long end, CopyTotals more) {
             return new Checkpoint(site, share, slices, index, end, tally.plus(more));
         }
+    }
+
+    /** The slices of the passes that fill a move's mirror, and of those that then compare it with its source. */
+    public record Prefill(List<Checkpoint> fill, List<Checkpoint> verification) {
+        public static final Prefill NONE = new Prefill(List.of(), List.of());
     }
 
     private final Ports ports;
@@ -97,18 +103,19 @@ public final class Checkpoints {
                         .findFirst());
     }
 
-    /** Every site's checkpoints of the job's passes with this label. */
-    public CompletableFuture<List<Checkpoint>> everywhere(String job, String label) {
-        List<Checkpoint> found = new ArrayList<>();
-        MetadataReads.Pages pages = (from, limit) -> ports.metadata().read(partitionOf(job), from, limit);
-        return MetadataReads.walk(pages, label + "/", settings.limits().partitionPageLines(), page -> {
-                    List<MetadataRow> ours = page.stream()
-                            .filter(row -> row.key().startsWith(label + "/"))
-                            .toList();
-                    ours.forEach(row -> found.add(read(row)));
-                    return CompletableFuture.completedFuture(ours.size() == page.size());
-                })
-                .thenApply(ended -> found);
+    /** Every site's checkpoints of a move that is not yet mirroring. */
+    public CompletableFuture<Prefill> prefillOf(String move) {
+        return MetadataReads.all(ports, partitionOf(move), settings.limits().partitionPageLines())
+                .thenApply(rows -> new Prefill(
+                        those(rows, key -> key.startsWith(Step.CREATED + "/")),
+                        those(rows, key -> key.contains("/" + RangePass.Kind.SWEEP.name() + "/"))));
+    }
+
+    private static List<Checkpoint> those(List<MetadataRow> rows, Predicate<String> withKey) {
+        return rows.stream()
+                .filter(row -> withKey.test(row.key()))
+                .map(Checkpoints::read)
+                .toList();
     }
 
     private String prefixOf(RangePass pass) {

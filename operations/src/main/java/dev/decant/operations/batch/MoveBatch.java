@@ -1,5 +1,6 @@
 package dev.decant.operations.batch;
 
+import dev.decant.operations.plan.DurationEstimate;
 import dev.decant.operations.plan.MovePlan;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.support.RecordCodec;
@@ -190,10 +191,9 @@ public record MoveBatch(Header header, DesiredState desired, Progress progress) 
         return desired.isCancel() ? State.CANCELLING : desired.isPause() ? State.PAUSED : State.RUNNING;
     }
 
-    /** Of the bytes; of the moves, where the tables are empty. */
+    /** Of the work, in which each move counts beside its bytes: thousands of small tables take their time too. */
     public double fraction() {
-        return header.bytes() > 0
-                ? (double) progress.bytes() / header.bytes()
-                : (double) progress.moves().promoted() / header.moves();
+        return DurationEstimate.work(progress.moves().promoted(), progress.bytes())
+                / DurationEstimate.work(header.moves(), header.bytes());
     }
 }

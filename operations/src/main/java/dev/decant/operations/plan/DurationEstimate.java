@@ -19,6 +19,11 @@ public final class DurationEstimate {
         return Math.max(1, (long) (1.25 * PASSES * bytes / time.toSeconds()));
     }
 
+    /** Moves and bytes in one measure, by the time that each takes. */
+    public static double work(int moves, long bytes) {
+        return moves / MOVES_PER_SECOND + bytes / BYTES_PER_SECOND;
+    }
+
     public static double seconds(int moves, long bytes, Optional<Long> cap) {
         double rate =
                 Math.min(BYTES_PER_SECOND, cap.map(it -> (double) it / PASSES).orElse(BYTES_PER_SECOND));

@@ -32,7 +32,11 @@ public record MoveStatus(
         List<String> sites) {
     public static final String SUPERSEDED = "superseded";
 
-    /** Of the copy, in logical rows and bytes: once, however many sites copy them. */
+    /**
+     * The rows and bytes are logical ones: they count once, however many sites copy them.
+     *
+     * @param fraction of all the work before the promotion
+     */
     public record Progress(long rows, long bytes, double fraction) {}
 
     public String id() {
@@ -41,6 +45,15 @@ public record MoveStatus(
 
     public Storage to() {
         return order.target().orElseThrow();
+    }
+
+    /** Whether no site needs the old copy any more. The state says so of this site only. */
+    public boolean promotedEverywhere() {
+        List<String> promoted = timeline.stream()
+                .filter(it -> it.step() == Step.PROMOTED)
+                .map(Fact.Confirmed::site)
+                .toList();
+        return step.isAtLeast(Step.EXPIRED) || promoted.containsAll(sites);
     }
 
     public String state() {

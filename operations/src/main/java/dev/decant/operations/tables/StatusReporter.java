@@ -3,11 +3,9 @@ package dev.decant.operations.tables;
 import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.copy.Checkpoints;
-import dev.decant.mover.copy.Checkpoints.Checkpoint;
+import dev.decant.mover.copy.Checkpoints.Prefill;
 import dev.decant.mover.schedule.WaitReasons;
 import dev.decant.protocol.RequestRefused;
-import dev.decant.protocol.catalog.CopyTotals;
-import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
@@ -66,20 +64,18 @@ final class StatusReporter {
         CompletableFuture<List<String>> noted = active
                 ? notes.about(move).exceptionally(failure -> List.of())
                 : CompletableFuture.completedFuture(List.of());
-        CompletableFuture<List<Checkpoint>> copying = move.step() == Step.CREATED
-                ? checkpoints
-                        .everywhere(move.order().moveId(), Step.CREATED.toString())
-                        .exceptionally(failure -> List.of())
-                : CompletableFuture.completedFuture(List.of());
-        return noted.thenCombine(copying, (obstacles, slices) -> ofMove(facts, move, obstacles, slices));
+        CompletableFuture<Prefill> copying = move.step() == Step.CREATED
+                ? checkpoints.prefillOf(move.order().moveId()).exceptionally(failure -> Prefill.NONE)
+                : CompletableFuture.completedFuture(Prefill.NONE);
+        return noted.thenCombine(copying, (obstacles, passes) -> ofMove(facts, move, obstacles, passes));
     }
 
     /** From the facts alone. */
     MoveStatus brief(TableFacts facts, OrderState move) {
-        return ofMove(facts, facts.asShown(move, settings.sites()), List.of(), List.of());
+        return ofMove(facts, facts.asShown(move, settings.sites()), List.of(), Prefill.NONE);
     }
 
-    private MoveStatus ofMove(TableFacts facts, OrderState move, List<String> obstacles, List<Checkpoint> slices) {
+    private MoveStatus ofMove(TableFacts facts, OrderState move, List<String> obstacles, Prefill passes) {
         boolean purged = move.isPurgedIn(settings.sites());
         boolean driven = facts.isLatest(move.rank(), settings.sites());
         Storage from = from(facts, move).orElseThrow();
@@ -96,7 +92,7 @@ final class StatusReporter {
                 driven && !purged
                         ? waitingFor(facts.incarnationOf(move.rank()).orElseThrow(), move, obstacles)
                         : Optional.empty(),
-                progress(move, slices),
+                MoveProgress.of(move, passes, settings.sites()),
                 move.confirmations(),
                 settings.sites());
     }
@@ -206,26 +202,5 @@ final class StatusReporter {
             case PURGED -> "finish the purge";
             default -> "confirm \"" + step + "\"";
         };
-    }
-
-    private MoveStatus.Progress progress(OrderState move, List<Checkpoint> slices) {
-        List<Fact.Confirmed> finished = move.confirmations().stream()
-                .filter(it -> it.step() == Step.CREATED)
-                .toList();
-        List<String> finishedSites = finished.stream().map(Fact.Confirmed::site).toList();
-        CopyTotals sum = CopyTotals.NONE;
-        double share = 0;
-        for (Fact.Confirmed site : finished) {
-            sum = sum.plus(site.tally());
-            share = Math.max(share, site.tally().covered());
-        }
-        for (Checkpoint slice : slices) {
-            sum = finishedSites.contains(slice.site()) ? sum : sum.plus(slice.tally());
-            share = Math.max(share, slice.share());
-        }
-        // Where each site copies the whole table, the sum counts every row once a site.
-        long copies = Math.max(1, Math.round(share * settings.sites().size()));
-        double fraction = move.reached(Step.MIRRORING) ? 1 : Math.min(1, sum.covered() / copies);
-        return new MoveStatus.Progress(sum.rows() / copies, sum.bytes() / copies, fraction);
     }
 }

@@ -312,6 +312,38 @@ class BatchTest {
     }
 
     @Test
+    void underACapAMovesProgressKeepsStepWithItsTime() {
+        start(1);
+        fill("t0", 1000);
+        ask(WEST, server -> server.background().set(cappedAt(Optional.of(20_000L))));
+        world.runFor(Duration.ofSeconds(5));
+        apply(EAST, "batch b\nt0 placement=cold retain=1h");
+        await(() -> table("t0").move().isPresent());
+        List<Double> fractions = new ArrayList<>();
+        await(() -> {
+            MoveStatus move = table("t0").move().orElseThrow();
+            fractions.add(move.progress().fraction());
+            assertThat(move.progress().fraction() == 1).isEqualTo(move.step().isAtLeast(Step.CONSISTENT));
+            return move.promotedEverywhere();
+        });
+
+        assertThat(fractions).isSorted().hasSizeGreaterThan(300);
+        for (int look = 0; look < fractions.size(); look++) {
+            assertThat(fractions.get(look) - (double) look / fractions.size()).isBetween(-0.25, 0.25);
+        }
+    }
+
+    @Test
+    void aBatchIsNotNearlyDoneWhileMostOfItsSmallTablesAreLeft() {
+        start(1);
+        fill("t0", 1000);
+        apply(EAST, held());
+        promoteByHandUntil(1);
+
+        assertThat(status(EAST).fraction()).isBetween(0.05, 0.25);
+    }
+
+    @Test
     void whileOneSiteIsHeldNoMoveEntersMirroringAndALaterHoldReplacesIt() {
         start(1);
         ask(WEST, server -> server.background().hold(Duration.ofMinutes(10)));
